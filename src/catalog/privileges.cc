@@ -67,6 +67,23 @@ std::optional<RoleId> find_role(const AccessControl& access, std::string_view na
 
 Result<RoleId> resolve_role(const AccessControl& access, std::string_view name) {
   if (const std::optional<RoleId> role = find_role(access, name)) return *role;
+  constexpr std::string_view kPredefinedRoles[] = {"pg_checkpoint",
+                                                   "pg_create_subscription",
+                                                   "pg_database_owner",
+                                                   "pg_execute_server_program",
+                                                   "pg_maintain",
+                                                   "pg_monitor",
+                                                   "pg_read_all_data",
+                                                   "pg_read_all_settings",
+                                                   "pg_read_all_stats",
+                                                   "pg_read_server_files",
+                                                   "pg_signal_backend",
+                                                   "pg_stat_scan_tables",
+                                                   "pg_use_reserved_connections",
+                                                   "pg_write_all_data",
+                                                   "pg_write_server_files"};
+  if (std::ranges::count(kPredefinedRoles, name) > 0)
+    return make_error(ErrorCode::kFeatureNotSupported, "predefined role \"{}\" is not supported", name);
   return make_error(ErrorCode::kUndefinedObject, "role \"{}\" does not exist", name);
 }
 

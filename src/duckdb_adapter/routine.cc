@@ -17,6 +17,8 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumGeneratedRows = size_t{1} << 24;
+// A call copies its arguments outside DuckDB's memory limit, and may name one column any number of times.
+constexpr size_t kMaximumArgumentBytes = size_t{128} << 20;
 
 struct RoutineBinding : duckdb::FunctionData {
   RoutineBinding(const Routine& bound_routine, TextOptions options, const std::atomic<bool>& interrupt_flag)
@@ -77,9 +79,15 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
 
   // False if the function is strict and an argument is NULL.
   bool read_arguments(size_t row) {
+    size_t size_bytes = 0;
     for (size_t i = 0; i < arguments_.size(); ++i) {
       const Expression& argument = *expression_.arguments[i];
       if (argument.kind == ExpressionKind::kSlot) arguments_[i] = readers_[argument.index].read_value(row);
+      size_bytes += arguments_[i].get_memory_bytes();
+      if (size_bytes > kMaximumArgumentBytes) {
+        throw_error(make_error(ErrorCode::kOutOfMemory, "the arguments of {} exceed {} bytes",
+                               expression_.function->name, kMaximumArgumentBytes));
+      }
     }
     return !expression_.function->is_strict() || std::ranges::none_of(arguments_, &Value::is_null);
   }

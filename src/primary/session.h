@@ -65,6 +65,11 @@ class Session final : public EngineSession {
     return transaction_.find_write(map, key) != nullptr;
   }
   void prefetch_rows(std::span<const RowKey> keys) override;
+  size_t get_row_lock_count() const override { return transaction_.row_locks.size(); }
+  void release_row_locks_after(size_t kept_count) override;
+  bool is_row_being_removed(MapId map, std::string_view key) override {
+    return loop_.rows.is_row_being_removed(transaction_, map, key);
+  }
   Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy, bool ignore_snapshot,
                                     RowLockMode mode) override;
   Status write_row(MapId map, std::string_view key, RowPointer row) override;

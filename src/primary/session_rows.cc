@@ -114,6 +114,12 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
                                                ignore_snapshot ? RowLockMode::kUpdate : mode);
 }
 
+void Session::release_row_locks_after(size_t kept_count) {
+  if (transaction_.row_locks.size() == kept_count) return;
+  loop_.rows.release_locks_after(transaction_, kept_count);
+  shared_.wait_graph.remove_edges_to(owner_.get_transaction());
+}
+
 Task<Result<RowPointer>> Session::resolve_concurrent_update(MapId map, std::string_view key, RowPointer newest_row,
                                                             RowLockMode mode) {
   if (!newest_row || mode == RowLockMode::kKeyShare) {

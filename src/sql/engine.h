@@ -184,6 +184,11 @@ class EngineSession {
   // Starts fetching rows that later calls will probably need. Callable outside a transaction too.
   virtual void prefetch_rows(std::span<const RowKey> keys) = 0;
 
+  virtual size_t get_row_lock_count() const { return 0; }
+  // Undoes the calls of lock_row() since get_row_lock_count() returned kept_count. Nothing has been written since.
+  virtual void release_row_locks_after(size_t /*kept_count*/) {}
+  // Whether another open transaction has deleted the row at key or given it another key.
+  virtual bool is_row_being_removed(MapId /*map*/, std::string_view /*key*/) { return false; }
   // Locks key, whether or not it has a row, until the transaction ends, and returns its newest committed row or the
   // transaction's own. A second call may raise the mode. A conflict under kFail is kLockNotAvailable. The SQL layer
   // rechecks its predicate on the result. A key of an index's map is only locked, and the result is null.

@@ -52,11 +52,14 @@ class SqlSession final : public BaseSession {
         if (depends_on_session(*statement)) SIDEDB_CO_TRY(co_await describe_statement(*statement));
       }
       SIDEDB_CO_TRY(check_statement_allowed(*statement));
-      if (!statement->plan || !may_race_with_ddl(*statement->plan)) co_return statement;
+      if (!statement->plan || !(may_race_with_ddl(*statement->plan) || lacks_transaction_snapshot()))
+        co_return statement;
       // The columns and parameter types that the client learns must be those after the DDL.
       const std::shared_ptr<const Plan> plan = statement->plan;
       SIDEDB_CO_TRY(co_await lock_tables(*plan));
-      if (plan->is_valid_for(*engine_->get_catalog())) co_return statement;
+      if (!plan->is_valid_for(*engine_->get_catalog())) continue;
+      if (lacks_transaction_snapshot()) state_.begin_statement();  // as in PostgreSQL, preparing takes it
+      co_return statement;
     }
   }
 
@@ -92,6 +95,11 @@ class SqlSession final : public BaseSession {
   }
 
  private:
+  bool lacks_transaction_snapshot() const {
+    return get_transaction_status() == TransactionStatus::kInTransaction &&
+           has_transaction_snapshot(state_.transaction.isolation_level) && !state_.transaction.snapshot_object_id;
+  }
+
   bool may_race_with_ddl(const Plan& plan) {
     return std::ranges::any_of(plan.table_references, [&](const TableReference& reference) {
       return engine_->may_have_strong_lock(reference.table->id);

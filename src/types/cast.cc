@@ -1,10 +1,11 @@
 #include "types/cast.h"
 
+#include <absl/strings/ascii.h>
+
 #include <cmath>
 
 #include "types/array.h"
 #include "types/object_reference.h"
-#include "types/text_format.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -146,21 +147,22 @@ Result<Value> convert_to_internal_char(int64_t integer) {
   return Value::make_string(std::string(integer == 0 ? 0 : 1, static_cast<char>(integer)));
 }
 
-Value convert_to_string(TypeId source, Value value, TimeZone time_zone) {
+Value convert_to_string(TypeId source, Value value, const TextOptions& options) {
   if (source == TypeId::kBoolean) return Value::make_string(value.get_boolean() ? "true" : "false");
   if (source == TypeId::kChar) return Value::make_string(std::string(strip_trailing_spaces(value.get_string())));
   if (is_string_type(source)) return value;
-  return Value::make_string(format_value(source, value, {time_zone}));
+  return Value::make_string(format_value(source, value, options));
 }
 
 // The types differ, and a cast between them exists.
-Result<Value> convert_value(TypeId source, TypeId target, Value value, TimeZone time_zone) {
+Result<Value> convert_value(TypeId source, TypeId target, Value value, const TextOptions& options) {
+  const TimeZone time_zone = options.time_zone;
   if (source == TypeId::kUnknown) return parse_text_value(target, value.get_string(), time_zone);
   if (target == TypeId::kName) {
-    const std::string text = format_value(source, value, {time_zone});
+    const std::string text = format_value(source, value, options);
     return parse_text_value(target, source == TypeId::kChar ? strip_trailing_spaces(text) : text);
   }
-  if (is_string_type(target)) return convert_to_string(source, std::move(value), time_zone);
+  if (is_string_type(target)) return convert_to_string(source, std::move(value), options);
   if (is_string_type(source)) return parse_text_value(target, value.get_string(), time_zone);
   if (is_number_type(source) && is_number_type(target)) return convert_number(source, target, value);
   if (is_array_type(source)) {
@@ -168,7 +170,7 @@ Result<Value> convert_value(TypeId source, TypeId target, Value value, TimeZone 
     const TypeId target_element = get_element_type(target);
     if (source_element == target_element) return value;
     return transform_array(source_element, target_element, value.get_string(), [&](Value element) {
-      return convert_value(source_element, target_element, std::move(element), time_zone);
+      return convert_value(source_element, target_element, std::move(element), options);
     });
   }
   if (is_oid_type(source) || is_oid_type(target)) return convert_oid(source, target, value);
@@ -183,7 +185,45 @@ Result<Value> convert_value(TypeId source, TypeId target, Value value, TimeZone 
   return convert_datetime(source, target, value.get_integer(), time_zone);
 }
 
+struct IntervalField {
+  int32_t mask = 0;
+  std::string_view unit;
+  Interval length;
+};
+
+// From the smallest to the largest. Seconds keep their fraction.
+constexpr IntervalField kIntervalFields[] = {{1 << 12, "second", {.microseconds = 1}},
+                                             {1 << 11, "minute", {.microseconds = 60'000'000}},
+                                             {1 << 10, "hour", {.microseconds = 3'600'000'000}},
+                                             {1 << 3, "day", {.days = 1}},
+                                             {1 << 1, "month", {.months = 1}},
+                                             {1 << 2, "year", {.months = 12}}};
+
+const IntervalField& find_last_field(int32_t modifier) {
+  for (const IntervalField& field : kIntervalFields) {
+    if ((modifier >> 16 & field.mask) != 0) return field;
+  }
+  return kIntervalFields[0];
+}
+
+Interval truncate_interval(Interval interval, const Interval& length) {
+  interval.microseconds -=
+      length.microseconds == 0 ? interval.microseconds : interval.microseconds % length.microseconds;
+  if (length.months == 0) return interval;
+  return {.months = interval.months - interval.months % length.months};
+}
+
 }  // namespace
+
+Result<Value> parse_interval_with_fields(std::string_view text, int32_t modifier) {
+  text = absl::StripAsciiWhitespace(text);
+  const std::string_view last_word = text.substr(text.rfind(' ') + 1);
+  const bool lacks_unit = last_word.find_first_not_of("+-.0123456789") == std::string_view::npos;
+  const std::string text_with_unit =
+      lacks_unit ? fmt::format("{} {}", text, find_last_field(modifier).unit) : std::string(text);
+  SIDEDB_ASSIGN(Value interval, parse_text_value(TypeId::kInterval, text_with_unit));
+  return apply_modifier({TypeId::kInterval, modifier}, std::move(interval), CastContext::kAssignment);
+}
 
 bool is_cast_allowed(TypeId source, TypeId target, CastContext context) {
   const std::optional<CastContext> minimum_context = find_minimum_context(source, target);
@@ -208,6 +248,8 @@ Result<Value> apply_modifier(SqlType type, Value value, CastContext context) {
                   value.get_numeric().fit_to_precision(get_numeric_precision(type), get_numeric_scale(type)));
     return Value::make_numeric(std::move(number));
   }
+  if (type.id == TypeId::kInterval)
+    return Value::make_interval(truncate_interval(value.get_interval(), find_last_field(type.modifier).length));
   if (!is_string_type(type.id)) {
     const SqlType element_type{get_element_type(type.id), type.modifier};
     if (!is_array_type(type.id)) return value;
@@ -219,7 +261,7 @@ Result<Value> apply_modifier(SqlType type, Value value, CastContext context) {
   return Value::make_string(std::string(fitted.text).append(fitted.padding_size, ' '));
 }
 
-Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext context, TimeZone time_zone) {
+Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext context, const TextOptions& options) {
   if (source != target.id) {
     if (!find_minimum_context(source, target.id)) {
       return make_error(ErrorCode::kCannotCoerce, "cannot cast type {} to {}", format_type_name(source),
@@ -227,12 +269,12 @@ Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext
     }
     if (value.is_null()) return value;
     // The cast may be that of a comparison, which PostgreSQL evaluates without one.
-    if (source == TypeId::kDate && is_timestamp_type(target.id) && context == CastContext::kImplicit &&
-        !convert_datetime(source, target.id, value.get_integer(), time_zone)) {
+    if (is_datetime_type(source) && is_timestamp_type(target.id) && context == CastContext::kImplicit &&
+        !convert_datetime(source, target.id, value.get_integer(), options.time_zone)) {
       return Error{ErrorCode::kFeatureNotSupported,
-                   "an implicit cast of a date beyond the range of timestamps is not supported"};
+                   "an implicit cast of a date or timestamp beyond the range of timestamps is not supported"};
     }
-    SIDEDB_ASSIGN(value, convert_value(source, target.id, std::move(value), time_zone));
+    SIDEDB_ASSIGN(value, convert_value(source, target.id, std::move(value), options));
   }
   return apply_modifier(target, std::move(value), context);
 }

@@ -1,7 +1,7 @@
 // Conversions between types, and type modifiers. NULL passes through all of them.
 #pragma once
 
-#include "types/value.h"
+#include "types/text_format.h"
 
 namespace sidedb {
 
@@ -22,6 +22,12 @@ struct FittedString {
 Result<FittedString> fit_string_to_length(SqlType type, std::string_view text, CastContext context);
 
 // Converts value and applies target.modifier. kCannotCoerce if not even an explicit cast exists.
-Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext context, TimeZone time_zone = {});
+Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext context,
+                         const TextOptions& options = {});
+
+// The modifier of an interval type, from the grammar's bit mask of its fields, such as HOUR TO MINUTE.
+constexpr int32_t make_interval_modifier(int32_t field_mask) { return field_mask << 16 | 0xffff; }
+// A final number without a unit counts the last field of modifier, and smaller fields are dropped.
+Result<Value> parse_interval_with_fields(std::string_view text, int32_t modifier);
 
 }  // namespace sidedb

@@ -302,3 +302,9 @@ def test_scans_see_the_default_of_an_added_column(cluster, primary):
             assert scan.execute(query).fetchall() == primary.execute(query).fetchall(), condition
     primary.execute("CREATE INDEX ON items (size)")
     check_index(cluster, primary, "size")
+
+
+def test_loaders_apply_a_cast_through_a_wider_integer(primary):
+    primary.execute("ALTER TABLE items ALTER category TYPE smallint")
+    primary.execute("ALTER TABLE items ALTER category TYPE boolean USING category::int::boolean")
+    assert primary.execute("SELECT category FROM items WHERE id < 2 ORDER BY id").fetchall() == [(False,), (True,)]

@@ -82,6 +82,10 @@ OVERSIZED_QUERIES = {
     "numeric digits": (lambda: "SELECT '1e999999999'::numeric", "22003"),
     "operators without white space": (lambda: "SELECT 1" + "+-" * 900_000 + "1", "54001"),
     "type name": (lambda: "SELECT ('numeric(' || repeat('1,', 900000) || '1)')::regtype", "54000"),
+    "argument bytes": (
+        lambda: f"SELECT ARRAY[{'x,' * 300}x] FROM (SELECT repeat('x', 1000000 + g) x FROM generate_series(1, 1) g) s",
+        "53200",
+    ),
     "window keys": (lambda: f"SELECT rank() OVER (PARTITION BY {', '.join(map(str, range(2000)))})", "54011"),
     "column count": (lambda: "SELECT " + "1," * 70_000 + "1", "54011"),
 }

@@ -6,3 +6,14 @@ SELECT i IN (16777216::real, 3::real), n IN (0.1::real, 3::real), i IN (16777216
 SELECT count(*) FROM operands WHERE $1 BETWEEN first_day AND last_time \bind '2024-01-01 12:00'
 SELECT count(*) FROM operands WHERE i > 0 AND '2024-01-01 12:00' BETWEEN first_day AND last_time
 SELECT DISTINCT pg_typeof(s)::text, pg_typeof(s::bigint)::text FROM operands
+
+-- Casts of floats to text follow extra_float_digits.
+SET extra_float_digits = 0
+SELECT (s / 7::float8)::text, (1 / 7::float8)::varchar, ARRAY[r / 3]::text[], 'x' || r / 7, ROW(r / 3)::text FROM operands
+SET extra_float_digits = 1
+SELECT (s / 7::float8)::text, (1 / 7::float8)::varchar, ARRAY[r / 3]::text[], 'x' || r / 7, ROW(r / 3)::text FROM operands
+
+-- Columns that have taken their interval fields from a literal
+CREATE TABLE durations AS SELECT interval '90' minute AS minutes, interval '1' day AS days, interval '1' year AS years
+INSERT INTO durations VALUES ('1 min 30 sec', '1 mon 2 days 3 hours', '14 mons 1 day'), ('5', '5', '5') RETURNING *
+UPDATE durations SET minutes = minutes / -7 RETURNING *

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -36,6 +37,8 @@ STATEMENT_PAIRS = [
         "DELETE FROM parents WHERE id = 1",
         "INSERT INTO parents VALUES (4, 10) ON CONFLICT (code) DO UPDATE SET size = 1",
     ),
+    ("DELETE FROM parents WHERE id = 1", "INSERT INTO parents VALUES (4, 10) ON CONFLICT DO NOTHING"),
+    ("UPDATE parents SET code = 11 WHERE id = 1", "INSERT INTO parents VALUES (4, 10) ON CONFLICT DO NOTHING"),
     ("UPDATE parents SET size = size + 1 WHERE id = 1", "UPDATE parents SET size = size + 1"),
     ("INSERT INTO children VALUES (1, 1, 10)", "INSERT INTO children VALUES (3, 1, 10)"),
     ("INSERT INTO children VALUES (1, 1, 10)", "UPDATE parents SET size = 1, code = code WHERE id = 1"),
@@ -50,6 +53,10 @@ STATEMENT_PAIRS = [
 CASES = [(level, pair) for level in LEVELS[:2] for pair in STATEMENT_PAIRS]
 # At higher levels, PostgreSQL's outcome depends on whether the second statement starts before the first commits.
 CASES.append((LEVELS[0], ("DELETE FROM children", "DELETE FROM parents WHERE id = 2")))
+CASES += [
+    (LEVELS[0], (statement, "INSERT INTO parts VALUES (1) ON CONFLICT DO NOTHING"))
+    for statement in ("DELETE FROM parts", "SELECT * FROM parts FOR UPDATE")
+]
 
 
 def read_tables(connection):
@@ -85,6 +92,37 @@ def test_overlapping_statements_match_postgres(cluster, postgres, level, pair):
             continue
         lock_timeout_ms = 10 if expected[0] else 30_000
         assert run_overlapping_statements(cluster.connect_primary, level, *statements, lock_timeout_ms) == expected
+
+
+@pytest.mark.parametrize("has_equal_keys", [True, False])
+def test_single_row_inserts_with_different_arbiters_do_not_deadlock(cluster, has_equal_keys):
+    clauses = [
+        "",
+        "ON CONFLICT DO NOTHING",
+        "ON CONFLICT (id) DO NOTHING",
+        "ON CONFLICT (b) DO NOTHING",
+        *["ON CONFLICT (b) DO UPDATE SET id = excluded.id"] * 2,
+    ]
+    row_count = 200
+    barrier = threading.Barrier(len(clauses), timeout=120)
+
+    def insert_rows(client_index, clause):
+        sqlstates = set()
+        with cluster.connect_primary() as session:
+            for value in range(row_count):
+                key = value * 10 + (0 if has_equal_keys else client_index)
+                barrier.wait()
+                sqlstates.add(
+                    run_simple_query(session, f"INSERT INTO pairs VALUES ({key}, {value}, {value}) {clause}").sqlstate
+                )
+        return sqlstates
+
+    with cluster.connect_primary() as connection, ThreadPoolExecutor(len(clauses)) as executor:
+        connection.execute(
+            "DROP TABLE IF EXISTS pairs; CREATE TABLE pairs (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE)"
+        )
+        assert set().union(*executor.map(insert_rows, range(len(clauses)), clauses)) <= {None, "23505"}
+        assert sorted(connection.execute("SELECT b FROM pairs")) == [(value,) for value in range(row_count)]
 
 
 def draw_statement(generator):

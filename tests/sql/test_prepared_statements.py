@@ -1,6 +1,7 @@
 """What prepared statements and portals keep. Every test also runs on PostgreSQL, which validates its expectations."""
 
 import pytest
+from psycopg import errors
 from support.sql_results import run_prepared_statement
 
 # More than the primary's event loops, each of which has its own statement cache.
@@ -42,3 +43,18 @@ def test_literals_take_the_current_column_types(connect, change):
     session.execute(change)
     session.execute("EXECUTE addition")
     assert session.execute("SELECT value FROM cells WHERE id = 3").fetchall() == [("007",)]
+
+
+def test_changed_result_error_names_the_routine_that_jdbc_recognizes(connect):
+    session = connect()
+    session.execute("PREPARE all_cells AS SELECT * FROM cells; ALTER TABLE cells ADD note text")
+    with pytest.raises(errors.FeatureNotSupported) as error:
+        session.execute("EXECUTE all_cells")
+    assert error.value.diag.source_function == "RevalidateCachedQuery"
+
+
+def test_preparing_takes_the_snapshot_of_a_repeatable_read_transaction(connect):
+    session = connect()
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; PREPARE total AS SELECT sum(value) FROM cells")
+    connect().execute("DELETE FROM cells")
+    assert session.execute("EXECUTE total").fetchone() == (30,)

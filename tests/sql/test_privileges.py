@@ -95,7 +95,23 @@ def test_other_forms_are_refused(cluster, statement):
         connection.execute(statement)
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SyntaxError, reason="the parser lacks these membership options")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "GRANT pg_monitor TO sidedb",
+        "GRANT SELECT ON pg_proc TO PUBLIC",
+        "ANALYZE pg_catalog.pg_class",
+        "SELECT has_table_privilege('pg_authid', 'SELECT')",
+        "SELECT has_function_privilege('pg_current_logfile()', 'EXECUTE')",
+    ],
+)
+def test_missing_builtin_objects_are_refused_as_unsupported(cluster, statement):
+    with cluster.connect_primary() as connection:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(statement)
+        assert connection.execute("SELECT to_regclass('pg_stat_statements')").fetchone() == (None,)
+
+
 @pytest.mark.parametrize("statement", ["GRANT a TO b WITH ADMIN TRUE", "REVOKE SET OPTION FOR a FROM b"])
 def test_newer_membership_options_are_refused(cluster, statement):
     with cluster.connect_primary() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):

@@ -46,10 +46,12 @@ Status RowCopier::cast_cells() {
     const SqlType source_type = copy_.source->columns[i].type;
     const Column& column = copy_.target->columns[i];
     if (source_type != column.type) {
+      // USING may have widened a smallint first, as in flag::int::boolean. That changes no value.
+      const TypeId cast_source = source_type.id == TypeId::kSmallint ? TypeId::kInteger : source_type.id;
       SIDEDB_ASSIGN(
           cast_values_[i],
-          cast_value(source_type.id, column.type, convert_cell_to_value(source_type, cells_[i]),
-                     copy_.is_explicit_cast ? CastContext::kExplicit : CastContext::kAssignment, *time_zone_));
+          cast_value(cast_source, column.type, convert_cell_to_value(source_type, cells_[i]),
+                     copy_.is_explicit_cast ? CastContext::kExplicit : CastContext::kAssignment, {*time_zone_}));
       cells_[i] = convert_value_to_cell(column.type, cast_values_[i], arena_);
     }
     if (column.is_not_null && is_null_cell(cells_[i])) return make_existing_null_error(*copy_.source, column);

@@ -195,6 +195,14 @@ void RowAccess::record_removal(TransactionState& transaction, MapState& map, std
   }
 }
 
+bool RowAccess::is_row_being_removed(const TransactionState& transaction, MapId map, std::string_view key) {
+  bool is_removed = false;
+  cache_.access_key(map, key)->lock.visit_holders([&](const RowLock::Holder& holder) {
+    is_removed |= holder.has_removed_row && holder.owner != transaction.owner;
+  });
+  return is_removed;
+}
+
 Task<Status> RowAccess::wait_for_row_lock(TransactionState& transaction, RowLockMode mode) {
   metrics_.lock_waits.add();
   LockOwner& owner = *transaction.owner;

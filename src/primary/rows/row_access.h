@@ -29,6 +29,8 @@ class RowAccess {
   void release_locks_after(TransactionState& transaction, size_t kept_count);
   // The same for all requests, at the end of the transaction.
   void release_locks(TransactionState& transaction);
+  // Whether record_removal() was called for key by another transaction that still holds its lock.
+  bool is_row_being_removed(const TransactionState& transaction, MapId map, std::string_view key);
 
  private:
   // The outcome of one critical section on an entry. At most one field is set.

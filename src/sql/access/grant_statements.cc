@@ -100,6 +100,8 @@ Result<NamedObject> resolve_granted_relation(const DdlContext& context, const Pg
   const CatalogPointer catalog = context.get_catalog();
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(written_name));
   const CatalogRelation relation = find_relation(*catalog, name, context.get_search_path());
+  if (!relation && name.name.starts_with("pg_"))
+    return make_unsupported_error(fmt::format("a privilege on system catalog \"{}\"", name));
   if (!relation) return context.make_missing_error(name);
   SIDEDB_TRY(check_relation_privileges(context.get_session(), relation, 0));
   if (relation.table) SIDEDB_TRY(check_relation_kind(relation, RelationKind::kTable));

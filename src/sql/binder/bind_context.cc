@@ -6,6 +6,7 @@
 #include "sql/binder/name_scope.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/system_relation.h"
+#include "types/array.h"
 #include "types/object_reference.h"
 #include "types/text_format.h"
 
@@ -25,6 +26,23 @@ bool is_relabeling_cast(TypeId source, SqlType target) {
   if (is_integer_type(source) && is_integer_type(target.id)) return get_type_size(source) <= get_type_size(target.id);
   return source == target.id || (source == TypeId::kVarchar && target.id == TypeId::kText) ||
          (source == TypeId::kText && target.id == TypeId::kVarchar);
+}
+
+bool is_regclass_literal(const Expression& literal) {
+  return literal.kind == ExpressionKind::kConstant && !literal.constant.is_null() &&
+         (literal.type.id == TypeId::kRegclass || get_element_type(literal.type.id) == TypeId::kRegclass);
+}
+
+// Replaces each name in literal for which find_oid returns an OID.
+Result<Value> replace_regclass_names(const Expression& literal,
+                                     absl::FunctionRef<std::optional<uint32_t>(const QualifiedName&)> find_oid) {
+  const auto replace_name = [&](const Value& reference) -> Result<Value> {
+    const Result<QualifiedName> name = parse_qualified_name(get_object_reference(reference).name);
+    const std::optional<uint32_t> oid = name ? find_oid(*name) : std::nullopt;
+    return oid ? make_object_reference({*oid}) : reference;
+  };
+  if (literal.type.id == TypeId::kRegclass) return replace_name(literal.constant);
+  return transform_array(TypeId::kRegclass, TypeId::kRegclass, literal.constant.get_string(), replace_name);
 }
 
 }  // namespace
@@ -167,6 +185,14 @@ Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, Ty
 Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expression, SqlType target,
                                                          CastContext cast_context) {
   if (expression->type.id == TypeId::kUnknown) {
+    if (target.id == TypeId::kInterval && target.modifier >= 0) {  // the fields decide how a literal is read
+      if (expression->kind == ExpressionKind::kParameter && options_.has_extracted_literals)
+        return make_unsupported_error("a parameter in place of an interval literal with fields");
+      if (!expression->constant.is_null()) {
+        SIDEDB_ASSIGN(Value interval, parse_interval_with_fields(expression->constant.get_string(), target.modifier));
+        return make_constant(target, std::move(interval));
+      }
+    }
     SIDEDB_ASSIGN(expression, assign_type(*expression, target.id));
   }
   const TypeId source = expression->type.id;
@@ -192,11 +218,16 @@ Result<ExpressionPointer> BindContext::resolve_object_reference(ExpressionPointe
   if (!is_object_reference_type(type) && !is_object_reference_type(get_element_type(type))) return expression;
   const std::deque<Function>* lookup = options_.functions->find_overloads(kResolveObjectFunction);
   if (lookup == nullptr) return make_unsupported_error(fmt::format("type {} in this context", format_type_name(type)));
-  if (const std::optional<QualifiedName> name = view_ != nullptr ? find_regclass_name(*expression) : std::nullopt) {
-    for (const ViewRelation& relation : view_->relations) {
-      if (*name != QualifiedName{relation.written_schema_name, relation.written_name}) continue;
-      expression = make_constant({type}, make_object_reference({compute_oid(relation.object_id)}));
-    }
+  if (view_ != nullptr && is_regclass_literal(*expression)) {
+    const auto find_oid = [&](const QualifiedName& name) -> std::optional<uint32_t> {
+      for (const ViewRelation& relation : view_->relations) {
+        if (name == QualifiedName{relation.written_schema_name, relation.written_name})
+          return compute_oid(relation.object_id);
+      }
+      return std::nullopt;
+    };
+    SIDEDB_ASSIGN(Value value, replace_regclass_names(*expression, find_oid));
+    expression = make_constant({type}, std::move(value));
   }
   ExpressionPointer call = make_call(lookup->front(), {expression});
   if (expression->kind == ExpressionKind::kConstant) plan_.constant_checks.push_back(call);
@@ -239,11 +270,14 @@ Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& 
   return make_unsupported_error(fmt::format("the row type of \"{}\"", name));
 }
 
-std::optional<QualifiedName> find_regclass_name(const Expression& literal) {
-  if (literal.kind != ExpressionKind::kConstant || literal.type.id != TypeId::kRegclass || literal.constant.is_null())
+std::vector<QualifiedName> list_regclass_names(const Expression& literal) {
+  std::vector<QualifiedName> names;
+  if (!is_regclass_literal(literal)) return names;
+  std::ignore = replace_regclass_names(literal, [&](const QualifiedName& name) -> std::optional<uint32_t> {
+    names.push_back(name);
     return std::nullopt;
-  const Result<QualifiedName> name = parse_qualified_name(get_object_reference(literal.constant).name);
-  return name ? std::optional(*name) : std::nullopt;
+  });
+  return names;
 }
 
 Result<size_t> resolve_column_name(const Table& table, std::string_view name) {

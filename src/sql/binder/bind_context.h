@@ -112,8 +112,8 @@ Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& 
 
 // The index in Table::columns, or kUndefinedColumn.
 Result<size_t> resolve_column_name(const Table& table, std::string_view name);
-// The relation name in a regclass literal that has yet to be looked up.
-std::optional<QualifiedName> find_regclass_name(const Expression& literal);
+// The relation names in a regclass or regclass[] literal that have yet to be looked up.
+std::vector<QualifiedName> list_regclass_names(const Expression& literal);
 
 std::vector<TypeId> list_expression_types(std::span<const ExpressionPointer> expressions);
 

@@ -1,6 +1,7 @@
 #include "sql/binder/expression_binder.h"
 
 #include <algorithm>
+#include <bit>
 
 #include <absl/strings/numbers.h>
 #include "sql/functions/record_functions.h"
@@ -35,10 +36,6 @@ constexpr ValueFunction kValueFunctions[] = {
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA, "current_schema", TypeId::kName},
 };
 
-// The type modifiers of INTERVAL '1' YEAR and the like.
-constexpr std::pair<int32_t, std::string_view> kIntervalFields[] = {
-    {1 << 2, "year"}, {1 << 1, "month"}, {1 << 3, "day"}, {1 << 10, "hour"}, {1 << 11, "minute"}, {1 << 12, "second"}};
-
 // Interval types have no fields, except in a literal such as INTERVAL '90' DAY. Returns null for any other cast.
 Result<ExpressionPointer> bind_interval_literal(const PgQuery__TypeCast& cast) {
   const PgQuery__TypeName& type = *cast.type_name;
@@ -48,15 +45,14 @@ Result<ExpressionPointer> bind_interval_literal(const PgQuery__TypeCast& cast) {
   const Result<std::string> modifier = get_constant_text(*type.typmods[0]);
   const Result<std::string> literal = get_constant_text(*cast.arg);
   int32_t count = 0;
+  int32_t field_mask = 0;
   if (!modifier || !literal || cast.arg->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL ||
-      !absl::SimpleAtoi(*literal, &count))
+      !absl::SimpleAtoi(*literal, &count) || !absl::SimpleAtoi(*modifier, &field_mask) ||
+      !std::has_single_bit(static_cast<uint16_t>(field_mask)))
     return nullptr;
-  for (const auto& [mask, unit] : kIntervalFields) {
-    if (*modifier != std::to_string(mask)) continue;
-    SIDEDB_ASSIGN(Value interval, parse_text_value(TypeId::kInterval, fmt::format("{} {}", count, unit)));
-    return make_constant({TypeId::kInterval, mask << 16 | 0xffff}, std::move(interval));
-  }
-  return nullptr;
+  const SqlType result_type{TypeId::kInterval, make_interval_modifier(field_mask)};
+  SIDEDB_ASSIGN(Value interval, parse_interval_with_fields(*literal, result_type.modifier));
+  return make_constant(result_type, std::move(interval));
 }
 
 Result<ExpressionPointer> bind_constant(const ParseNode& node) {

@@ -231,6 +231,8 @@ class InsertBinder {
       return Error{ErrorCode::kSyntaxError,
                    "ON CONFLICT DO UPDATE requires inference specification or constraint name"};
     }
+    if (target_.name == "excluded")
+      return make_unsupported_error("ON CONFLICT DO UPDATE on a table named \"excluded\" without another alias");
     TableReference& excluded = context_.add_table_reference(target_.table, "excluded");
     RelationNames names = list_table_names(target_);
     SIDEDB_TRY(names.append_names(list_table_names(excluded)));

@@ -9,10 +9,14 @@ namespace {
 
 class LockingBinder {
  public:
-  // Without selected_sources, it locks every table.
+  // Without selected_sources, it locks every table. If query is part of view, that view's owner needs the privileges.
   LockingBinder(BindContext& context, QueryBlock& query, RowLockRequest request,
-                std::vector<const RowSource*> selected_sources)
-      : context_(context), query_(query), request_(request), selected_sources_(std::move(selected_sources)) {}
+                std::vector<const RowSource*> selected_sources, ObjectId view = {})
+      : context_(context),
+        query_(query),
+        request_(request),
+        selected_sources_(std::move(selected_sources)),
+        view_(view) {}
 
   Status lock_query() {
     if (!query_.is_row_by_row() || query_.distinct_keys) {
@@ -43,7 +47,12 @@ class LockingBinder {
     if (subquery != nullptr) {
       RowLockRequest inherited = request_;
       inherited.is_inherited = true;
-      SIDEDB_TRY(LockingBinder(context_, *subquery->query, inherited, {}).lock_query());
+      const ObjectId inner_view = subquery->view != nullptr ? subquery->view->id : view_;
+      if (subquery->view != nullptr) {
+        context_.get_plan().add_privilege_requirement(
+            {describe_object(find_relation(context_.get_catalog(), inner_view)), kUpdatePrivilege, view_});
+      }
+      SIDEDB_TRY(LockingBinder(context_, *subquery->query, inherited, {}, inner_view).lock_query());
       if (!subquery->query->is_volatile) return Ok{};  // it has no table
     }
     if (is_nullable) return make_unsupported_error("FOR UPDATE of the nullable side of an outer join");
@@ -58,7 +67,7 @@ class LockingBinder {
 
   Status lock_table(TableReference& reference) {
     reference.lock_mode = TableLockMode::kRowShare;
-    context_.get_plan().add_privilege_requirement({describe_object(*reference.table), kUpdatePrivilege});
+    context_.get_plan().add_privilege_requirement({describe_object(*reference.table), kUpdatePrivilege, view_});
     query_.is_volatile = true;
     std::string_view& writing_command = context_.get_plan().writing_command;
     if (writing_command.empty()) writing_command = "SELECT FOR UPDATE";
@@ -78,6 +87,7 @@ class LockingBinder {
   QueryBlock& query_;
   RowLockRequest request_;
   std::vector<const RowSource*> selected_sources_;
+  ObjectId view_;
 };
 
 }  // namespace

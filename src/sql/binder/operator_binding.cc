@@ -223,18 +223,19 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
   return expression;
 }
 
-// A constant name is resolved now, and any other at execution.
+// A constant name is resolved now, and any other at execution. So is one of type text in a default, as in PostgreSQL.
 Result<ExpressionPointer> ExpressionBinder::bind_sequence_argument(const ParseNode& node) {
   const bool is_regclass_cast = node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST &&
                                 get_string(*SIDEDB_NODE_LIST(*node.type_cast->type_name, names).back()) == "regclass";
   SIDEDB_ASSIGN(ExpressionPointer name, bind_expression(is_regclass_cast ? *node.type_cast->arg : node));
+  const bool is_late_bound = name->type.id != TypeId::kUnknown && scope_.clause_name == "DEFAULT";
   if (const TypeId type = name->type.id; is_integer_type(type) || type == TypeId::kOid || type == TypeId::kRegclass) {
     SIDEDB_ASSIGN(name, context_.coerce_expression(name, {TypeId::kRegclass}));
     SIDEDB_ASSIGN(name, context_.coerce_expression(name, {TypeId::kText}, CastContext::kExplicit));
   }
   SIDEDB_ASSIGN(ExpressionPointer lookup, make_resolved_call(kSequenceIdFunction, {name}, CallSyntax::kFunction));
   name = lookup->arguments[0];
-  if (name->kind != ExpressionKind::kConstant || name->constant.is_null()) return lookup;
+  if (is_late_bound || name->kind != ExpressionKind::kConstant || name->constant.is_null()) return lookup;
   SIDEDB_ASSIGN(const Sequence* sequence,
                 resolve_sequence_name(context_.get_catalog(), name->constant.get_string(), context_.get_search_path()));
   return context_.bind_sequence(*sequence);

@@ -43,11 +43,18 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
     const auto definition = std::ranges::find(owner->with_queries, name.name, &WithQuery::name);
     if (definition != owner->with_queries.end()) return bind_with_query_reference(context, scope, *owner, *definition);
   }
+  const View* view = scope.get_root().view;
+  const auto has_name = [&](const ViewRelation& used) {
+    return name == QualifiedName{used.written_schema_name, used.written_name};
+  };
+  if (view != nullptr && std::ranges::any_of(view->relations, has_name)) return FromItem();
   const SystemRelation* relation = find_system_relation(context.get_catalog(), name, context.get_search_path());
   if (relation == nullptr) return FromItem();
   if (scope.get_root().relation_uses != nullptr && find_system_relation(context.get_catalog(), name, {}) != relation) {
     return make_unsupported_error(fmt::format("an unqualified relation of {} in a view", relation->schema_name));
   }
+  if (name.schema_name.empty() && std::ranges::count(context.get_search_path(), relation->schema_name) > 0)
+    context.get_plan().add_shadowing_names({std::string(relation->schema_name), name.name}, context.get_search_path());
   context.get_plan().must_run_to_completion = true;
   if (!relation->view_query.empty()) return bind_view_query(context, relation->view_query, nullptr);
   return make_from_item(context, SystemSource{relation}, relation->columns);
@@ -72,7 +79,7 @@ Result<FromItem> bind_view_query(BindContext& context, std::string_view text, co
   const auto view_scope = context.enter_view(view);
   SIDEDB_ASSIGN(const QueryBlockPointer query,
                 bind_query(context, {.view = view}, *tree->get_statement(0).select_stmt));
-  return make_from_item(context, SubquerySource{query}, list_result_columns(*query));
+  return make_from_item(context, SubquerySource{query, view}, list_result_columns(*query));
 }
 
 Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, const PgQuery__RangeVar& relation) {

@@ -73,15 +73,9 @@ Task<Result<KeyedRow>> TableConstraints::find_conflicting_row(ExecutionContext& 
   const MaintainedIndex& index = indexes_[index_position];
   SIDEDB_CO_ASSIGN(const IndexValue value, compute_index_value(index, row));
   if (!value.must_be_unique) co_return KeyedRow{};
-  // Writers lock a row before its values, so the value is locked only if it seems to have no row.
-  for (bool is_value_locked = false;;) {
+  while (true) {
     SIDEDB_CO_ASSIGN(KeyedRow existing, co_await find_row_with_value(context, index, value.prefix));
-    if (existing.row ? !locks_row : std::exchange(is_value_locked, true)) co_return existing;
-    if (!existing.row) {
-      SIDEDB_CO_TRY(co_await lock_row_with_timeout(*context.session, index.definition->id, value.prefix,
-                                                   RowLockMode::kUpdate, true));
-      continue;
-    }
+    if (!existing.row || !locks_row) co_return existing;
     SIDEDB_CO_ASSIGN(existing.row, co_await lock_row_with_timeout(*context.session, get_table().id, existing.key,
                                                                   RowLockMode::kNoKeyUpdate, true));
     SIDEDB_CO_ASSIGN(const IndexValue locked_value, compute_index_value(index, existing.row));

@@ -27,7 +27,7 @@ class TableConstraints {
   Task<Status> prepare_write(ExecutionContext& context, const KeyedRow& old_row, const KeyedRow& new_row,
                              std::span<const size_t> verified_indexes = {}) const;
   // For ON CONFLICT: the row that has the values of row in a unique index, locked if locks_row is set. If there is
-  // none, the result's row is null, and no other transaction can write those values before this one ends.
+  // none, the result's row is null.
   Task<Result<KeyedRow>> find_conflicting_row(ExecutionContext& context, size_t index_position, const RowPointer& row,
                                               bool locks_row) const;
 

@@ -79,11 +79,14 @@ bool has_common_column(std::span<const ColumnId> columns, std::span<const Column
 }
 
 // As in PostgreSQL, the literals and conversions of the column's checks keep the types that they have in original.
-Status fix_check_types(const DdlContext& context, const Table& original, ColumnId column, Table& table) {
+// Under a widening change, a check that cannot be printed that way keeps its text.
+Status fix_check_types(const DdlContext& context, const Table& original, ColumnId column, bool is_widened,
+                       Table& table) {
   for (size_t i = 0; i < table.checks.size(); ++i) {
     CheckConstraint& check = table.checks[i];
     if (std::ranges::count(check.columns, column) == 0) continue;
     Result<std::string> text = normalize_check(SystemCatalog(context.get_session()), original, original.checks[i]);
+    if (!text && is_widened) continue;
     if (!text) {
       Error error = make_unsupported_error(fmt::format("this type change under check constraint \"{}\"", check.name));
       error.hint = "Drop the constraint, and add it again afterwards.";
@@ -128,8 +131,8 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   Table new_table = *expressions.get_reference().table;
   Column& new_column = new_table.columns[new_table.get_column_index(column.id)];
   SIDEDB_CO_TRY(set_column_type(context, new_column, definition));
-  if (column.type.id != new_column.type.id && !is_widening(column.type, new_column.type))
-    SIDEDB_CO_TRY(fix_check_types(context, original, column.id, new_table));
+  if (column.type.id != new_column.type.id)
+    SIDEDB_CO_TRY(fix_check_types(context, original, column.id, is_widening(column.type, new_column.type), new_table));
   ColumnConversion conversion{column.id, &expressions};
   SIDEDB_CO_ASSIGN(conversion.value, bind_conversion(context, expressions, new_column, definition.raw_default));
   SIDEDB_CO_ASSIGN(new_column.default_value, convert_default(context, column, new_column));
@@ -150,7 +153,10 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   const bool is_cast_of_column = source.kind == ExpressionKind::kSlot && source.index == 0;
   const bool keeps_values = is_cast_of_column && is_widening(column.type, new_column.type) &&
                             is_widening(column.type, conversion.value->type);
-  if (is_cast_of_column && conversion.value->type == new_column.type) {
+  // Loaders print floats exactly.
+  const bool rounds_floats = depends_on_float_digits(*conversion.value) &&
+                             context.get_session().connection.get_settings().get_text_options().extra_float_digits <= 0;
+  if (is_cast_of_column && conversion.value->type == new_column.type && !rounds_floats) {
     conversion.loader_cast = conversion.value->cast_context;
   }
   if (keeps_values) {
@@ -172,6 +178,8 @@ Task<Status> change_column_types(DdlContext& context, ObjectId table,
     const std::shared_ptr<const Table> current = context.get_table(table);
     SIDEDB_CO_ASSIGN(const size_t column_index, resolve_column_name(*current, command->name));
     const Column& column = current->columns[column_index];
+    if (std::ranges::count(changed_columns, column.id) > 0)
+      co_return make_error(ErrorCode::kFeatureNotSupported, "cannot alter type of column \"{}\" twice", column.name);
     SIDEDB_CO_ASSIGN(const bool is_rewritten,
                      co_await change_column_type(context, *original, column, *command->def->column_def));
     changed_columns.push_back(column.id);

@@ -8,6 +8,7 @@
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/storage_hints.h"
 #include "sql/parser/expression_text.h"
+#include "sql/system/object_lookup.h"
 
 namespace sidedb {
 namespace {
@@ -166,6 +167,12 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
       const auto stored_value,
       bind_column_default(stored_binding, {.name = column.name, .type = column.type, .default_value = result}));
   SIDEDB_TRY(check_independent_of_time_zone(*value, *stored_value));
+  // A regclass literal keeps its relation through renames. The table that is being created has no OID yet.
+  const auto replace_name_by_oid = [&](std::string_view name) -> Result<std::string> {
+    const Result<uint32_t> oid = resolve_object_name(SystemCatalog(context.get_session()), TypeId::kRegclass, name);
+    return oid ? std::to_string(*oid) : std::string(name);
+  };
+  SIDEDB_ASSIGN(result.expression, map_regclass_names(result.expression, replace_name_by_oid));
   return result;
 }
 

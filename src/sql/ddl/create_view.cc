@@ -43,15 +43,18 @@ void add_relation(View& view, const RelationUse& use) {
 
 // As in PostgreSQL, a regclass literal keeps denoting the relation that it names now.
 Status add_regclass_relations(const DdlContext& context, const Plan& plan, View& view) {
+  std::vector<QualifiedName> names;
   for (const ExpressionPointer& call : plan.constant_checks) {
-    if (call->function == nullptr || call->function->name != kResolveObjectFunction) continue;
-    const std::optional<QualifiedName> name = find_regclass_name(*call->arguments[0]);
-    if (!name || find_system_relation(*context.get_catalog(), *name, context.get_search_path()) != nullptr) continue;
+    if (call->function != nullptr && call->function->name == kResolveObjectFunction)
+      std::ranges::move(list_regclass_names(*call->arguments[0]), std::back_inserter(names));
+  }
+  for (const QualifiedName& name : names) {
+    if (find_system_relation(*context.get_catalog(), name, context.get_search_path()) != nullptr) continue;
     SIDEDB_ASSIGN(const CatalogRelation relation,
-                  resolve_relation(*context.get_catalog(), *name, context.get_search_path()));
+                  resolve_relation(*context.get_catalog(), name, context.get_search_path()));
     if (relation.kind != RelationKind::kTable && !relation.view)
       return make_unsupported_error("a regclass literal for an index or a sequence in a view");
-    add_relation(view, {*name, relation});
+    add_relation(view, {name, relation});
   }
   return Ok{};
 }

@@ -22,6 +22,8 @@ constexpr size_t kMaximumGeneratedNameBytes = 63;
 void remove_last_character(std::string_view& text) { text = get_character_prefix(text, count_characters(text) - 1); }
 
 Error make_missing_schema_error(std::string_view name) {
+  if (name == "pg_catalog" || name == "pg_toast" || name == "information_schema")
+    return make_unsupported_error(fmt::format("this command on system schema \"{}\"", name));
   return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
 }
 

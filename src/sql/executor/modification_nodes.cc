@@ -34,23 +34,13 @@ class RowInserter {
     KeyedRow proposed;
     SIDEDB_CO_ASSIGN(proposed.row, co_await writer_.build_row(column_values));
     SIDEDB_CO_ASSIGN(proposed.key, writer_.compute_primary_key(*proposed.row));
-    for (const size_t index_position : conflict_clause_.arbiter_indexes) {
-      SIDEDB_CO_ASSIGN(KeyedRow existing,
-                       co_await writer_.get_constraints()->find_conflicting_row(
-                           context_, index_position, proposed.row, conflict_clause_.action == ConflictAction::kUpdate));
+    if (conflict_clause_.action == ConflictAction::kFail) {
+      SIDEDB_CO_ASSIGN(const RowPointer existing_row, co_await writer_.lock_new_key(proposed.key));
+      if (existing_row) co_return writer_.make_duplicate_key_error(*proposed.row);
+    } else {
+      initial_lock_count_ = context_.get_engine().get_row_lock_count();
+      SIDEDB_CO_ASSIGN(KeyedRow existing, co_await find_conflict_or_lock_keys(proposed));
       if (existing.row) co_return co_await resolve_conflict(std::move(proposed), std::move(existing));
-    }
-    if (conflict_clause_.action == ConflictAction::kDoNothing && conflict_clause_.is_primary_key_arbiter &&
-        !keeps_snapshot()) {
-      // A visible row is skipped without being locked.
-      SIDEDB_CO_ASSIGN(const RowPointer row, co_await context_.get_engine().read_row(target_.table->id, proposed.key));
-      if (row) co_return KeyedRow{};
-    }
-    SIDEDB_CO_ASSIGN(RowPointer existing_row, co_await writer_.lock_new_key(proposed.key));
-    if (existing_row) {
-      if (!conflict_clause_.is_primary_key_arbiter) co_return writer_.make_duplicate_key_error(*proposed.row);
-      KeyedRow existing{proposed.key, std::move(existing_row)};
-      co_return co_await resolve_conflict(std::move(proposed), std::move(existing));
     }
     if (writer_.get_constraints() != nullptr) SIDEDB_CO_TRY(co_await check_constraints(proposed));
     if (context_.original_rows != nullptr)
@@ -77,10 +67,61 @@ class RowInserter {
 
   bool keeps_snapshot() const { return has_transaction_snapshot(context_.session->transaction.isolation_level); }
 
+  void release_new_locks() { context_.get_engine().release_row_locks_after(initial_lock_count_); }
+
+  // The row that conflicts with proposed in an arbiter. If there is none, the result's row is null, and the primary key
+  // and the arbiters' values are locked. Like every writer, it locks a row before any unique value, and the values in
+  // the order of the indexes. So it gives them up before it turns to a row that has appeared meanwhile.
+  Task<Result<KeyedRow>> find_conflict_or_lock_keys(const KeyedRow& proposed) {
+    const std::vector<size_t>& arbiters = conflict_clause_.arbiter_indexes;
+    for (;; release_new_locks()) {
+      SIDEDB_CO_ASSIGN(KeyedRow existing, co_await find_committed_conflict(proposed));
+      if (existing.row) co_return existing;
+      SIDEDB_CO_ASSIGN(RowPointer row_at_key, co_await writer_.lock_new_key(proposed.key));
+      if (row_at_key && conflict_clause_.is_primary_key_arbiter) co_return KeyedRow{proposed.key, row_at_key};
+      for (size_t i = 0; !arbiters.empty() && i <= arbiters.back() && !existing.row; ++i) {
+        SIDEDB_CO_TRY(co_await writer_.get_constraints()->lock_unique_value(context_, i, proposed.row));
+        if (std::ranges::count(arbiters, i) == 0) continue;
+        SIDEDB_CO_ASSIGN(existing, co_await find_index_conflict(i, proposed, false));
+      }
+      if (existing.row) continue;
+      if (row_at_key) co_return writer_.make_duplicate_key_error(*proposed.row);
+      co_return KeyedRow{};
+    }
+  }
+
+  // DO UPDATE locks the conflicting row. DO NOTHING waits only for a transaction that is removing the row or its value.
+  // Without a conflict, no new lock is held afterwards.
+  Task<Result<KeyedRow>> find_committed_conflict(const KeyedRow& proposed) {
+    const bool is_update = conflict_clause_.action == ConflictAction::kUpdate;
+    for (const size_t index_position : conflict_clause_.arbiter_indexes) {
+      SIDEDB_CO_ASSIGN(KeyedRow existing, co_await find_index_conflict(index_position, proposed, is_update));
+      if (existing.row && !is_update) {
+        SIDEDB_CO_TRY(co_await writer_.get_constraints()->lock_unique_value(context_, index_position, proposed.row));
+        SIDEDB_CO_ASSIGN(existing, co_await find_index_conflict(index_position, proposed, false));
+      }
+      if (!existing.row || !is_update) release_new_locks();
+      if (existing.row) co_return existing;
+    }
+    EngineSession& engine = context_.get_engine();
+    if (is_update || !conflict_clause_.is_primary_key_arbiter || keeps_snapshot() ||
+        engine.is_row_being_removed(target_.table->id, proposed.key))
+      co_return KeyedRow{};
+    SIDEDB_CO_ASSIGN(RowPointer row, co_await engine.read_latest_row(target_.table->id, proposed.key));
+    co_return KeyedRow{proposed.key, std::move(row)};
+  }
+
+  Task<Result<KeyedRow>> find_index_conflict(size_t index_position, const KeyedRow& proposed, bool locks_row) {
+    return writer_.get_constraints()->find_conflicting_row(context_, index_position, proposed.row, locks_row);
+  }
+
   Task<Result<KeyedRow>> resolve_conflict(KeyedRow proposed, KeyedRow existing) {
     // A conflict with a version after the snapshot is a serialization failure.
     if (keeps_snapshot()) SIDEDB_CO_TRY(co_await writer_.lock_key(existing.key, false));
-    if (conflict_clause_.action == ConflictAction::kDoNothing) co_return KeyedRow{};
+    if (conflict_clause_.action == ConflictAction::kDoNothing) {
+      release_new_locks();
+      co_return KeyedRow{};
+    }
     const OriginalRows* original_rows = context_.original_rows;
     const bool is_written_here = written_keys_.contains(existing.key);
     if (is_written_here ||
@@ -111,6 +152,7 @@ class RowInserter {
   ExecutionContext& context_;
   TableWriter writer_;
   absl::flat_hash_set<std::string> written_keys_;
+  size_t initial_lock_count_ = 0;  // of the transaction, before the current row
   size_t checked_row_count_ = 0;
   std::unique_ptr<UniqueCheckBatch> unique_checks_;
 };

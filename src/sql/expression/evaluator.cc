@@ -60,7 +60,7 @@ class NodeState {
   Result<Value> compute_result() {
     if (node_.kind == ExpressionKind::kCast) {
       return cast_value(node_.arguments[0]->type.id, node_.type, std::move(operands_[0]), node_.cast_context,
-                        context_.get_time_zone());
+                        context_.get_text_options());
     }
     if (node_.function == nullptr) return std::move(result_);
     if (node_.kind != ExpressionKind::kCall) return compare_with_elements(node_, operands_[0], operands_[1], context_);

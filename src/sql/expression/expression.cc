@@ -43,12 +43,20 @@ class CountedExpression : public Expression {
 
 }  // namespace
 
+bool depends_on_float_digits(const Expression& expression) {
+  if (expression.kind != ExpressionKind::kCast) return false;
+  const TypeId source = expression.arguments[0]->type.id;
+  const TypeId target = expression.type.id;
+  return (is_float_type(source) || is_float_type(get_element_type(source))) &&
+         (is_string_type(target) || is_string_type(get_element_type(target)));
+}
+
 Volatility get_own_volatility(const Expression& expression) {
   if (expression.function != nullptr) return expression.function->get_volatility();
   const bool depends_on_time_zone =
       expression.kind == ExpressionKind::kCast &&
       has_time_zone(expression.type.id) != has_time_zone(expression.arguments[0]->type.id);
-  return depends_on_time_zone ? Volatility::kStable : Volatility::kImmutable;
+  return depends_on_time_zone || depends_on_float_digits(expression) ? Volatility::kStable : Volatility::kImmutable;
 }
 
 bool is_operation_on_constants(const Expression& expression) {

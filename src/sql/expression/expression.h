@@ -56,6 +56,8 @@ struct Expression {
 
 constexpr size_t kMaximumExpressionNodes = 4'000'000;
 
+// True for a cast of floats to text, which extra_float_digits changes.
+bool depends_on_float_digits(const Expression& expression);
 // Of the node alone, without its arguments.
 Volatility get_own_volatility(const Expression& expression);
 // True for an immutable node whose arguments are all constants or parameters.

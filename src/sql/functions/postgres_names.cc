@@ -242,7 +242,9 @@ bool is_postgres_function_or_operator(std::string_view name) {
   constexpr std::string_view kNewerKeywords[] = {"json",           "json_array", "json_arrayagg",
                                                  "json_exists",    "json_query", "json_scalar",
                                                  "json_serialize", "json_value", "merge_action"};
-  return name.starts_with("pg_") || kNameSet.contains(name) || std::ranges::count(kNewerKeywords, name) != 0;
+  const bool is_internal = name.ends_with("_typanalyze") || name.ends_with("_subscript_handler");
+  return is_internal || name.starts_with("pg_") || kNameSet.contains(name) ||
+         std::ranges::count(kNewerKeywords, name) != 0;
 }
 
 }  // namespace sidedb

@@ -16,7 +16,7 @@ Result<Value> quote_as_identifier(const FunctionCall& call) {
 
 Result<Value> quote_as_literal(const FunctionCall& call) {
   SIDEDB_ASSIGN(const Value text, cast_value(call.get_argument_type(0), {kText}, call.arguments[0],
-                                             CastContext::kExplicit, call.context.get_time_zone()));
+                                             CastContext::kExplicit, call.context.get_text_options()));
   return make_checked_string(text.is_null() ? "NULL" : quote_literal(text.get_string()));
 }
 

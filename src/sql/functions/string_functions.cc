@@ -55,7 +55,7 @@ Result<Value> concatenate_operands(const FunctionCall& call) {
   std::string result;
   for (size_t i = 0; i < call.arguments.size(); ++i) {
     SIDEDB_ASSIGN(const Value operand, cast_value(call.get_argument_type(i), call.expression.type, call.arguments[i],
-                                                  CastContext::kExplicit, call.context.get_time_zone()));
+                                                  CastContext::kExplicit, call.context.get_text_options()));
     result += operand.get_string();
   }
   SIDEDB_TRY(check_result_size(result.size()));

@@ -146,16 +146,26 @@ Status map_string(PgQuery__String& string, NameMapper map_name) {
   return Ok{};
 }
 
-// Null unless node is a call of a sequence function with a literal name.
+PgQuery__String* find_string_literal(const ParseNode& node) {
+  const bool is_string =
+      node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
+  return is_string ? node.a_const->sval : nullptr;
+}
+
+PgQuery__String* find_regclass_literal(const ParseNode& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) return nullptr;
+  const PgQuery__TypeName& type = *node.type_cast->type_name;
+  const bool is_regclass = get_string(*SIDEDB_NODE_LIST(type, names).back()) == "regclass" && type.n_array_bounds == 0;
+  return is_regclass ? find_string_literal(*node.type_cast->arg) : nullptr;
+}
+
+// Null unless node is a call of a sequence function with an untyped or regclass literal.
 PgQuery__String* find_sequence_literal(const ParseNode& node) {
   if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL || node.func_call->n_args == 0) return nullptr;
   const std::string_view name = get_string(*SIDEDB_NODE_LIST(*node.func_call, funcname).back());
   if (name != "nextval" && name != "currval" && name != "setval") return nullptr;
-  const ParseNode* argument = node.func_call->args[0];
-  while (argument->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) argument = argument->type_cast->arg;
-  const bool is_string = argument->node_case == PG_QUERY__NODE__NODE_A_CONST &&
-                         argument->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
-  return is_string ? argument->a_const->sval : nullptr;
+  PgQuery__String* const untyped_literal = find_string_literal(*node.func_call->args[0]);
+  return untyped_literal != nullptr ? untyped_literal : find_regclass_literal(*node.func_call->args[0]);
 }
 
 }  // namespace
@@ -218,6 +228,17 @@ Result<std::string> map_sequence_names(std::string_view text, NameMapper map_nam
     PgQuery__String* const literal = find_sequence_literal(node);
     return literal == nullptr ? Ok{} : map_string(*literal, map_name);
   });
+}
+
+Result<std::string> map_regclass_names(std::string_view text, NameMapper map_name) {
+  SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
+  std::vector<PgQuery__String*> literals;
+  visit_nodes(parsed.get_node(), [&](const ParseNode& node) {
+    if (PgQuery__String* const literal = find_regclass_literal(node)) literals.push_back(literal);
+    if (PgQuery__String* const literal = find_sequence_literal(node)) std::erase(literals, literal);
+  });
+  for (PgQuery__String* literal : literals) SIDEDB_TRY(map_string(*literal, map_name));
+  return format_expression(parsed.get_node());
 }
 
 }  // namespace sidedb

@@ -27,6 +27,11 @@ constexpr NewerSyntax kRejectedSequences[] = {
     {"set access method default", "SET ACCESS METHOD DEFAULT"},
     {"with inherit", "GRANT WITH INHERIT"},
     {"with set", "GRANT WITH SET"},
+    {"with admin true", "GRANT WITH ADMIN TRUE"},
+    {"with admin false", "GRANT WITH ADMIN FALSE"},
+    {"with admin option ?", "GRANT with several options"},
+    {"revoke inherit option", "REVOKE INHERIT OPTION"},
+    {"revoke set option", "REVOKE SET OPTION"},
 };
 
 // The parser fails somewhere after one of these, in the same statement.

@@ -49,6 +49,7 @@ struct JoinSource {
 
 struct SubquerySource {
   QueryBlockPointer query;
+  const View* view = nullptr;  // the user's view that it stands for
 };
 
 struct WithQuerySource {

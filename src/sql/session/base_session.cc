@@ -239,7 +239,7 @@ Result<std::string_view> BaseSession::execute_discard(PgQuery__DiscardMode targe
   if (target == PG_QUERY__DISCARD_MODE__DISCARD_PLANS) return "DISCARD PLANS";
   if (target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) return "DISCARD TEMP";
   const bool discards_all = target == PG_QUERY__DISCARD_MODE__DISCARD_ALL;
-  if (discards_all && transaction_.get_status() != TransactionStatus::kIdle) {
+  if (discards_all && is_in_block()) {
     return Error{ErrorCode::kActiveSqlTransaction, "DISCARD ALL cannot run inside a transaction block"};
   }
   discard_sequence_values();

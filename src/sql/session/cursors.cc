@@ -34,6 +34,13 @@ struct Movement : PortalState {
 
 void discard_messages(std::string_view /*messages*/) {}
 
+bool has_modifying_query(const PgQuery__SelectStmt& query) {
+  return query.with_clause != nullptr &&
+         std::ranges::any_of(SIDEDB_NODE_LIST(*query.with_clause, ctes), [](const ParseNode* item) {
+           return item->common_table_expr->ctequery->node_case != PG_QUERY__NODE__NODE_SELECT_STMT;
+         });
+}
+
 Result<BoundPortal*> find_cursor(PortalStore& portals, std::string_view name) {
   Result<BoundPortal*> cursor = portals.get_portal(name);
   if (!cursor) return make_error(ErrorCode::kInvalidCursorName, "cursor \"{}\" does not exist", name);
@@ -140,6 +147,8 @@ Task<Status> describe_declaration(SessionHandler& session, ParsedStatement& stat
   if ((options & kScrollOption) != 0 && (options & kNoScrollOption) != 0) {
     co_return make_unsupported_error("a cursor with both SCROLL and NO SCROLL");
   }
+  if (has_modifying_query(*statement.get_node().declare_cursor_stmt->query->select_stmt))
+    co_return make_unsupported_error("a data-modifying statement in the WITH clause of a cursor");
   SIDEDB_CO_ASSIGN(const std::string_view query, get_inner_query_text(statement));
   SIDEDB_CO_ASSIGN(statement.cursor_query, co_await session.prepare_statement(query, statement.parameter_types));
   if (!statement.cursor_query->returns_rows)

@@ -77,7 +77,7 @@ Task<Status> bind_arguments(SessionHandler& session, const ParsedStatement& stat
     }
     SIDEDB_CO_ASSIGN(portal.parameters.emplace_back(),
                      cast_value(argument.type, {types[i]}, std::move(argument.value), CastContext::kAssignment,
-                                writer.get_encoder().text_options.time_zone));
+                                writer.get_encoder().text_options));
   }
   co_return Ok{};
 }

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "sql/parser/quoting.h"
+#include "types/cast.h"
 
 namespace sidedb {
 namespace {
@@ -32,7 +33,9 @@ Status set_transaction_option(TransactionOptions& options, std::string_view name
 // The offset of SET TIME ZONE INTERVAL, in hours.
 Result<std::string> convert_interval_to_hours(const PgQuery__TypeCast& cast) {
   SIDEDB_ASSIGN(const std::string text, get_constant_text(*cast.arg));
-  SIDEDB_ASSIGN(const Value value, parse_text_value(TypeId::kInterval, text));
+  const PgQuery__TypeName& type = *cast.type_name;
+  const int32_t modifier = type.n_typmods == 0 ? -1 : make_interval_modifier(type.typmods[0]->a_const->ival->ival);
+  SIDEDB_ASSIGN(const Value value, parse_interval_with_fields(text, modifier));
   const Interval& interval = value.get_interval();
   if (interval.months != 0 || interval.days != 0) {
     return make_error(ErrorCode::kInvalidParameterValue, "time zone interval \"{}\" has months or days", text);

@@ -1,5 +1,6 @@
 #include "sql/session/statement_runner.h"
 
+#include "common/error_reason.h"
 #include "pgwire/frontend_messages.h"
 #include "pgwire/message_io.h"
 #include "sql/parser/tokens.h"
@@ -23,10 +24,54 @@ Status decode_rows(std::string_view messages, const DataRowEncoder& encoder, Val
   return Ok{};
 }
 
+// It decodes only the rows that arrive encoded, because no wire format has all of a regclass or a record.
+class RowCollector final : public NestedWriter {
+ public:
+  RowCollector(ResultWriter& client_writer, const DataRowEncoder& encoder, MemoryCharge& memory)
+      : NestedWriter(client_writer, encoder, kNoRowLimit, nullptr), memory_(memory) {}
+
+  void write_row(std::span<const Value> values) override {
+    if (!status_) return;
+    const DetachableSection section;
+    rows_.emplace_back(values.begin(), values.end());
+    count_new_rows();
+  }
+
+  void write_encoded_rows(std::string_view messages, uint64_t /*row_count*/) override {
+    if (status_) status_ = decode_rows(messages, get_encoder(), rows_);
+    count_new_rows();
+  }
+
+  Result<ValueRows> take_rows() {
+    SIDEDB_TRY(status_);
+    return std::move(rows_);
+  }
+
+ private:
+  void count_new_rows() {
+    for (; counted_row_count_ < rows_.size(); ++counted_row_count_) {
+      size_bytes_ += sizeof(std::vector<Value>);
+      for (const Value& value : rows_[counted_row_count_]) size_bytes_ += value.get_memory_bytes();
+    }
+    if (status_) status_ = memory_.set_bytes(get_computation_control().get_memory(), size_bytes_);
+    if (size_bytes_ > kMaximumCollectedBytes)
+      status_ = make_error(ErrorCode::kOutOfMemory, "the buffered rows exceed {} bytes", kMaximumCollectedBytes);
+    if (!status_) fail_statement(status_.get_error());
+  }
+
+  MemoryCharge& memory_;
+  ValueRows rows_;
+  size_t counted_row_count_ = 0;
+  size_t size_bytes_ = 0;
+  Status status_ = Ok{};
+};
+
 }  // namespace
 
 Error make_changed_result_error() {
-  return {ErrorCode::kFeatureNotSupported, "cached plan must not change result type"};
+  // JDBC prepares a statement again only after an error from this routine of PostgreSQL.
+  constexpr ErrorReason kOutdatedStatement{"RevalidateCachedQuery"};
+  return add_reason({ErrorCode::kFeatureNotSupported, "cached plan must not change result type"}, kOutdatedStatement);
 }
 
 Result<std::string_view> get_inner_query_text(const ParsedStatement& statement) {
@@ -80,25 +125,9 @@ Task<Result<ValueRows>> collect_rows(SessionHandler& session, Portal& portal, Re
   for (const ResultColumn& column : columns) {
     formats.push_back(check_binary_format_support(column.type.id) ? WireFormat::kBinary : WireFormat::kText);
   }
-  ValueRows rows;
-  size_t message_bytes = 0;
-  Status status = Ok{};
-  NestedWriter writer(client_writer, {columns, formats, client_writer.get_encoder().text_options}, kNoRowLimit,
-                      [&](std::string_view messages) {
-                        if (status) status = decode_rows(messages, writer.get_encoder(), rows);
-                        message_bytes += messages.size();
-                        const size_t size_bytes = message_bytes + rows.size() * (columns.size() + 1) * sizeof(Value);
-                        if (status)
-                          status = memory.set_bytes(client_writer.get_computation_control().get_memory(), size_bytes);
-                        if (size_bytes > kMaximumCollectedBytes) {
-                          status = make_error(ErrorCode::kOutOfMemory, "the buffered rows exceed {} bytes",
-                                              kMaximumCollectedBytes);
-                        }
-                        if (!status) writer.fail_statement(status.get_error());
-                      });
-  SIDEDB_CO_TRY(co_await session.execute_portal(portal, writer));
-  SIDEDB_CO_TRY(status);
-  co_return rows;
+  RowCollector collector(client_writer, {columns, formats, client_writer.get_encoder().text_options}, memory);
+  SIDEDB_CO_TRY(co_await session.execute_portal(portal, collector));
+  co_return collector.take_rows();
 }
 
 }  // namespace sidedb

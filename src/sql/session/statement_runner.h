@@ -29,7 +29,7 @@ Status check_is_nestable(const WireStatement& statement, std::string_view comman
 
 // Encodes at most row_limit rows and passes the messages to consume_messages. The client's writer provides the
 // back-pressure; its own row limit does not apply.
-class NestedWriter final : public ResultWriter {
+class NestedWriter : public ResultWriter {
  public:
   using MessageConsumer = std::function<void(std::string_view messages)>;
 

@@ -9,6 +9,7 @@
 #include "sql/parser/expression_text.h"
 #include "sql/parser/quoting.h"
 #include "sql/system/object_lookup.h"
+#include "types/object_reference.h"
 
 namespace sidedb {
 namespace {
@@ -60,6 +61,10 @@ class ExpressionPrinter {
     if (type.id == kBoolean) return {value.get_boolean() ? "true" : "false", kBoolean};
     std::string text =
         format_value(type.id, value, catalog_.get_session().connection.get_settings().get_text_options());
+    if (type.id == kRegclass) {
+      if (std::string name = format_object_name(catalog_, kRegclass, get_object_reference(value).oid); !name.empty())
+        text = std::move(name);
+    }
     const bool is_decimal = type == SqlType{kNumeric} && text.find('.') != std::string::npos;
     if ((type.id == kInteger || is_decimal) && text.front() != '-') return {std::move(text), type.id};
     return {fmt::format("{}::{}", quote_standard_literal(text), format_type_with_modifier(type)), type.id};
@@ -105,7 +110,8 @@ class ExpressionPrinter {
   }
 
   Result<Fragment> print_node(const ParseNode& node) {
-    SIDEDB_ASSIGN(const ExpressionPointer bound, expressions_.bind_expression(catalog_.get_catalog(), node, "", {}));
+    SIDEDB_ASSIGN(const ExpressionPointer bound,
+                  expressions_.bind_expression(catalog_.get_catalog(), node, "DEFAULT", {}));
     SIDEDB_ASSIGN(Fragment fragment, print_bound_node(node, *bound));
     fragment.type = bound->type.id;
     return fragment;

@@ -32,6 +32,7 @@ Result<Value> find_named_object(const FunctionCall& call) {
   SIDEDB_ASSIGN(const Value parsed, parse_text_value(call.get_result_type(), call.get_string(0)));
   Result<Value> reference =
       complete_reference(get_system_catalog(call.context), call.get_result_type(), get_object_reference(parsed));
+  if (!reference && has_reason(reference.get_error(), kMissingBuiltinObject)) return Value();
   if (reference || reference.has_error(ErrorCode::kSyntaxError) || reference.has_error(ErrorCode::kFeatureNotSupported))
     return reference;
   return Value();

@@ -4,6 +4,7 @@
 
 #include "catalog/privileges.h"
 #include "sql/access/access_checks.h"
+#include "sql/functions/postgres_names.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
 #include "sql/system/builtin_objects.h"
@@ -20,6 +21,12 @@ constexpr std::pair<TypeId, std::string_view> kPseudoTypeNames[] = {
 Result<uint32_t> resolve_schema(const SystemCatalog& catalog, std::string_view name) {
   if (const SchemaEntry* schema = catalog.find_schema(name)) return schema->oid;
   return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+}
+
+Error make_missing_function_error(const QualifiedName& name, std::string_view text) {
+  if (is_postgres_function_or_operator(name.name))
+    return add_reason(make_unsupported_error(fmt::format("function \"{}\"", text)), kMissingBuiltinObject);
+  return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", text);
 }
 
 // DROP is the statement whose grammar has a bare type name or function signature. It is only parsed.
@@ -74,7 +81,7 @@ Result<uint32_t> resolve_signature(std::string_view text) {
   for (const Function& procedure : find_named_procedures(name)) {
     if (procedure.parameter_types == types) return get_procedure_oid(procedure);
   }
-  return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", text);
+  return make_missing_function_error(name, text);
 }
 
 std::string format_type_oid(const SystemCatalog& catalog, int64_t oid) {
@@ -99,12 +106,14 @@ Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId refere
       SIDEDB_TRY(get_authorization(catalog.get_session()).check_requirements({&usage, 1}));
     }
     if (const RelationEntry* relation = catalog.find_relation(parsed.schema_name, parsed.name)) return relation->oid;
+    if (parsed.name.starts_with("pg_"))
+      return add_reason(make_unsupported_error(fmt::format("system catalog \"{}\"", parsed)), kMissingBuiltinObject);
     return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", parsed);
   }
   if (reference_type == kRegproc) {
     const std::span<const Function> overloads = find_named_procedures(parsed);
     if (overloads.size() == 1) return get_procedure_oid(overloads.front());
-    if (overloads.empty()) return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", name);
+    if (overloads.empty()) return make_missing_function_error(parsed, name);
     return make_error(ErrorCode::kAmbiguousFunction, "more than one function named \"{}\"", name);
   }
   if (!parsed.schema_name.empty()) return make_error(ErrorCode::kInvalidName, "invalid name syntax: \"{}\"", name);

@@ -1,11 +1,15 @@
 // Converts between the names and the OIDs of objects. reference_type is regclass, regtype or the like.
 #pragma once
 
+#include "common/error_reason.h"
 #include "sql/system/system_catalog.h"
 
 namespace sidedb {
 
 struct Function;
+
+// With kFeatureNotSupported: the name may be that of an object of PostgreSQL that SideDB lacks.
+constexpr ErrorReason kMissingBuiltinObject{"resolve_object_name"};
 
 // name is in SQL's syntax. The error for an unknown name is PostgreSQL's for the kind of object.
 Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId reference_type, std::string_view name);

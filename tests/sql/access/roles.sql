@@ -228,3 +228,10 @@ DROP ROLE modeler, app
 DROP TABLE margins CASCADE
 DROP ROLE renamed
 SELECT rolname FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1
+
+-- Locking through a view needs UPDATE on the view, and its owner needs UPDATE on the table.
+CREATE ROLE locker; CREATE TABLE locked_rows AS SELECT 1 AS id; CREATE VIEW locked_view AS SELECT * FROM locked_rows
+GRANT SELECT ON locked_view TO locker; GRANT UPDATE ON locked_rows TO locker
+RESET ROLE; SET LOCAL ROLE locker; SELECT * FROM locked_view FOR UPDATE -- error 42501
+GRANT UPDATE ON locked_view TO locker; REVOKE UPDATE ON locked_rows FROM locker
+RESET ROLE; SET LOCAL ROLE locker; SELECT * FROM locked_view FOR UPDATE

@@ -46,8 +46,8 @@ Result<Interval> apply_interval_operator(const std::string& operation, const Val
 Result<Value> evaluate_case(const RecordedCase& test_case) {
   const auto& [time_zone, operation, first_type, first_text, second_type, second_text] = test_case;
   SIDEDB_ASSIGN(const Value first, cast_value(TypeId::kUnknown, first_type, Value::make_string(first_text),
-                                              CastContext::kExplicit, time_zone));
-  if (operation == "cast") return cast_value(first_type.id, second_type, first, CastContext::kExplicit, time_zone);
+                                              CastContext::kExplicit, {time_zone}));
+  if (operation == "cast") return cast_value(first_type.id, second_type, first, CastContext::kExplicit, {time_zone});
   SIDEDB_ASSIGN(const Value second, parse_text_value(second_type.id, second_text, time_zone));
   if (operation == "compare") {
     const std::weak_ordering order = compare_values(first_type.id, first, second);
@@ -75,7 +75,7 @@ nlohmann::json describe_result(TypeId type, const Result<Value>& value, TimeZone
 
 void expect_cell_matches_assignment(SqlType type, const std::string& text, TimeZone time_zone) {
   const Result<Value> expected =
-      cast_value(TypeId::kUnknown, type, Value::make_string(text), CastContext::kAssignment, time_zone);
+      cast_value(TypeId::kUnknown, type, Value::make_string(text), CastContext::kAssignment, {time_zone});
   CellArena arena;
   const Result<Cell> cell = parse_cell(type, text, time_zone, arena);
   ASSERT_EQ(get_sqlstate(cell), get_sqlstate(expected));

@@ -1,0 +1,16 @@
+# Defaults, views and type changes differed from PostgreSQL
+
+**Found** by a model tester of values. After a rename, `regclass` literals in defaults and in a view's array named
+another table, and `nextval('s'::text)` the old sequence. A view read `pg_catalog.pg_class` instead of the user's table.
+Three type changes failed or rounded, and a column of type `interval minute` kept seconds.
+
+**Cause.** Each had simplified a rule of PostgreSQL: which literals are resolved at definition, which conversions a
+`CHECK` keeps, and what a modifier does.
+
+**Fix.** They follow those rules. A default stores the OID of a `regclass` literal; defaults of earlier versions keep
+their text.
+
+**Cost.** A new default `nextval('s'::text)` needs a session, so a load must supply that column.
+
+**Test.** `tests/sql/stored_names.sql`, `tests/sql/operand_types.sql` and
+`test_loaders_apply_a_cast_through_a_wider_integer`.
