@@ -290,7 +290,7 @@ class SharingBatchFetcher final : public BatchFetcher {
     member.scan->schedule.return_range({{end_key, std::exchange(range.end, end_key)}, member.unread.shard});
   }
 
-  static void deliver_batch(Step& step, Step::Member& member, const FetchedBatch& fetched) {
+  void deliver_batch(Step& step, Step::Member& member, const FetchedBatch& fetched) const {
     shorten_range(member, fetched.resume_key);
     if (!std::exchange(step.has_end, true)) {
       step.range.end = member.unread.range.end;
@@ -307,8 +307,13 @@ class SharingBatchFetcher final : public BatchFetcher {
     step.batches.push_back(fetched.batch);
     const auto owner = std::make_shared<std::pair<ScanBatchPointer, std::shared_ptr<BufferReservation>>>(
         fetched.batch, step.reservation);
+    member.scan->forget_taken_batches();
+    // FetchLimits::buffer_bytes bounds the batches beyond a scan's own read-ahead, so its query is not charged for
+    // them.
+    const bool is_charged = member.scan->queued_ranges.size() < get_read_ahead();
     member.scan->queued_ranges.push_back(member.unread.range);
-    member.scan->queue.add_batch({owner, fetched.batch.get()}, std::max(referenced_bytes, fetched.received_bytes));
+    member.scan->queue.add_batch({owner, fetched.batch.get()},
+                                 is_charged ? std::max(referenced_bytes, fetched.received_bytes) : 0);
   }
 
   Task<> run_member(StepPointer step, MemberIterator member) {
