@@ -12,10 +12,12 @@
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 #include <duckdb/storage/standard_buffer_manager.hpp>
 
+#include "allocator/allocation_hook.h"
 #include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "runtime/bulk_pacing.h"
 #include "runtime/file_system.h"
+#include "runtime/memory_pressure.h"
 #include "runtime/paced_writeback.h"
 #include "runtime/system_environment.h"
 
@@ -29,6 +31,8 @@ constexpr uint64_t kSmallSpillBytes = uint64_t{16} << 20;
 // The other queries may exceed a limit by this much.
 constexpr uint64_t kOverdraftBytes = uint64_t{128} << 20;
 
+// The resident size is checked whenever this much has been freed.
+constexpr uint64_t kPurgeIntervalBytes = uint64_t{32} << 20;
 constexpr const char* kObserverKey = "sidedb_resources";
 
 // The large blocks that the buffer manager has created for one query. Thread-safe.
@@ -135,6 +139,11 @@ class BlockLedger {
       }
     }
     duckdb::Allocator::DefaultFree(nullptr, block, size_bytes);
+    // DuckDB's jemalloc keeps the free pages of each thread's arena until that thread allocates again.
+    const bool is_check_due = (freed_bytes_ += size_bytes) % kPurgeIntervalBytes < size_bytes;
+    // The caller is a destructor, so the hook of a PlanningGuard must not throw here.
+    if (is_check_due && allocation_hook == nullptr && read_anonymous_resident_bytes() > memory_bytes_)
+      duckdb::Allocator::FlushAll();
   }
 
   uint64_t get_owned_bytes(const QueryUsage& owner) {
@@ -167,6 +176,7 @@ class BlockLedger {
   }
 
   const uint64_t memory_bytes_;
+  std::atomic<uint64_t> freed_bytes_ = 0;
   std::mutex mutex_;
   uint64_t used_bytes_ = 0;
   absl::flat_hash_map<const QueryUsage*, uint64_t> bytes_by_owner_;

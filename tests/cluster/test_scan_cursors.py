@@ -2,11 +2,14 @@
 
 import contextlib
 import random
+import re
 import select
+from pathlib import Path
 
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster, wait_until
+from support.sanitizers import requires_own_allocator
 from support.sql_results import run_simple_query
 
 # While its result streams, it holds half of memory_bytes that cannot spill.
@@ -92,3 +95,17 @@ def test_waiting_clients_fail_instead_of_other_queries(cluster, scan, uses_curso
             assert b"MOVE 60000" in [run_simple_query(reader, "MOVE ALL export").command_tag for reader in readers]
         else:
             assert 60000 in [reader.pgconn.get_result().ntuples for reader in readers]
+
+
+@requires_own_allocator
+def test_worker_releases_the_memory_of_closed_cursors(cluster, scan):
+    for _ in range(12):
+        scan.execute(f"BEGIN; DECLARE export CURSOR FOR {JOIN_QUERY}; COMMIT")
+        wait_until(lambda: count_active_queries(cluster) == 0, "the query has ended")
+    status_path = Path(f"/proc/{cluster.get_node('scan-1')['pid']}/status")
+    limit_kibibytes = (256 + 64 + 100) << 10  # memory_bytes, chunk_cache_bytes and the documented overhead
+    wait_until(
+        lambda: int(re.search(r"RssAnon:\s+(\d+)", status_path.read_text())[1]) < limit_kibibytes,
+        "the worker is within its memory budget",
+        timeout=30,
+    )
