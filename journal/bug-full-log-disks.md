@@ -9,6 +9,11 @@ transaction met the full disks.
 has room for it. Otherwise the commit waits for the page servers' next flush, and then fails with `53100`. Elections,
 restarts, evictions and the records that discard parts use the reserve. Log files shrink as the disk fills, because the
 last one is never released.
+The primary also keeps truncating, behind all page servers, while a catalog change is not durable.
+
+**Second attempt.** A model tester of the fix showed that single-row commits and sequence records still consumed the reserve,
+and that a large catalog's checkpoint did not fit into it. The reserve now holds against all three. Nothing is
+refused before 30 s any more, so a disk that is full for a moment fails no transaction.
 
 **Rejected.** Letting log nodes ask the page servers for the truncation position. After a restart they would still lack
 the space to recover and to learn the commit position.
@@ -16,4 +21,4 @@ the space to recover and to learn the commit position.
 **Cost.** A log disk needs at least 32 MiB. If another program takes the reserve, the log waits until that space
 returns.
 
-**Test.** `tests/faults/test_full_log_disks.py`.
+**Test.** `tests/faults/test_full_log_disks.py`, `RetentionTest.LogIsTruncatedWhileACatalogChangeIsNotDurable`.

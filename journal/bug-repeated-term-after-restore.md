@@ -8,4 +8,7 @@ cluster. The server was accepted, returned abandoned rows and lacked new commits
 **Fix.** A term has a random salt of 28 bits below the number of its election. The metric `term` and the keys of tables
 without a primary key use the number alone.
 
+**Second attempt.** A model tester of the fix found two primaries of one election, with different salts and equal hidden keys.
+Votes now compare the numbers (`NodeVotesOnceInAnElectionWhateverTheSalts`).
+
 **Test.** `test_a_page_server_that_missed_the_restore_of_its_cluster_is_blocked`.

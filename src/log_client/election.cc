@@ -10,6 +10,8 @@ namespace {
 constexpr int kPollIntervalDivisor = 20;
 constexpr int kPreVoteTimeoutDivisor = 4;
 constexpr int kPageServerTimeoutDivisor = 4;
+// In lease durations. A vote takes several syncs, so its timeout doubles up to here while elections fail.
+constexpr int kMaximumVoteTimeoutLeases = 8;
 
 }  // namespace
 
@@ -48,7 +50,7 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
 }
 
 Task<ElectionResult> Candidate::win_votes() {
-  for (;;) {
+  for (Duration vote_timeout = 2 * lease_duration_;;) {
     const Duration timeout = lease_duration_ / kPreVoteTimeoutDivisor;
     std::optional<VoteCount> pre_votes;
     RequestVote pre_vote;
@@ -64,10 +66,11 @@ Task<ElectionResult> Candidate::win_votes() {
       const Term term =
           pre_votes->highest_term ? make_term(get_election_number(pre_votes->highest_term) + 1, salt) : Term(1);
       const RequestVote request{term};
-      if (const auto votes = co_await collect_votes(request, 2 * lease_duration_)) {
+      if (const auto votes = co_await collect_votes(request, vote_timeout)) {
         highest_term_ = term;
         co_return ElectionResult{term, votes->latest_position};
       }
+      vote_timeout = std::min(2 * vote_timeout, kMaximumVoteTimeoutLeases * lease_duration_);
     }
     // The random part separates candidates after a split vote.
     const Duration interval = lease_duration_ / kPollIntervalDivisor;

@@ -175,7 +175,9 @@ Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
   const TimePoint now = get_monotonic_time();
   const bool may_vote = !is_recovering_ && now >= std::max(next_vote_time_, lease_expiration_time_);
   if (!request.term) co_return LogVote{may_vote, {}, get_state()};
-  if (!may_vote || request.term <= record_.term) co_return LogVote{false, {}, get_state()};
+  // Terms that differ only in their salt must not both have a primary: those would generate the same hidden keys.
+  if (!may_vote || get_election_number(request.term) <= get_election_number(record_.term))
+    co_return LogVote{false, {}, get_state()};
 
   record_.term = request.term;
   next_vote_time_ = TimePoint::max();

@@ -11,6 +11,10 @@ constexpr Duration kIdleInterval = 200ms;
 // A reader that is further behind gets the whole catalog.
 constexpr size_t kMaximumRecentRecords = 1024;
 constexpr size_t kMaximumRecentRecordBytes = size_t{1} << 20;
+// The directory's fixed reserve covers a checkpoint of up to this size.
+constexpr uint64_t kUnreservedCheckpointBytes = uint64_t{1} << 20;
+// The catalog is measured again once it may have grown by this fraction.
+constexpr uint64_t kCatalogGrowthDivisor = 8;
 constexpr uint32_t kMaximumLabelPageSize = 1000;
 // Of the client that has supplied a time.
 constexpr int64_t kMaximumClockErrorMicroseconds = 5'000'000;
@@ -53,11 +57,13 @@ Task<Status> CatalogFollower::apply_next_records() {
     record_times_.restore_intervals(*checkpoint.record_times);
     spans_.discard_open_transactions();
     publish_catalog(checkpoint.catalog, checkpoint.position.lsn);
+    reserve_checkpoint_space();
   }
   CatalogPointer catalog = catalog_;
   const auto apply_record = [&](Lsn lsn, std::string_view catalog_changes) -> Status {
     SIDEDB_ASSIGN(changes_[lsn], parse_catalog_changes(catalog_changes));
     if (std::holds_alternative<StartTerm>(changes_[lsn].front())) spans_.discard_open_transactions();
+    unmeasured_bytes_ += catalog_changes.size();
     const Lsn previous_catalog_lsn = catalog->lsn;
     SIDEDB_ASSIGN(catalog, catalog->apply(changes_[lsn], lsn));
     remember_record({previous_catalog_lsn, lsn, std::string(catalog_changes)});
@@ -76,7 +82,17 @@ Task<Status> CatalogFollower::apply_next_records() {
   };
   SIDEDB_CO_ASSIGN(const Lsn applied_lsn, co_await scanner_.scan_records(applied_watermark_.get_lsn(), visit_record));
   publish_catalog(std::move(catalog), applied_lsn);
+  if (unmeasured_bytes_ > std::max(kUnreservedCheckpointBytes, catalog_bytes_ / kCatalogGrowthDivisor)) {
+    reserve_checkpoint_space();
+  }
   co_return Ok{};
+}
+
+void CatalogFollower::reserve_checkpoint_space() {
+  catalog_bytes_ = serialize(catalog_).size();
+  unmeasured_bytes_ = 0;
+  const uint64_t maximum_bytes = catalog_bytes_ + catalog_bytes_ / kCatalogGrowthDivisor;
+  directory_.reserve_checkpoint_space(catalog_bytes_ > kUnreservedCheckpointBytes ? maximum_bytes : 0);
 }
 
 Task<Status> CatalogFollower::advance_checkpoint() {
@@ -84,7 +100,8 @@ Task<Status> CatalogFollower::advance_checkpoint() {
   const std::optional<LogPosition> position = store_.find_checkpoint_position(spans_.limit_truncation(read_lsn));
   if (!position) co_return Ok{};
   LogCheckpoint checkpoint = store_.get_checkpoint();
-  if (!is_checkpoint_due(checkpoint, position->lsn)) co_return Ok{};
+  const bool is_space_short = directory_.get_available_bytes() < directory_.get_disk_bytes();
+  if (!is_space_short && !is_checkpoint_due(checkpoint, position->lsn)) co_return Ok{};
   changes_.erase(changes_.begin(), changes_.upper_bound(checkpoint.position.lsn));
   SIDEDB_CO_ASSIGN(checkpoint.catalog, compute_catalog(checkpoint, position->lsn));
   checkpoint.position = *position;
@@ -189,6 +206,24 @@ Task<Result<LsnBounds>> CatalogFollower::find_lsn_at_time(FindLsnAtTime request)
 Task<Result<Members>> CatalogFollower::read_members(ReadMembers request) {
   SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await wait_for_catalog(request.minimum_lsn, request.timeout_ms));
   co_return *catalog->members;
+}
+
+Task<Result<Members>> CatalogFollower::read_stored_members() {
+  const LogCheckpoint checkpoint = store_.get_checkpoint();
+  const Lsn end_lsn = store_.get_positions().flushed.lsn;
+  Result<CatalogPointer> catalog = checkpoint.catalog;
+  const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
+    if (record.catalog_changes.empty()) return true;
+    const auto changes = parse_catalog_changes(record.catalog_changes);
+    catalog = changes ? (*catalog)->apply(*changes, lsn) : changes.get_error();
+    return catalog.is_ok();
+  };
+  for (Lsn lsn = checkpoint.position.lsn; lsn < end_lsn; co_await yield_to_loop()) {
+    SIDEDB_CO_ASSIGN(const Lsn next_lsn, co_await scanner_.scan_records(lsn, visit_record, end_lsn));
+    SIDEDB_CO_TRY(catalog);
+    if (std::exchange(lsn, next_lsn) == next_lsn) break;  // the log's tail was replaced
+  }
+  co_return *(*catalog)->members;
 }
 
 Task<Result<Members>> CatalogFollower::wait_for_members(WaitForMembers request) {

@@ -12,8 +12,8 @@ namespace sidedb {
 
 class CatalogFollower {
  public:
-  CatalogFollower(LogStore& store, RecordScanner& scanner, const Acceptor& acceptor)
-      : store_(store), scanner_(scanner), acceptor_(acceptor) {}
+  CatalogFollower(LogDirectory& directory, LogStore& store, RecordScanner& scanner, const Acceptor& acceptor)
+      : directory_(directory), store_(store), scanner_(scanner), acceptor_(acceptor) {}
 
   // Runs forever.
   Task<> follow_log();
@@ -25,6 +25,7 @@ class CatalogFollower {
   Task<Result<LabelPage>> read_labels(ReadLabels request);
   Task<Result<LsnBounds>> find_lsn_at_time(FindLsnAtTime request);
   Task<Result<Members>> read_members(ReadMembers request);
+  Task<Result<Members>> read_stored_members();
   Task<Result<Members>> wait_for_members(WaitForMembers request);
   Task<Result<PlacementSummary>> summarize_placement(SummarizePlacement request);
 
@@ -38,17 +39,21 @@ class CatalogFollower {
   Task<Result<CatalogPointer>> wait_for_catalog(Lsn minimum_lsn, uint32_t timeout_ms);
   void remember_record(RecentRecord record);
   Task<Status> apply_next_records();
+  void reserve_checkpoint_space();
   Task<Status> advance_checkpoint();
   // The catalog at lsn, which is between checkpoint and the applied position.
   Result<CatalogPointer> compute_catalog(const LogCheckpoint& checkpoint, Lsn lsn) const;
   Status update_first_readable_checkpoint();
   void publish_catalog(CatalogPointer catalog, Lsn applied_lsn);
 
+  LogDirectory& directory_;
   LogStore& store_;
   RecordScanner& scanner_;
   const Acceptor& acceptor_;
   // The applied changes after the checkpoint, by record, from which the catalog of the next checkpoint is computed.
   std::map<Lsn, std::vector<CatalogChange>> changes_;
+  uint64_t catalog_bytes_ = 0;     // serialized, at the last measurement
+  uint64_t unmeasured_bytes_ = 0;  // of the changes since then
   TransactionSpans spans_;
   LsnWatermark applied_watermark_;
   LsnWatermark membership_watermark_;  // the greatest Member::version

@@ -165,6 +165,7 @@ Status LogDirectory::measure_free_space() {
 Status LogDirectory::check_free_space(uint64_t required_bytes) {
   SIDEDB_TRY(measure_free_space());
   const uint64_t free_bytes = free_bytes_;
+  required_bytes += checkpoint_bytes_;
   if (free_bytes >= required_bytes) return Ok{};
   return make_error(ErrorCode::kDiskFull, "{} has {} free bytes; {} are required", path_, free_bytes, required_bytes);
 }
@@ -233,7 +234,7 @@ Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
 
   // Files shrink as the disk fills, because a truncation never releases the last one.
   while (next_file_bytes_ > minimum_file_bytes_ &&
-         2 * next_file_bytes_ + kRecoveryReserve * minimum_file_bytes_ > free_bytes_) {
+         2 * next_file_bytes_ + kRecoveryReserve * minimum_file_bytes_ + checkpoint_bytes_ > free_bytes_) {
     next_file_bytes_ = std::max(round_down_to_block(next_file_bytes_ / 2), minimum_file_bytes_);
   }
   const LogFileName name = allocate_name();
@@ -246,6 +247,7 @@ Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
 }
 
 size_t LogDirectory::get_spare_file_limit() const {
+  if (free_bytes_ < checkpoint_bytes_) return 0;
   return get_monotonic_time() < file_switch_time_ + kIdleTime ? kMaximumSpareFiles : kMaximumIdleSpareFiles;
 }
 
@@ -300,10 +302,9 @@ std::vector<LogDirectory::AllocatedFile> LogDirectory::list_files() const {
 
 uint64_t LogDirectory::get_available_bytes() const {
   const std::scoped_lock lock(mutex_);
-  uint64_t bytes = free_bytes_;
+  uint64_t bytes = free_bytes_ + (current_file_.size - write_offset_);
   for (const AllocatedFile& file : spare_files_) bytes += file.size;
-  // The rest of the current file cannot be part of the reserve: it is not written after a restart.
-  return bytes - std::min(bytes, kRecoveryReserve * minimum_file_bytes_) + (current_file_.size - write_offset_);
+  return bytes - std::min(bytes, kRecoveryReserve * minimum_file_bytes_ + checkpoint_bytes_);
 }
 
 uint64_t LogDirectory::get_disk_bytes() const {

@@ -59,6 +59,8 @@ class LogDirectory {
   uint64_t get_disk_bytes() const;
   // The bytes that can still be written before only the space for recovery is left. Thread-safe.
   uint64_t get_available_bytes() const;
+  // Keeps this much more space free, for the next checkpoint. Thread-safe.
+  void reserve_checkpoint_space(uint64_t size_bytes) { checkpoint_bytes_ = size_bytes; }
 
   // A missing file is kUndefinedFile, a damaged one kDataCorrupted, and that of a later release kFeatureNotSupported.
   template <typename T>
@@ -123,6 +125,7 @@ class LogDirectory {
   AlignedBuffer write_buffer_;
 
   std::atomic<bool> has_lost_file_ = false;
+  std::atomic<uint64_t> checkpoint_bytes_ = 0;
   std::atomic<uint64_t> free_bytes_ = 0;  // at the last measure_free_space()
 
   mutable std::mutex mutex_;

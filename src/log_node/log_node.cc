@@ -6,6 +6,7 @@
 #include "log_node/log_scrubber.h"
 #include "log_node/peer_synchronizer.h"
 #include "log_node/subscription_table.h"
+#include "protocol/recovery_messages.h"
 
 namespace sidedb {
 namespace {
@@ -27,7 +28,7 @@ class LogNode : public Node {
         acceptor_(directory_, store_, cluster, config.settings),
         synchronizer_(cluster, node_index, acceptor_, store_),
         scanner_(store_),
-        catalog_follower_(store_, scanner_, acceptor_),
+        catalog_follower_(directory_, store_, scanner_, acceptor_),
         subscriptions_(store_, scanner_) {}
 
   Task<Status> start_services() {
@@ -94,6 +95,8 @@ class LogNode : public Node {
         [this](auto request) { return serve_reader(catalog_follower_.find_lsn_at_time(request)); });
     server.add_handler<ReadMembers>(
         [this](auto request) { return serve_reader(catalog_follower_.read_members(request)); });
+    server.add_handler<ReadStoredMembers>(
+        [this](ReadStoredMembers) { return catalog_follower_.read_stored_members(); });
     server.add_handler<WaitForMembers>(
         [this](auto request) { return serve_reader(catalog_follower_.wait_for_members(request)); });
     server.add_handler<SummarizePlacement>(
@@ -146,6 +149,8 @@ class LogNode : public Node {
   }
 
   Task<Result<Ok>> confirm_position(ConfirmPosition request) {
+    // A position of another history may have a term that this log never reaches.
+    SIDEDB_CO_TRY(store_.has_committed(request.position));
     SIDEDB_CO_TRY(co_await wait_for_commit({request.position, request.timeout_ms}));
     SIDEDB_CO_TRY(store_.has_committed(request.position));
     co_return Ok{};

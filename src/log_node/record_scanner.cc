@@ -38,14 +38,14 @@ Task<Result<RecordScanner::AssembledRecord>> RecordScanner::get_assembled_record
   co_return record;
 }
 
-Task<Result<Lsn>> RecordScanner::scan_records(Lsn from_lsn,
-                                              absl::FunctionRef<bool(Lsn, const LogRecord&)> visit_record) {
-  const Lsn commit_lsn = store_.get_commit_watermark().get_lsn();
-  if (from_lsn >= commit_lsn) co_return from_lsn;
+Task<Result<Lsn>> RecordScanner::scan_records(Lsn from_lsn, absl::FunctionRef<bool(Lsn, const LogRecord&)> visit_record,
+                                              std::optional<Lsn> end_lsn) {
+  const Lsn limit_lsn = end_lsn.value_or(store_.get_commit_watermark().get_lsn());
+  if (from_lsn >= limit_lsn) co_return from_lsn;
   SIDEDB_CO_ASSIGN(const LogEntries entries, co_await store_.read_entries(from_lsn, kReadBytes));
   Lsn lsn = from_lsn;
   for (const LogEntryPointer& entry : entries) {
-    if (lsn >= commit_lsn) break;
+    if (lsn >= limit_lsn) break;
     AssembledRecord assembled_record;
     std::string_view bytes = entry->bytes;
     if (!entry->ends_record()) {

@@ -12,8 +12,9 @@ class RecordScanner {
 
   // Calls visit_record(lsn, record) for the next committed records after from_lsn, which is a record boundary, until it
   // returns false or about a megabyte is read. Returns the LSN of the last visited record, or from_lsn if there is
-  // none.
-  Task<Result<Lsn>> scan_records(Lsn from_lsn, absl::FunctionRef<bool(Lsn, const LogRecord&)> visit_record);
+  // none. With end_lsn, a record boundary, it reads up to there instead, whether or not that is committed.
+  Task<Result<Lsn>> scan_records(Lsn from_lsn, absl::FunctionRef<bool(Lsn, const LogRecord&)> visit_record,
+                                 std::optional<Lsn> end_lsn = std::nullopt);
 
  private:
   using AssembledRecord = std::shared_ptr<const std::string>;

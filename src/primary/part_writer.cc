@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/transaction_part.h"
+#include "primary/log_space.h"
 #include "runtime/detachable_section.h"
 #include "runtime/wall_clock.h"
 
@@ -50,11 +51,12 @@ Task<Status> PartWriter::write_parts(const WriteSet& writes) {
 }
 
 Task<Status> PartWriter::write_part(std::string_view bytes) {
+  // The parts of the transactions that wait for their turn come first.
+  const uint64_t queued_bytes = shared_.part_permits.get_waiter_count() * compute_part_bytes(shared_.settings);
+  SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, queued_bytes + bytes.size()));
   // Several large transactions take turns, so that together they delay others no more than one does.
   const Semaphore::Permit permit = co_await shared_.part_permits.acquire();
   const std::string record = build_part_record({.start_lsn = start_lsn_, .offset = size_bytes_, .bytes = bytes});
-  // Waiting for space might never end: the earlier parts prevent a truncation.
-  SIDEDB_CO_TRY(shared_.sequencer.check_log_space(record.size()));
   SIDEDB_CO_ASSIGN(const Lsn lsn, shared_.sequencer.append_record({.record = record}));
   if (!start_lsn_) start_lsn_ = Lsn(lsn.value - record.size());
   size_bytes_ += bytes.size();

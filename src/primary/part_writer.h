@@ -12,7 +12,7 @@ class PartWriter {
   // A transaction whose keys and rows are larger is written in parts.
   static size_t compute_part_bytes(const Settings& settings);
 
-  PartWriter(SharedState& shared, LoopState& loop) : shared_(shared), loop_(loop) {}
+  PartWriter(SharedState& shared, LoopState& loop, LockOwner& owner) : shared_(shared), loop_(loop), owner_(owner) {}
 
   // Returns once all parts are durable. They have no effect yet.
   Task<Status> write_parts(const WriteSet& writes);
@@ -26,6 +26,7 @@ class PartWriter {
 
   SharedState& shared_;
   LoopState& loop_;
+  LockOwner& owner_;
   Lsn start_lsn_;  // zero before the first part
   uint64_t size_bytes_ = 0;
 };

@@ -123,8 +123,14 @@ Task<> Retention::watch_page_servers() {
     const PageServerStates servers = shared_.page_servers.get_states();
     if (std::exchange(counted_catalog, catalog)->maps != catalog->maps) holders = count_replicas_by_server(*catalog);
     applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(holders, servers));
-    // The removal of a replica frees its log only once it is durable.
-    if (!co_await shared_.log.get_commit_watermark().wait_until(catalog->lsn, kProgressTimeout)) continue;
+    if (!co_await shared_.log.get_commit_watermark().wait_until(catalog->lsn, kProgressTimeout)) {
+      // The removal of a replica frees its log only once it is durable, so any server may still be a holder. The
+      // truncation cannot wait for that: the record may need the space that it frees.
+      ReplicaCounts possible_holders = holders;
+      for (const auto& [server, state] : servers) possible_holders.try_emplace(server);
+      shared_.log.set_truncation_lsn(compute_truncation_lsn(possible_holders, servers, commit_lsn, shared_.settings));
+      continue;
+    }
     const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, commit_lsn, shared_.settings);
     shared_.log.set_truncation_lsn(truncation_lsn);
     if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {

@@ -6,6 +6,7 @@
 #include "common/serialization.h"
 #include "log_client/election_number.h"
 #include "primary/ddl/session_bulk_ddl.h"
+#include "primary/log_space.h"
 #include "primary/part_writer.h"
 #include "runtime/detachable_section.h"
 #include "runtime/wall_clock.h"
@@ -17,8 +18,6 @@ namespace {
 constexpr uint64_t kMaximumUndurableBytes = uint64_t{64} << 20;
 // Every role holds the catalog in memory, and reads it in one message.
 constexpr uint64_t kMaximumCatalogBytes = uint64_t{256} << 20;
-constexpr Duration kTruncationDelay = 5s;  // from a page server's flush until the log nodes report the free space
-constexpr Duration kMaximumLogSpaceWait = 60s;
 constexpr size_t kMaximumRetainedBufferBytes = size_t{1} << 20;
 constexpr size_t kMaximumRetainedRowLocks = 1024;
 constexpr size_t kMaximumTimedCommits = 4096;
@@ -227,12 +226,8 @@ bool Session::needs_parts() const {
 
 Task<Status> Session::wait_for_log_backlog() {
   const TracedWait wait(owner_.get_trace(), DelayCause::kLog);
-  const TimePoint space_deadline =
-      get_monotonic_time() +
-      std::min<Duration>(shared_.settings.flush_interval_ms * 1ms + kTruncationDelay, kMaximumLogSpaceWait);
   while (is_log_backlogged()) {
-    if (get_monotonic_time() >= space_deadline)
-      SIDEDB_CO_TRY(shared_.sequencer.check_log_space(estimate_commit_bytes()));
+    SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, estimate_commit_bytes()));
     SIDEDB_CO_TRY(owner_.check_interrupt());
     co_await owner_.wait_for_notification(2ms);
   }
@@ -255,7 +250,7 @@ Task<Status> Session::append_commit_record_in_steps() {
   const WriteSetPointer& writes = transaction_.writes;
   std::string record;
   const CatalogCommit catalog_commit = begin_commit_record(record);
-  PartWriter parts(shared_, loop_);
+  PartWriter parts(shared_, loop_, owner_);
   const bool has_parts = needs_parts();
   if (has_parts) {
     const Status status = co_await parts.write_parts(*writes);
@@ -412,6 +407,7 @@ Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
     ++state->reserved_count;
     co_return value;
   }
+  if (!shared_.sequencer.has_log_space(0)) SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, 0));
   const Result<SequenceValue> next = shared_.sequences.take_next_value(sequence);
   transaction_.observe_lsn(next ? next->reservation_lsn : shared_.sequencer.get_catalog_lsn());
   SIDEDB_CO_TRY(next);

@@ -1,6 +1,7 @@
-// The RPC with which an operator recovers a page server after the log has lost commits.
+// The RPCs with which an operator recovers the page servers after the log has lost commits.
 #pragma once
 
+#include "common/member.h"
 #include "common/result.h"
 #include "protocol/log_entry.h"
 
@@ -14,6 +15,13 @@ struct DiscardLostCommits {
   using Response = Ok;
   LogPosition position;
   bool is_dry_run = false;  // only checks the files
+};
+
+// For a log node's bulk address, also while it recovers: the members at the end of its log, which may not be committed.
+struct ReadStoredMembers {
+  static constexpr std::string_view kMethod = "log.read_stored_members";
+  static constexpr bool kIsForAnyCluster = true;
+  using Response = Members;
 };
 
 }  // namespace sidedb

@@ -2,6 +2,7 @@
 
 import os
 import sys
+import threading
 from pathlib import Path
 
 import psycopg
@@ -10,20 +11,29 @@ from support.cluster import REPOSITORY, run_cluster, run_program, wait_until
 
 from faults.injector.namespaces import can_create_namespaces
 
-DISK_BYTES = 40 << 20
+DISK_BYTES = 100 << 20
 ROW_BYTES = 100_000
 
 
+def try_statement(connection, statement):
+    """Returns False if the statement was canceled while it waited for space in the log."""
+    timer = threading.Timer(2, connection.cancel_safe)
+    timer.start()
+    try:
+        connection.execute(statement)
+        return True
+    except psycopg.errors.QueryCanceled:
+        return False
+    finally:
+        timer.cancel()
+        timer.join()
+
+
 def try_insert(cluster, row_count):
-    """Returns False if the log has no space."""
     with cluster.connect_primary() as connection:
-        try:
-            connection.execute(
-                f"INSERT INTO documents (body) SELECT repeat('x', {ROW_BYTES}) FROM generate_series(1, {row_count})"
-            )
-        except psycopg.errors.DiskFull:
-            return False
-    return True
+        rows = f"SELECT repeat('x', {ROW_BYTES}) FROM generate_series(1, {row_count})"
+        connection.execute(f"BEGIN; INSERT INTO documents {rows}")
+        return try_statement(connection, "COMMIT")
 
 
 def fill_and_release_log(directory):
@@ -35,13 +45,20 @@ def fill_and_release_log(directory):
     options = ("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0")
     with run_cluster(directory, *options, settings=["flush_interval_ms=100"]) as cluster:
         with cluster.connect_primary() as connection:
-            connection.execute("CREATE TABLE documents (id serial PRIMARY KEY, body text)")
+            connection.execute("CREATE TABLE documents (body text)")
+            connection.execute("CREATE TABLE counters (n int); CREATE SEQUENCE numbers")
+            # A checkpoint with this view is larger than the fixed reserve.
+            connection.execute(f"CREATE VIEW large AS SELECT /* {'x' * (18 << 20)} */ 1")
         assert not try_insert(cluster, DISK_BYTES // ROW_BYTES)
         cluster.kill_node("page-1")
         row_count = 0
         while try_insert(cluster, 2):
             row_count += 2
-        assert row_count * ROW_BYTES > DISK_BYTES / 3
+        assert row_count * ROW_BYTES > DISK_BYTES / 5
+        # Each of these syncs takes a block of the disk, and together they would exceed the reserve.
+        for statement in ("INSERT INTO counters VALUES (1)", "SELECT setval('numbers', 1)"):
+            with cluster.connect_primary() as connection:
+                assert not all(try_statement(connection, statement) for _ in range(2000))
         cluster.stop()
         cluster.start()
         wait_until(lambda: try_insert(cluster, 100), "the log is truncated")

@@ -1,5 +1,6 @@
 // Elections, leases and fencing. Durations are virtual time.
 #include "catalog/log_record.h"
+#include "log_client/election_number.h"
 #include "simulation/log_test_fixture.h"
 
 namespace sidedb {
@@ -115,6 +116,15 @@ TEST_P(LogElectionTest, RestartedLogNodesRefuseVotesForOneLease) {
   ASSERT_TRUE(cluster.checker.writers.begin()->first->has_lease());
   EXPECT_FALSE(cluster.call_log_node(0, RequestVote{Term(2)})->is_granted);
   EXPECT_TRUE(cluster.wait_for_commit());
+}
+
+TEST_P(LogElectionTest, NodeVotesOnceInAnElectionWhateverTheSalts) {
+  LogCluster& cluster = start_cluster();
+  kill_writers();
+  for (const uint64_t salt : {1, 2}) {
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.call_log_node(0, RequestVote{make_term(2, salt)})->is_granted, salt == 1);
+  }
 }
 
 TEST_P(LogElectionTest, NoTermStartsWhileAPageServerIsAheadOfTheLog) {

@@ -67,9 +67,38 @@ TEST(LogProofTest, NodeWithADamagedLastWriteWaitsForThePeersThatHaveIt) {
         cluster.run_for(2s);
         commit_on_bare_majority(cluster, stop);
         damage_last_write(cluster.get_log_node(0).get_disk(), "/data", damage);
+        cluster.get_log_node(0).start();
+        cluster.run_for(200ms);
+        const LogNodeState state = *cluster.get_state(0);
+        EXPECT_TRUE(!state.is_intact || state.has_uncertain_tail);
         expect_wait_for_late_peers(cluster);
       }
     }
+  }
+}
+
+TEST(LogProofTest, NodeThatHasLostAnAcknowledgedWriteIsNotProvenWithoutIt) {
+  // The last round restores a snapshot instead.
+  for (size_t round = 0; round <= kTailDamages.size(); ++round) {
+    SCOPED_TRACE(round);
+    LogCluster cluster(round + 1);
+    cluster.run_for(2s);
+    SimulatedDisk& disk = cluster.get_log_node(0).get_disk();
+    const SimulatedDisk::Image old_image = disk.copy_image();
+    stop_log_nodes_after_commit(cluster, &SimulatedMachine::kill);
+    const Lsn acknowledged_lsn = cluster.checker.get_acknowledged_lsn();
+    if (round < kTailDamages.size()) {
+      damage_last_write(disk, "/data", kTailDamages[round]);
+    } else {
+      disk.restore_snapshot(old_image);
+    }
+    start_without_late_peers(cluster);
+    if (cluster.wait_until_active(0, 5s)) {
+      EXPECT_GE(cluster.get_state(0)->flushed.lsn, acknowledged_lsn);
+    }
+    cluster.get_primary().kill();
+    cluster.run_for(5s);
+    cluster.heal_and_verify();
   }
 }
 
@@ -176,7 +205,7 @@ TEST(LogProofTest, IntactMajorityRestartsAtOnce) {
   for (const size_t node_count : {1, 3, 5}) {
     LogCluster cluster(node_count, {.log_node_count = node_count});
     cluster.run_for(2s);
-    stop_log_nodes_after_commit(cluster, &SimulatedMachine::kill);
+    (node_count == 1 ? commit_on_bare_majority : stop_log_nodes_after_commit)(cluster, &SimulatedMachine::kill);
     start_without_late_peers(cluster);
     EXPECT_TRUE(cluster.wait_for_commit(2s));
     cluster.heal_and_verify();

@@ -20,7 +20,7 @@ class FakeCluster final : public LogWriter {
   CatalogPointer get_initial_catalog() const override { return initial_catalog_; }
   Lsn append(std::string_view record) override;
   Lsn get_end_lsn() const override;
-  Lsn get_capacity_lsn() const override { return Lsn::get_maximum(); }
+  Lsn get_capacity_lsn() const override { return capacity_lsn; }
   LsnWatermark& get_commit_watermark() override { return commit_watermark_; }
   bool has_lease() const override { return is_lease_valid; }
   Lsn get_next_round() const override { return Lsn(1); }
@@ -50,6 +50,7 @@ class FakeCluster final : public LogWriter {
   std::atomic<bool> sends_key_filters = true;
   std::atomic<bool> is_lease_valid = true;
   std::atomic<Lsn> truncation_lsn;
+  std::atomic<Lsn> capacity_lsn = Lsn::get_maximum();
   std::atomic<Lsn> read_lease_lsn;
   std::atomic<uint64_t> row_read_count = 0;
 

@@ -119,5 +119,21 @@ TEST(RetentionTest, FailLoadMustBeSealedAgainIfItsUncheckedWritesWereDropped) {
       {.memory_bytes = 10'000});
 }
 
+TEST(RetentionTest, LogIsTruncatedWhileACatalogChangeIsNotDurable) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    FakeCluster& cluster = fixture.get_cluster();
+    cluster.is_apply_paused = true;
+    EXPECT_TRUE(co_await fixture.propose_change(RecordTime{1}));
+    const Lsn commit_lsn = cluster.get_end_lsn();
+    cluster.is_log_paused = true;
+    start_task(fixture.propose_change(RecordTime{2}));
+    co_await sleep_for(1s);
+    EXPECT_LT(cluster.truncation_lsn.load(), commit_lsn);
+    cluster.is_apply_paused = false;
+    co_await sleep_for(3s);
+    EXPECT_EQ(cluster.truncation_lsn.load(), commit_lsn);
+  });
+}
+
 }  // namespace
 }  // namespace sidedb

@@ -27,6 +27,20 @@ TEST(TransactionTest, RepeatableReadKeepsItsSnapshotAfterVersionsAreDropped) {
   });
 }
 
+TEST(TransactionTest, CommitWithoutLogSpaceWaitsAndThenFailsAlone) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    fixture.get_cluster().capacity_lsn = Lsn(fixture.get_cluster().get_end_lsn().value + 1000);
+    const SessionPointer session = fixture.begin_session();
+    co_await write_text(*session, "a", std::string(2000, 'x'));
+    const Future<Status> commit = start_task(session->commit());
+    co_await fixture.commit_row("b", "small");
+    co_await sleep_for(29s);
+    EXPECT_FALSE(commit.is_ready());
+    EXPECT_EQ(get_error_code(co_await commit), ErrorCode::kDiskFull);
+    EXPECT_EQ(co_await fixture.read_newest("a"), "");
+  });
+}
+
 // A scan can read a commit as soon as the log has it.
 TEST(TransactionTest, CommitIsVisibleBeforeTheLogReceivesIt) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
