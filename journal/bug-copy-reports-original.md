@@ -7,5 +7,7 @@ original.
 
 **Fix.** No node is started unless the ports of all stopped nodes are free. A node also locks a second byte of
 `node.lock` once it listens, and the command waits for that lock.
+`node add`, `drain` and `remove` refuse a `--dir` in which no node runs, after a model tester of the fix had removed the
+original's page server through a copy.
 
 **Test.** `test_a_copy_of_a_running_cluster_starts_no_node`.

@@ -154,6 +154,10 @@ CLI::App& add_node_subcommand(CLI::App& parent, const std::string& name, const s
     // Static because coroutines on the main loop may refer to them until the process exits.
     static const Result<ClusterConfig> cluster = open_cluster(arguments->get_cluster_path());
     SIDEDB_TRY(cluster);
+    // The addresses of a stopped copy lead to its original.
+    if (arguments->is_local() && std::ranges::none_of(cluster->nodes, is_node_listening)) {
+      return make_error(ErrorCode::kUnavailable, "no node of {} is running", arguments->directory.path);
+    }
     static const auto editor = run_synchronously(get_main_loop(), []() -> Task<std::unique_ptr<MembershipEditor>> {
       co_return std::make_unique<MembershipEditor>(*cluster);
     });

@@ -119,6 +119,7 @@ std::optional<pid_t> find_node_process(const NodeConfig& node) {
 }
 
 std::multimap<NodeName, pid_t> list_serve_processes(const std::string& cluster_path) {
+  const std::filesystem::path expected_path = std::filesystem::absolute(cluster_path);
   std::multimap<NodeName, pid_t> processes;
   for (const std::filesystem::path& directory : std::filesystem::directory_iterator("/proc")) {
     pid_t process_id = 0;
@@ -127,8 +128,11 @@ std::multimap<NodeName, pid_t> list_serve_processes(const std::string& cluster_p
     const std::filesystem::path path = find_serve_option(arguments, "--cluster");
     // In another container, the same path names another file.
     const std::filesystem::path base_directory = directory / (path.is_absolute() ? "root" : "cwd");
+    const std::filesystem::path file_directory = (base_directory / path.relative_path()).parent_path();
+    // The directories are compared because the file of a copied cluster may be a link to the original's.
     std::error_code error;
-    if (!path.empty() && std::filesystem::equivalent(base_directory / path.relative_path(), cluster_path, error)) {
+    if (path.filename() == expected_path.filename() &&
+        std::filesystem::equivalent(file_directory, expected_path.parent_path(), error)) {
       processes.emplace(find_serve_option(arguments, "--node"), process_id);
     }
   }

@@ -13,9 +13,11 @@
 #include "loader/loader.h"
 #include "log_client/log_reader.h"
 #include "log_client/membership_follower.h"
+#include "log_client/quorum.h"
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "primary/primary.h"
+#include "protocol/recovery_messages.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/core_affinity.h"
 #include "runtime/node.h"
@@ -26,7 +28,8 @@
 namespace sidedb {
 namespace {
 
-constexpr Duration kMembershipTimeout = 10s;
+constexpr Duration kMembershipTimeout = 1s;
+constexpr Duration kLogScanTimeout = 30s;
 constexpr Duration kRemovalCheckInterval = 1s;
 
 bool has_interactive_threads(Role role) {
@@ -75,18 +78,34 @@ uint64_t get_heap_limit(const NodeConfig& config) {
          (has_cache ? config.settings.cache_bytes : kRetainedFreeBytes);
 }
 
+// Takes the node's definition from any log node, also from a recovering one, whose log may not be committed. The
+// recovery of the log may depend on this node.
+Task<bool> read_stored_definition(const ClusterConfig& cluster, NodeName name) {
+  static LogNodeChannels channels = create_log_node_channels(cluster, &NodeConfig::get_bulk_address);
+  ConcurrentCalls<Members> calls(channels, ReadStoredMembers{}, kLogScanTimeout);
+  while (const auto response = co_await calls.wait_for_response()) {
+    if (!response->result || !response->result->contains(name)) continue;
+    const auto member = std::make_shared<Member>(*response->result->at(name));
+    member->version = Lsn(1);  // any committed change replaces it
+    cluster.members.update_members({{name, member}});
+    co_return true;
+  }
+  co_return false;
+}
+
 // A node that was added after the cluster file was copied finds its definition in the log. Like the nodes of the file,
 // it waits for the log without a timeout.
 Task<Status> read_added_nodes(const ClusterConfig& cluster, NodeName name) {
   static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
-  for (;;) {
+  for (size_t attempt = 0;; ++attempt) {
     const Result<Lsn> lsn = co_await log_reader->read_latest_lsn(kMembershipTimeout);
-    if (!lsn) {
-      spdlog::warn("the cluster file has no node \"{}\"; waiting for the log, which may define it: {}", name,
-                   lsn.get_error());
-    } else if (co_await log_reader->refresh_members(*lsn, kMembershipTimeout)) {
+    if (lsn) {
+      if (co_await log_reader->refresh_members(*lsn, kMembershipTimeout)) co_return Ok{};
+    } else if (co_await read_stored_definition(cluster, name)) {
       co_return Ok{};
     }
+    if (attempt == 0)
+      spdlog::warn("the cluster file has no node \"{}\"; waiting for the log, which may define it", name);
   }
 }
 

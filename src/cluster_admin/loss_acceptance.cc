@@ -17,11 +17,13 @@ constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kTotalTimeout = 60s;
 constexpr Duration kElectionTimeout = 15s;
+constexpr Duration kLogScanTimeout = 600s;
 
 // The log nodes that respond, apart from those of another cluster.
 struct AvailableLog {
   ClusterId cluster_id;
   LogPosition end;
+  size_t latest_node_index = 0;  // of a node whose log reaches end
   Term committed_term;
   size_t active_count = 0;
   std::vector<size_t> recovering_indexes;
@@ -37,6 +39,7 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
   for (size_t index = 0; index < states.size(); ++index) {
     if (!states[index]) continue;
     log.end = std::max(log.end, states[index]->flushed);
+    if (log.end == states[index]->flushed) log.latest_node_index = index;
     log.committed_term = std::max(log.committed_term, states[index]->committed.term);
     if (states[index]->is_recovering) {
       log.recovering_indexes.push_back(index);
@@ -97,44 +100,30 @@ Task<Result<bool>> rewind_page_servers(const std::vector<NodeConfig>& servers, c
 }
 
 // Until a later term has committed, an absent node that returns has the most recent log, and the others copy it.
-Task<Result<Term>> wait_for_later_term(LogNodeChannels& channels, Term term) {
+Task<Status> wait_for_later_term(LogNodeChannels& channels, Term term) {
   for (const TimePoint deadline = get_monotonic_time() + kElectionTimeout; get_monotonic_time() < deadline;) {
     SIDEDB_CO_ASSIGN(const AvailableLog log, co_await find_available_log(channels));
-    if (log.committed_term > term) co_return log.committed_term;
+    if (log.committed_term > term) co_return Ok{};
     co_await sleep_for(kRetryInterval);
   }
   co_return make_error(ErrorCode::kTimeout, "no primary has started within {} s", kElectionTimeout / 1s);
 }
 
 // Only the log names the page servers that were added after the cluster file was copied.
-Task<Status> rewind_added_page_servers(const ClusterConfig& cluster, const AvailableLog& log, Term new_term,
-                                       TimePoint deadline) {
-  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
-  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await reader->read_latest_lsn(kElectionTimeout));
-  SIDEDB_CO_TRY(co_await reader->refresh_members(lsn, kElectionTimeout));
-  std::vector<NodeConfig> servers;
-  for (const NodeConfig* server : cluster.list_nodes(Role::kPageServer)) {
-    if (std::ranges::count(cluster.nodes, server->name, &NodeConfig::name) == 0) servers.push_back(*server);
-  }
-  for (size_t attempt = 0;; ++attempt) {
-    const NodeStatuses statuses = co_await poll_node_statuses(servers);
-    std::erase_if(servers, [&](const NodeConfig& server) {
-      const Result<NodeStatus>& status = statuses.at(server.name);
-      return status && FollowerState::read_from_status(*status).position.term >= new_term;
-    });
-    // A server that was rewound and has then applied the new term refuses the repeated request.
-    const Result<bool> is_rewound =
-        co_await rewind_page_servers(servers, statuses, log, deadline, /*is_dry_run=*/false);
-    if (is_rewound) co_return Ok{};
-    if (attempt > 0) co_return is_rewound.get_error();
-  }
+Task<Status> read_added_members(const ClusterConfig& cluster, LogNodeChannels& channels) {
+  SIDEDB_CO_ASSIGN(const AvailableLog log, co_await find_available_log(channels));
+  RpcChannel channel(cluster.list_nodes(Role::kLogNode)[log.latest_node_index]->get_bulk_address());
+  SIDEDB_CO_ASSIGN(const Members members, co_await channel.call(ReadStoredMembers{}, kLogScanTimeout));
+  cluster.members.update_members(members);
+  co_return Ok{};
 }
 
 }  // namespace
 
 Task<Result<std::optional<Lsn>>> accept_data_loss(const ClusterConfig& cluster) {
-  const TimePoint deadline = get_monotonic_time() + kTotalTimeout;
   LogNodeChannels channels = create_log_node_channels(cluster, &NodeConfig::get_rpc_address);
+  SIDEDB_CO_TRY(co_await read_added_members(cluster, channels));
+  const TimePoint deadline = get_monotonic_time() + kTotalTimeout;
   std::vector<NodeConfig> servers;
   for (const NodeConfig* server : cluster.list_nodes(Role::kPageServer)) servers.push_back(*server);
   // In this order, a page server is ahead of the log only if the log has lost commits.
@@ -157,13 +146,8 @@ Task<Result<std::optional<Lsn>>> accept_data_loss(const ClusterConfig& cluster) 
     SIDEDB_CO_ASSIGN(log, co_await find_available_log(channels));
   }
   if (initial_log.active_count < majority) {
-    if (const Result<Term> new_term = co_await wait_for_later_term(channels, initial_log.end.term)) {
-      SIDEDB_CO_TRY(co_await rewind_added_page_servers(cluster, initial_log, *new_term, deadline));
-    } else {
-      spdlog::warn(
-          "{}; until one does, a log node that returns brings its commits back. If the primary's output names a page "
-          "server, repeat this command with a cluster file that lists it",
-          new_term.get_error().message);
+    if (const Status status = co_await wait_for_later_term(channels, initial_log.end.term); !status) {
+      spdlog::warn("{}; until one does, a log node that returns brings its commits back", status.get_error().message);
     }
   }
   co_return has_changes ? std::optional(initial_log.end.lsn) : std::nullopt;

@@ -59,6 +59,9 @@ def test_zero_and_boolean_settings_have_their_documented_meaning(create_cluster)
 
 def test_a_copy_of_a_running_cluster_starts_no_node(cluster, tmp_path):
     copy = Cluster(shutil.copytree(cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")))
+    copy.cluster_file.unlink()
+    copy.cluster_file.hardlink_to(cluster.cluster_file)
+    assert "is running" in run_program(SIDEDB, "node", "drain", "--dir", copy.directory, "loader-1", check=False).stderr
     result = run_program(SIDEDB, "cluster", "up", "--dir", copy.directory, check=False)
     run_program(SIDEDB, "cluster", "down", "--dir", copy.directory)
     assert result.returncode == 1

@@ -68,6 +68,8 @@ def pause_node(cluster, name):
     process_id = cluster.get_node(name)["pid"]
     os.kill(process_id, signal.SIGSTOP)
     try:
+        # The other threads keep serving until the one that receives the signal gets a CPU.
+        wait_until(lambda: "\nState:\tT" in Path(f"/proc/{process_id}/status").read_text(), f"{name} has stopped")
         yield
     finally:
         os.kill(process_id, signal.SIGCONT)

@@ -225,6 +225,38 @@ def test_an_operator_accepts_the_loss_of_a_commit(create_cluster):
         assert query_rows(connect, "SELECT k FROM t ORDER BY k") == [(1,), (3,)]
 
 
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="flushed versions cannot be removed")
+def test_an_accepted_loss_rewinds_page_servers_that_have_flushed_the_commit(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["flush_interval_ms=100"])
+    directory = get_data_directory(cluster, "log-1")
+    commit_without_log_3(cluster)
+    wait_for_page_servers(cluster, "flushed_lsn")
+    cluster.stop()
+    shutil.rmtree(directory)
+    for name in ("log-1", "log-3", "page-1", "page-2", "primary-1"):
+        cluster.start_node(name)
+    result = cluster.run_command("log accept-data-loss", check=False)
+    assert result.returncode == 0 or "cannot be rewound: page-1, page-2" in result.stderr
+    result.check_returncode()
+    assert query_rows(cluster.connect_primary, "SELECT k FROM t") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="only a new term can settle the log's end")
+def test_scans_continue_after_an_interrupted_election(create_cluster):
+    cluster = start_cluster_with_row(
+        create_cluster, "--log-nodes=1", "--standbys=0", settings=["primary.primary_lease_ms=999"]
+    )
+    cluster.kill_node("primary-1")
+    # This candidate exits at its first heartbeat, while it still waits for the page server.
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("lease_ms = 999", "lease_ms = 60000"))
+    with pause_node(cluster, "page-1"):
+        assert "primary_lease_ms" in cluster.run_command("serve", "--node", "primary-1", check=False).stderr
+    kill_nodes(cluster, "log_node")
+    cluster.start_node("log-1")
+    with cluster.connect_scan(connect_timeout=3, options="-c statement_timeout=2000") as connection:
+        assert connection.execute("SELECT k FROM t").fetchall() == [(1,)]
+
+
 def test_a_page_server_that_missed_the_restore_of_its_cluster_is_blocked(create_cluster, tmp_path):
     cluster = start_cluster_with_row(
         create_cluster, "--log-nodes=1", "--standbys=0", settings=["flush_interval_ms=100"]
@@ -233,7 +265,7 @@ def test_a_page_server_that_missed_the_restore_of_its_cluster_is_blocked(create_
     backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup")
     cluster.start()
     query_rows(cluster.connect_primary, "INSERT INTO t VALUES (2) RETURNING k")
-    wait_for_page_servers(cluster, "flushed_lsn")
+    commit_until_checkpointed(cluster)
     cluster.stop()
     for name in ("log-1", "page-2"):
         shutil.rmtree(cluster.directory / "data" / name)

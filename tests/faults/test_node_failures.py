@@ -95,6 +95,9 @@ def test_the_cluster_restarts_without_one_log_node_and_one_page_server(create_cl
         for name in names:
             if name not in ("log-1", "page-1"):
                 cluster.start_node(name)
+        # Nothing running can prove that the two logs were not rolled back. They were not, so no commit may be lost.
+        wait_until(lambda: cluster.get_status()["waiting_for"] == ["log-1"], "log-1 is awaited")
+        cluster.run_command("log accept-data-loss")
     assert_rows(cluster, OLD_ROWS)
 
 
