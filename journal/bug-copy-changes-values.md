@@ -8,7 +8,4 @@ end-of-data marker. The fast path for strings included `name`.
 
 **Fix.** `ReadOptions::has_only_records` turns that off, and `name` uses its input function.
 
-A scan `COPY` in the extended protocol publishes before Sync. That stays, because the statement is documented to return
-once published, and cannot be part of a transaction. `docs/copy.md` now says so.
-
 **Test:** `test_copy_stores_the_values_of_postgresql` in `tests/cluster/test_load_context.py`.

@@ -113,6 +113,7 @@ Task<Status> QueryProcessor::process_buffered_messages() {
     ++progress_count_;
     const auto [type, body] = *message;
     if (is_skipping_until_sync_ && is_skippable(type)) continue;
+    is_processing_execute_ = type == FrontendType::kExecute;
     Status status = Ok{};
     switch (type) {
       case FrontendType::kBind:
@@ -196,6 +197,28 @@ Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
                    static_cast<uint8_t>(message->type));
     close_channel(error);
     co_return error;
+  }
+}
+
+Task<Result<bool>> QueryProcessor::has_pipelined_request() {
+  if (!is_processing_execute_) co_return false;
+  for (size_t offset = 0;;) {
+    std::string_view input = channel_.get_unread_input().substr(offset);
+    if (!input.empty()) {
+      const auto type = static_cast<FrontendType>(input.front());
+      if (type == FrontendType::kSync || type == FrontendType::kFlush) co_return false;
+      if (type != FrontendType::kClose && type != FrontendType::kDescribe) co_return true;
+    }
+    if (split_message(input)) {
+      offset = channel_.get_unread_input().size() - input.size();
+      continue;
+    }
+    if (constexpr size_t kMaximumLookaheadBytes = 1024; channel_.get_unread_input().size() > kMaximumLookaheadBytes) {
+      co_return true;
+    }
+    const Status status = co_await channel_.read_input();
+    if (!status) close_channel(status);
+    SIDEDB_CO_TRY(status);
   }
 }
 

@@ -22,8 +22,9 @@ class QueryProcessor {
   // Sends ReadyForQuery, then serves messages until it has closed the channel or finds it closed.
   Task<> serve_messages();
 
-  // As SessionContext::read_copy_data().
+  // As those of SessionContext.
   Task<Result<std::optional<std::string_view>>> read_copy_data();
+  Task<Result<bool>> has_pipelined_request();
 
   StatementMonitor& get_monitor() { return monitor_; }
   // It grows with every read and every message: an unchanged value means that the connection has been waiting.
@@ -67,6 +68,7 @@ class QueryProcessor {
   uint64_t progress_count_ = 0;
   bool is_waiting_for_input_ = false;
   bool is_skipping_until_sync_ = false;
+  bool is_processing_execute_ = false;
 };
 
 }  // namespace sidedb

@@ -113,6 +113,9 @@ class SessionContext {
   virtual ComputationControl& get_computation_control() = 0;
   // During execute_portal(), after CopyInResponse: the next CopyData, valid until the next call; nullopt for CopyDone.
   virtual Task<Result<std::optional<std::string_view>>> read_copy_data() = 0;
+  // After CopyDone. In the extended protocol, waits for the client's next request, and returns true unless that is Sync
+  // or Flush.
+  virtual Task<Result<bool>> has_pipelined_request() = 0;
 };
 
 // At most one call is pending, except for interrupt() and, within ResultWriter::flush(), wait_before_write(). All text

@@ -93,7 +93,10 @@ Error replace_command_line_hint(Error error) {
 class LoadText {
  public:
   LoadText(const CopyOptions& options, SessionContext& connection, ResultWriter& writer)
-      : options_(options), reader_(options, connection, writer), values_(options.columns.size()) {}
+      : options_(options),
+        connection_(connection),
+        reader_(options, connection, writer),
+        values_(options.columns.size()) {}
 
   void describe_text(ReadOptions& read_options) const {
     const CopyFormat& format = options_.format;
@@ -119,6 +122,15 @@ class LoadText {
       if (has_line) continue;
       SIDEDB_CO_ASSIGN(const bool has_data, co_await reader_.receive_data());
       is_at_end_ = !has_data;
+    }
+    if (chunk.empty()) {
+      // The error of a later statement could not undo the load.
+      SIDEDB_CO_ASSIGN(const bool is_in_pipeline, co_await connection_.has_pipelined_request());
+      if (is_in_pipeline) {
+        co_return Error{ErrorCode::kActiveSqlTransaction,
+                        "COPY FROM on the scan endpoint is a bulk load and must be the last statement of its pipeline",
+                        "", "Send Sync after it, or run it on the primary."};
+      }
     }
     co_await yield_to_loop();
     co_return chunk;
@@ -151,6 +163,7 @@ class LoadText {
   }
 
   const CopyOptions& options_;
+  SessionContext& connection_;
   const bool is_converted_ = needs_conversion(options_);
   CopyReader reader_;
   std::vector<Value> values_;

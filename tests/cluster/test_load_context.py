@@ -8,6 +8,7 @@ import pytest
 from psycopg import errors
 from support.cluster import wait_until
 from support.loading import get_load_state, read_rows, run_failing_load, run_load, start_load, wait_for_load, write_csv
+from support.protocol import build_execute_message, build_portal_messages, exchange_messages
 
 # More than a pipe buffers, so the command has begun to read when a write of it returns.
 EXTRACT = "".join(f"{key},from the extract\n" for key in range(1, 150_000))
@@ -86,6 +87,23 @@ def test_a_table_with_a_dotted_name_does_not_get_the_rows_of_another(cluster, pr
     run_load(cluster, "--table", '"payroll"."salaries"', path)
     assert read_rows(primary, "payroll.salaries") == [(1,), (2,)]
     assert read_rows(primary, '"payroll.salaries"') == []
+
+
+def test_a_copy_is_published_only_at_the_end_of_its_pipeline(primary, scan):
+    primary.execute("CREATE TABLE pipelined (id int)")
+    execute = build_execute_message("")
+    copy = [
+        *build_portal_messages("", "COPY pipelined FROM STDIN"),
+        execute,
+        (b"d", b"1\n"),
+        (b"c", b""),
+        (b"C", b"P\0"),
+    ]
+    replies = exchange_messages(scan, *copy, *build_portal_messages("", "SELECT 1 / 0"), execute)
+    assert read_rows(primary, "pipelined") == []
+    assert b"C25001" in dict(replies)[b"E"]
+    assert (b"C", b"COPY 1\0") in exchange_messages(scan, *copy)
+    assert read_rows(primary, "pipelined") == [(1,)]
 
 
 def test_a_violation_shows_stored_values_only_with_select(primary, warehouse):

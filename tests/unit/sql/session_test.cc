@@ -26,6 +26,7 @@ class FakeConnection final : public SessionContext {
   PortalStore& get_portals() override { return portals_; }
   ComputationControl& get_computation_control() override { return control_; }
   Task<Result<std::optional<std::string_view>>> read_copy_data() override { co_return std::nullopt; }
+  Task<Result<bool>> has_pipelined_request() override { co_return false; }
 
  private:
   StartupRequest request_;
