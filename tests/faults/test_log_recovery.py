@@ -141,18 +141,20 @@ def test_a_directory_that_was_restored_in_place_waits_for_the_node_that_has_the_
 
 def test_a_log_node_restarts_beside_a_dead_one_whatever_the_order_in_its_cluster_file(create_cluster):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0")
-    # Gives log-3 a later incarnation than log-1 has.
-    cluster.kill_node("log-3")
-    cluster.start_node("log-3")
-    wait_for_recovery(cluster)
+    # Acknowledgments from the first start of the log nodes may count as those of a replaced disk.
+    cluster.stop()
+    cluster.start()
     header, *entries = cluster.cluster_file.read_text().split("[[node]]")
     cluster.cluster_file.write_text("[[node]]".join([header, *reversed(entries)]))
-    process_id = cluster.get_node("log-1")["pid"]
-    cluster.kill_node("log-2")
-    os.kill(process_id, signal.SIGKILL)
-    wait_until(lambda: cluster.get_node("log-1")["pid"] is None, "log-1 has exited")
-    cluster.start_node("log-1")
-    assert query_rows(cluster.connect_primary, "UPDATE t SET k = 2 RETURNING k") == [(2,)]
+    with contextlib.closing(cluster.connect_primary()) as connection:
+        cluster.kill_node("log-2")
+        cluster.kill_node("log-1")
+        # Only log-3 acknowledges it. Its position in the original file is the one that log-1 has now.
+        connection.pgconn.send_query(b"UPDATE t SET k = 2")
+        time.sleep(0.5)
+        cluster.start_node("log-1")
+        wait_until(lambda: cluster.get_node("log-1")["state"] == "up", "log-1 is up", timeout=30)
+    assert query_rows(cluster.connect_primary, "UPDATE t SET k = 3 RETURNING k") == [(3,)]
 
 
 def test_a_log_node_writes_lost_metadata_files_again(create_cluster):
