@@ -68,16 +68,7 @@ Task<Result<std::shared_ptr<const Table>>> find_online_table(DdlContext& context
   }
 }
 
-}  // namespace
-
-Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement) {
-  SIDEDB_CO_TRY(
-      check_supported_fields(statement.base, {"idxname", "relation", "access_method", "index_params", "if_not_exists",
-                                              "unique", "nulls_not_distinct", "concurrent", "options"}));
-  if (std::string_view(statement.access_method) != "btree") {
-    co_return make_unsupported_error(fmt::format("index access method \"{}\"", statement.access_method));
-  }
-  if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_starts_transaction("CREATE INDEX CONCURRENTLY"));
+Task<Status> define_and_build_index(DdlContext& context, const PgQuery__IndexStmt& statement) {
   SIDEDB_CO_ASSIGN(std::shared_ptr<const Table> table, co_await find_online_table(context, statement));
   const bool is_online = table != nullptr;
   if (!is_online) {
@@ -90,6 +81,21 @@ Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& stateme
   if (!index) co_return Ok{};
   if (is_online) co_return co_await build_index_online(context, table, *std::move(index));
   co_return co_await build_index(context, table->get_object_id(), *std::move(index));
+}
+
+}  // namespace
+
+Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement) {
+  SIDEDB_CO_TRY(
+      check_supported_fields(statement.base, {"idxname", "relation", "access_method", "index_params", "if_not_exists",
+                                              "unique", "nulls_not_distinct", "concurrent", "options"}));
+  if (std::string_view(statement.access_method) != "btree") {
+    co_return make_unsupported_error(fmt::format("index access method \"{}\"", statement.access_method));
+  }
+  if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_starts_transaction("CREATE INDEX CONCURRENTLY"));
+  SIDEDB_CO_TRY(co_await define_and_build_index(context, statement));
+  if (statement.concurrent != 0) SIDEDB_CO_TRY(co_await context.commit_statement());
+  co_return Ok{};
 }
 
 }  // namespace sidedb

@@ -83,6 +83,7 @@ Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statemen
     if (is_concurrent) co_return co_await drop_index_concurrently(context, dropper, table, index);
     SIDEDB_CO_TRY(co_await dropper.drop_index(table, index));
   }
+  if (statement.concurrent != 0) co_return co_await context.commit_statement();
   co_return co_await dropper.drop_relations(std::move(relations));
 }
 
