@@ -229,11 +229,16 @@ Result<ExpressionPointer> ExpressionBinder::bind_sequence_argument(const ParseNo
                                 get_string(*SIDEDB_NODE_LIST(*node.type_cast->type_name, names).back()) == "regclass";
   SIDEDB_ASSIGN(ExpressionPointer name, bind_expression(is_regclass_cast ? *node.type_cast->arg : node));
   const bool is_late_bound = name->type.id != TypeId::kUnknown && scope_.clause_name == "DEFAULT";
-  if (const TypeId type = name->type.id; is_integer_type(type) || type == TypeId::kOid || type == TypeId::kRegclass) {
+  const TypeId type = name->type.id;
+  const bool is_oid = is_integer_type(type) || type == TypeId::kOid || type == TypeId::kRegclass;
+  if (is_oid) {
     SIDEDB_ASSIGN(name, context_.coerce_expression(name, {TypeId::kRegclass}));
     SIDEDB_ASSIGN(name, context_.coerce_expression(name, {TypeId::kText}, CastContext::kExplicit));
   }
-  SIDEDB_ASSIGN(ExpressionPointer lookup, make_resolved_call(kSequenceIdFunction, {name}, CallSyntax::kFunction));
+  SIDEDB_ASSIGN(
+      ExpressionPointer lookup,
+      make_resolved_call(kSequenceIdFunction, {name, make_constant({TypeId::kBoolean}, Value::make_boolean(is_oid))},
+                         CallSyntax::kFunction));
   name = lookup->arguments[0];
   if (is_late_bound || name->kind != ExpressionKind::kConstant || name->constant.is_null()) return lookup;
   SIDEDB_ASSIGN(const Sequence* sequence,

@@ -9,12 +9,15 @@ using enum TypeId;
 
 SequenceId get_sequence_id(const FunctionCall& call) { return SequenceId(static_cast<uint32_t>(call.get_integer(0))); }
 
+// The second argument is true if the name was printed from an OID, which needs no USAGE on the schema.
 Result<Value> find_sequence_id(const FunctionCall& call) {
   const SearchPath& search_path = call.context.session->connection.get_settings().get_search_path();
   SIDEDB_ASSIGN(const Sequence* sequence,
                 resolve_sequence_name(*call.context.get_engine().get_catalog(), call.get_string(0), search_path));
-  SIDEDB_TRY(
-      check_relation_privileges(*call.context.session, {.kind = RelationKind::kSequence, .sequence = sequence}, 0));
+  if (!call.arguments[1].get_boolean()) {
+    SIDEDB_TRY(
+        check_relation_privileges(*call.context.session, {.kind = RelationKind::kSequence, .sequence = sequence}, 0));
+  }
   return Value::make_integer(sequence->id.value);
 }
 
@@ -65,7 +68,7 @@ Result<const Sequence*> resolve_sequence_name(const Catalog& catalog, std::strin
 
 void register_sequence_functions(FunctionRegistry& registry) {
   constexpr uint8_t kVolatile = Function::kVolatile;
-  registry.add_function({kSequenceIdFunction, {kText}, kBigint, find_sequence_id, Function::kStable});
+  registry.add_function({kSequenceIdFunction, {kText, kBoolean}, kBigint, find_sequence_id, Function::kStable});
   registry.add_function({"nextval", {kBigint}, kBigint, nullptr, kVolatile, advance_sequence});
   registry.add_function({"setval", {kBigint, kBigint}, kBigint, nullptr, kVolatile, assign_sequence_value});
   registry.add_function({"setval", {kBigint, kBigint, kBoolean}, kBigint, nullptr, kVolatile, assign_sequence_value});

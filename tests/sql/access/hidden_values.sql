@@ -18,7 +18,10 @@ INSERT INTO prices (price, id) VALUES (8, 3) -- error 23514
 INSERT INTO prices VALUES (3) -- error 23502
 INSERT INTO prices DEFAULT VALUES -- error 23502
 
--- Naming a sequence needs USAGE on its schema, but a stored default does not.
+-- Naming a sequence needs USAGE on its schema, but an OID or a stored default does not.
+SELECT nextval(oid), currval(oid::regclass) FROM pg_class WHERE relname = 'receipts'
+SELECT nextval(oid) FROM pg_class WHERE relname = 'invoices' -- error 42501
+SELECT nextval('finance.receipts'::regclass::oid) -- error 42501
 SELECT nextval('finance.receipts') -- error 42501
 SELECT nextval(name) FROM (VALUES ('finance.receipts'), ('finance.receipts')) names (name) -- error 42501
 ALTER TABLE payments ADD other int DEFAULT nextval('finance.receipts') -- error 42501
