@@ -8,4 +8,7 @@ behind a subquery, which has no primary key or row type. It left qualifiers with
 **Fix.** The binder reports which names are relations and what each `*` stands for. The printer uses column aliases,
 expands `*` after a column was added, and rewrites qualifiers. It still uses a subquery for a `*` over ambiguous names.
 
+A model tester of that fix found that the positional column aliases of a join then named other columns. Its inputs now get
+a subquery too, with a NULL for each dropped column.
+
 **Test.** `tests/sql/test_view_definitions.py`.

@@ -6,4 +6,7 @@ Found by a model tester of SQL values. `DROP COLUMN` failed under a view with `t
 **Fix.** The binder marks the columns that it reads only for a whole row, and a new view does not depend on them. A view
 that was stored earlier keeps its dependencies until it is replaced.
 
-**Test.** `tests/sql/schema/type_changes.sql`.
+A model tester of that fix found that the whole row of a join kept a dropped column as NULL. Its placeholder now has no
+name, so the row omits it.
+
+**Tests.** `tests/sql/schema/type_changes.sql` and `test_whole_row_of_join_omits_dropped_column`.

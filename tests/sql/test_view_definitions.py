@@ -16,6 +16,8 @@ QUERIES = [
     "SELECT second, total FROM orders AS o (first, second)",
     "SELECT count(*) FROM (SELECT * FROM orders a, orders b) pairs",
     "SELECT total, one FROM (SELECT 1 AS one), orders WHERE EXISTS (SELECT * FROM orders o, (SELECT 2 AS id))",
+    "SELECT b, c, d FROM (orders JOIN items USING (id)) j (b, a, c, d)",
+    "SELECT c, e, year FROM (orders o (p, q) CROSS JOIN items CROSS JOIN archive.orders) j (a, b, c, d, e)",
     "TABLE ONLY orders ORDER BY total",
 ]
 CHANGES = [
@@ -48,3 +50,25 @@ def test_definition_has_result_of_view(cluster, postgres, query):
                 assert run_simple_query(primary, definition) == expected, definition
         for server in (primary, reference):
             server.rollback()
+
+
+@pytest.mark.parametrize("alias", ["j", "j (id, total)"])
+def test_whole_row_of_join_omits_dropped_column(cluster, postgres, alias):
+    with cluster.connect_primary() as primary, postgres.connect() as reference:
+        for server in (reference, primary):
+            server.execute(f"""BEGIN; CREATE TABLE orders AS SELECT 1 AS id, 2 AS total;
+                CREATE VIEW report AS SELECT to_json(j) FROM (orders CROSS JOIN (SELECT 3 AS year) years) {alias};
+                ALTER TABLE orders DROP total""")
+            assert server.execute("TABLE report").fetchall() == [({"id": 1, "year": 3},)]
+            server.rollback()
+
+
+@pytest.mark.parametrize("function", ["json_object_agg", "jsonb_object_agg"])
+def test_view_with_row_as_json_key_is_unsupported(cluster, function):
+    query = f"SELECT {function}(ROW(1, 2), 3)"
+    with cluster.connect_primary() as primary:
+        assert run_simple_query(primary, query).sqlstate == "22023"
+        primary.execute(f"BEGIN; CREATE VIEW report AS {query}")
+        assert primary.execute("SELECT pg_get_viewdef('report'::regclass)").fetchone() == (f" {query};",)
+        assert run_simple_query(primary, "TABLE report").sqlstate == "0A000"
+        primary.rollback()

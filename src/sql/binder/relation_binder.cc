@@ -3,6 +3,7 @@
 
 #include "sql/binder/from_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/stored_definitions.h"
 #include "sql/binder/view_expansion.h"
 #include "sql/system/system_relation.h"
 
@@ -64,12 +65,8 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
 Result<FromItem> bind_stored_view(BindContext& context, const View& view) {
   Result<FromItem> item = bind_view_query(context, view.definition, &view);
   if (item) return item;
-  const Error& cause = item.get_error();
-  const std::string sqlstate = format_sqlstate(cause.code);
-  if (!sqlstate.starts_with("22") && !sqlstate.starts_with("42")) return item;
-  return Error{ErrorCode::kFeatureNotSupported,
-               fmt::format("the definition of view \"{}\" is no longer supported", view.name), cause.message,
-               "Read it with pg_get_viewdef(), and correct it with CREATE OR REPLACE VIEW."};
+  return make_stored_definition_error(item.get_error(), "view", view.name,
+                                      "Read it with pg_get_viewdef(), and correct it with CREATE OR REPLACE VIEW.");
 }
 
 }  // namespace

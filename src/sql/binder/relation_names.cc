@@ -67,7 +67,13 @@ Status RelationNames::append_names(const RelationNames& other) {
 }
 
 Status RelationNames::apply_alias(const PgQuery__Alias* alias, std::string_view default_name) {
+  std::vector<Target*> dropped_columns;  // a view's placeholders, which stay without a name
+  for (Target& column : columns) {
+    if (column.name.empty() && column.expression && column.expression->kind == ExpressionKind::kConstant)
+      dropped_columns.push_back(&column);
+  }
   if (alias != nullptr) SIDEDB_TRY(rename_columns(columns, SIDEDB_NODE_LIST(*alias, colnames), alias->aliasname));
+  for (Target* column : dropped_columns) column->name.clear();
   ranges = {{std::string(alias == nullptr ? default_name : alias->aliasname), columns}};
   return Ok{};
 }

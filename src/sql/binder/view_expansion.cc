@@ -22,7 +22,7 @@ Status NamedRelation::expose_columns(RelationNames& names, const PgQuery__Alias*
       // A dropped column is not referenced, but column aliases are assigned by position.
       names.columns.push_back(definition == definitions.end() ? Target{"", make_constant({TypeId::kText}, {})}
                                                               : current_columns[definition - definitions.begin()]);
-      names.columns.back().name = column.name;
+      if (definition != definitions.end()) names.columns.back().name = column.name;
     }
   }
   SIDEDB_TRY(names.apply_alias(alias, written_name.name));

@@ -21,6 +21,7 @@ namespace {
 struct QueryNames {
   std::vector<const PgQuery__RangeVar*> relations;  // without the references to WITH queries
   std::vector<const PgQuery__ColumnRef*> schema_qualified_columns;
+  std::set<const PgQuery__RangeVar*> positional_relations;  // the inputs of joins with column aliases
   std::vector<StarUse> stars;
   std::set<std::string, std::less<>> with_queries;
   std::set<std::string, std::less<>> identifiers;
@@ -51,6 +52,13 @@ void add_bound_names(const Catalog& catalog, const View& view, const ParseNode& 
       !block || std::ranges::equal(list_result_columns(**block), view.columns, {}, &ResultColumn::name, &Column::name);
 }
 
+void add_positional_relations(const PgQuery__JoinExpr& join, QueryNames& names) {
+  for (const ParseNode* input : {join.larg, join.rarg}) {
+    if (input->node_case == PG_QUERY__NODE__NODE_RANGE_VAR) names.positional_relations.insert(input->range_var);
+    if (input->node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) add_positional_relations(*input->join_expr, names);
+  }
+}
+
 QueryNames collect_names(const Catalog& catalog, const View& view, const ParseNode& query) {
   QueryNames names;
   visit_nodes(query, [&](const ParseNode& node) {
@@ -58,7 +66,11 @@ QueryNames collect_names(const Catalog& catalog, const View& view, const ParseNo
     if (node.node_case == PG_QUERY__NODE__NODE_COMMON_TABLE_EXPR)
       names.with_queries.emplace(node.common_table_expr->ctename);
     if (node.node_case == PG_QUERY__NODE__NODE_STRING) names.identifiers.emplace(get_string(node));
-    names.has_natural_join |= node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR && node.join_expr->is_natural != 0;
+    if (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
+      const PgQuery__JoinExpr& join = *node.join_expr;
+      names.has_natural_join |= join.is_natural != 0;
+      if (join.alias != nullptr && join.alias->n_colnames > 0) add_positional_relations(join, names);
+    }
     if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return;
     if (node.column_ref->n_fields > 2) {
       names.schema_qualified_columns.push_back(node.column_ref);
@@ -68,6 +80,11 @@ QueryNames collect_names(const Catalog& catalog, const View& view, const ParseNo
   });
   add_bound_names(catalog, view, query, names);
   return names;
+}
+
+std::string get_written_column_name(const PgQuery__RangeVar& written, const ViewRelation& binding, size_t index) {
+  if (written.alias == nullptr || index >= written.alias->n_colnames) return binding.columns[index].name;
+  return std::string(get_string(*written.alias->colnames[index]));
 }
 
 // Edits a view's text so that it has its old meaning with the relations' current names and columns.
@@ -125,6 +142,12 @@ class ViewTextEditor {
     });
   }
 
+  bool has_dropped_column(const ViewRelation& binding) const {
+    return std::ranges::any_of(binding.columns, [&](const ViewColumn& column) {
+      return catalog_.find_user_column(get_relation(binding).oid, column.id.value) == nullptr;
+    });
+  }
+
   std::string generate_alias() {
     while (true) {
       std::string alias = fmt::format("alias_{}", ++alias_count_);
@@ -154,15 +177,13 @@ class ViewTextEditor {
   // For each current column, the name by which the query knows it. An added one gets a name that the query does not
   // use.
   std::vector<std::string> list_column_aliases(const PgQuery__RangeVar& written, const ViewRelation& binding) {
-    const ParseNodeList written_aliases =
-        written.alias == nullptr ? ParseNodeList() : SIDEDB_NODE_LIST(*written.alias, colnames);
     std::vector<std::string> aliases;
     size_t needed_count = 0;
     for (const Column& column : get_relation(binding).get_user_columns()) {
       const size_t index = std::ranges::find(binding.columns, column.id, &ViewColumn::id) - binding.columns.begin();
       std::string alias = column.name;
       if (index < binding.columns.size()) {
-        alias = index < written_aliases.size() ? get_string(*written_aliases[index]) : binding.columns[index].name;
+        alias = get_written_column_name(written, binding, index);
       } else if (!has_remaining_star_ && (names_.has_natural_join || names_.identifiers.contains(alias))) {
         alias = generate_alias();
       }
@@ -173,12 +194,19 @@ class ViewTextEditor {
     return aliases;
   }
 
-  // A subquery without the added columns. Unlike the relation, it has no primary key or row type.
-  std::string format_old_columns(const ViewRelation& binding, std::string_view relation_name) const {
+  // A subquery with the columns at their old positions, under the names by which the query knows them. Unlike the
+  // relation, it has no primary key or row type.
+  std::string format_old_columns(const PgQuery__RangeVar& written, const ViewRelation& binding,
+                                 std::string_view relation_name) {
     std::vector<std::string> targets;
-    for (const ViewColumn& old_column : binding.columns) {
-      if (const Column* column = catalog_.find_user_column(get_relation(binding).oid, old_column.id.value))
-        targets.push_back(quote_identifier(column->name));
+    for (size_t i = 0; i < binding.columns.size(); ++i) {
+      if (const Column* column = catalog_.find_user_column(get_relation(binding).oid, binding.columns[i].id.value)) {
+        const std::string name = get_written_column_name(written, binding, i);
+        targets.push_back(quote_identifier(column->name) +
+                          (name == column->name ? "" : " AS " + quote_identifier(name)));
+      } else if (names_.positional_relations.contains(&written)) {
+        targets.push_back("NULL AS " + generate_alias());
+      }
     }
     return fmt::format("(SELECT {} FROM {})", fmt::join(targets, ", "), relation_name);
   }
@@ -187,8 +215,10 @@ class ViewTextEditor {
     const RelationEntry& relation = get_relation(binding);
     std::string source = names_.with_queries.contains(relation.name) ? relation.format_qualified_name()
                                                                      : catalog_.format_relation_name(relation);
-    const bool needs_subquery = has_remaining_star_ && has_added_column(binding);
-    const std::vector<std::string> column_aliases = list_column_aliases(written, binding);
+    const bool needs_subquery = names_.positional_relations.contains(&written)
+                                    ? has_added_column(binding) || has_dropped_column(binding)
+                                    : has_remaining_star_ && has_added_column(binding);
+    const auto column_aliases = needs_subquery ? std::vector<std::string>() : list_column_aliases(written, binding);
     const size_t first = find_token(written.location);
     size_t last = first;
     while (has_token(last + 1, PG_QUERY__TOKEN__ASCII_46)) last += 2;
@@ -200,7 +230,7 @@ class ViewTextEditor {
     }
     const std::string alias = quote_identifier(choose_alias(written, binding));
     replace_column_qualifiers(written, alias);
-    source = fmt::format("{} {}", needs_subquery ? format_old_columns(binding, source) : source, alias);
+    source = fmt::format("{} {}", needs_subquery ? format_old_columns(written, binding, source) : source, alias);
     if (!column_aliases.empty()) source += fmt::format(" ({})", fmt::join(column_aliases, ", "));
     replace_from_item(first, last, written.alias, std::move(source));
   }

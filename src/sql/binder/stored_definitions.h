@@ -1,0 +1,32 @@
+// Errors for the views and constraints that an earlier version stored, and that this one cannot run.
+#pragma once
+
+#include "sql/expression/expression.h"
+#include "sql/functions/function.h"
+
+namespace sidedb {
+
+// kFeatureNotSupported if cause rejects the text of the definition, which was valid when it was stored. Otherwise
+// cause. noun is such as "view".
+inline Error make_stored_definition_error(const Error& cause, std::string_view noun, std::string_view name,
+                                          std::string hint) {
+  const std::string sqlstate = format_sqlstate(cause.code);
+  if (!sqlstate.starts_with("22") && !sqlstate.starts_with("42")) return cause;
+  return Error{ErrorCode::kFeatureNotSupported,
+               fmt::format("the definition of {} \"{}\" is no longer supported", noun, name), cause.message,
+               std::move(hint)};
+}
+
+// For a call in a stored view. Elsewhere such a call fails when it is evaluated, as in PostgreSQL.
+inline Status check_no_row_as_json_key(const Function& function, const ExpressionList& arguments) {
+  const std::string_view name = function.name;
+  if (!name.ends_with("_build_object") && !name.ends_with("_object_agg")) return Ok{};
+  for (size_t i = 0; i < arguments.size(); i += 2) {
+    if (arguments[i]->type.id == TypeId::kRecord)
+      return make_error(ErrorCode::kInvalidParameterValue, "argument {} of {} is a key, and cannot be a row", i + 1,
+                        name);
+  }
+  return Ok{};
+}
+
+}  // namespace sidedb
