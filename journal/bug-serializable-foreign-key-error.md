@@ -5,4 +5,11 @@ roll back to a savepoint, and commit a write after the child was deleted.
 
 **Fix.** The child behind the error is recorded as read.
 
-**Test.** `test_child_behind_foreign_key_error_is_validated_at_commit`.
+The model that fixed this suspected the converse, which also reproduced: a `DELETE` or a key update that is rolled back to
+a savepoint has shown that there were no children. While a savepoint exists, the searched range is now recorded as read.
+So is a unique value that a write found free, which had the same anomaly.
+
+**Cost.** One more range read for each parent or value. Without an index on the foreign key, the range is the whole child
+table, so any concurrent write to it fails the commit with `40001`.
+
+**Tests.** `test_child_behind_foreign_key_error_is_validated_at_commit` and the two after it.

@@ -41,6 +41,20 @@ def test_concurrent_statement_must_start_its_pipeline(primary, postgres):
             assert list_indexes(server) == ["b"]
 
 
+def test_concurrent_statements_commit_within_their_pipeline(primary, postgres):
+    statements = ["DROP INDEX CONCURRENTLY IF EXISTS a", "CREATE INDEX CONCURRENTLY a ON events (code)", "SELECT 1 / 0"]
+    with postgres.connect() as reference:
+        reference.execute("DROP TABLE IF EXISTS events; CREATE TABLE events (code int)")
+        for server in (reference, primary):
+            assert run_pipeline(server, statements) == "22012"
+            assert list_indexes(server) == ["a"]
+        reference.execute("DROP TABLE events")
+    # PostgreSQL leaves the last step of a build uncommitted, and so refuses this pipeline.
+    assert run_pipeline(primary, ["CREATE UNIQUE INDEX CONCURRENTLY b ON events (code)", *statements]) == "22012"
+    assert list_indexes(primary) == ["a", "b"]
+    assert run_simple_query(primary, "INSERT INTO events VALUES (0, 1)").sqlstate == "23505"
+
+
 def test_large_pipeline_fails_after_index_build_beside_open_writer(cluster, primary):
     with cluster.connect_primary(autocommit=False) as writer:
         # BEGIN keeps the pipeline's transaction open after its Sync.
@@ -65,10 +79,12 @@ def test_canceled_unique_index_accepts_duplicates_while_schema_is_locked(cluster
         wait_until(
             lambda: run_simple_query(migration, f"{insertion}; ROLLBACK").sqlstate == "23505", "the index is pending"
         )
+        assert migration.execute("INSERT INTO events VALUES (-3, -3), (-4, -3) ON CONFLICT DO NOTHING").rowcount == 1
         migration.execute("BEGIN; COMMENT ON TABLE others IS 'changed'")
         primary.cancel()
         assert isinstance(build.exception(), errors.QueryCanceled)
         primary.execute(insertion)
+        assert primary.execute("INSERT INTO events VALUES (-4, -3) ON CONFLICT DO NOTHING").rowcount == 1
         writer.commit()
         migration.execute("ALTER TABLE events ADD note text; COMMIT")
 
@@ -87,6 +103,7 @@ def test_concurrent_drop_ends_beside_overlapping_transactions(cluster, primary, 
         if lock_timeout_ms:
             drop.result()
         assert len(reader.execute("FETCH ALL by_code").fetchall()) == ROW_COUNT - 1
+        assert writer.execute("INSERT INTO events VALUES (0, 1) ON CONFLICT DO NOTHING").rowcount == 0
         transactions = [reader, writer]
 
         def replace_open_transaction():

@@ -15,7 +15,8 @@ from support.loading import generate_items, run_load, write_csv
 from support.sql_results import read_text_rows
 
 SEGMENT_FORMAT_VERSION = 3
-ARCHIVES = sorted((REPOSITORY / "tests/released_formats").glob("*.tar.xz"))
+ARCHIVES = sorted((REPOSITORY / "tests/released_formats").glob("format-*.tar.xz"))
+CHECK_ARCHIVE = REPOSITORY / "tests/released_formats/checks-0.1.0.tar.xz"
 
 
 def find_free_ports(port_count):
@@ -132,3 +133,28 @@ def test_sequences_constraints_and_loads_continue(released_cluster):
         run_load(cluster, "--table", "items", "--on-conflict", "replace", path)
         for connection in (primary, scan):
             assert connection.execute("SELECT * FROM items ORDER BY id").fetchall() == sorted(expected_rows.values())
+
+
+@pytest.mark.parametrize("released_cluster", [CHECK_ARCHIVE], indirect=True, ids=lambda path: path.name)
+def test_stored_check_is_enforced_or_can_be_dropped(released_cluster):
+    with released_cluster.connect_primary() as primary:
+        primary.execute("INSERT INTO mixed_collations VALUES ('b')")
+        with pytest.raises(psycopg.errors.CheckViolation):
+            primary.execute("INSERT INTO mixed_collations VALUES ('B')")
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="malformed_interval_value_check"):
+            primary.execute("INSERT INTO malformed_interval DEFAULT VALUES")
+        for table in ("malformed_interval", "row_as_json_key"):
+            primary.execute(f"ALTER TABLE {table} DROP CONSTRAINT {table}_value_check")
+            primary.execute(f"INSERT INTO {table} DEFAULT VALUES")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(psycopg.errors.FeatureNotSupported, psycopg.errors.InvalidParameterValue),
+    reason="a CHECK with an invalid expression that 0.1.0 accepted rejects every row",
+)
+@pytest.mark.parametrize("released_cluster", [CHECK_ARCHIVE], indirect=True, ids=lambda path: path.name)
+def test_stored_check_with_invalid_expression_accepts_rows(released_cluster):
+    with released_cluster.connect_primary() as primary:
+        for table in ("malformed_interval", "row_as_json_key"):
+            assert primary.execute(f"INSERT INTO {table} DEFAULT VALUES").rowcount == 1

@@ -188,3 +188,25 @@ def test_child_behind_foreign_key_error_is_validated_at_commit(sessions):
     deleter.execute("DELETE FROM children")
     with pytest.raises(errors.SerializationFailure):
         reader.execute("ROLLBACK TO attempt; UPDATE cells SET value = 0; COMMIT")
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+@pytest.mark.parametrize("statement", ["DELETE FROM parents WHERE id = 2", "UPDATE parents SET id = 3 WHERE id = 2"])
+def test_absence_of_children_behind_undone_write_is_validated_at_commit(sessions, statement, has_index):
+    reader, inserter, _ = sessions
+    if has_index:
+        reader.execute("CREATE INDEX ON children (parent)")
+    reader.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT attempt; {statement}; ROLLBACK TO attempt")
+    inserter.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE cells; INSERT INTO children VALUES (2, 2); COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        reader.execute("UPDATE cells SET value = 0; COMMIT")
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+@pytest.mark.parametrize(("code", "expected_sqlstate"), [(3, "40001"), (4, None)])
+def test_free_unique_value_behind_undone_insert_is_validated_at_commit(sessions, code, expected_sqlstate):
+    reader, inserter, _ = sessions
+    reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT attempt")
+    reader.execute("INSERT INTO parents VALUES (3, 3, 0); ROLLBACK TO attempt")
+    inserter.execute(f"INSERT INTO parents SELECT 4, {code}, max(value) FROM cells")
+    assert run_simple_query(reader, "UPDATE cells SET value = 0; COMMIT").sqlstate == expected_sqlstate

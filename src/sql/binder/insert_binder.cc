@@ -201,6 +201,10 @@ class InsertBinder {
   Status bind_conflict_target(const PgQuery__InferClause* target, ConflictClause& clause) const {
     if (target == nullptr) {
       select_arbiters(clause, [](std::string_view, const auto&) { return true; });
+      // An index that is being built or dropped also rejects duplicates. As in PostgreSQL, no target infers it.
+      for (size_t i = 0; i < table_.pending_indexes.size(); ++i) {
+        if (table_.pending_indexes[i].is_unique) clause.arbiter_indexes.push_back(table_.indexes.size() + i);
+      }
       return Ok{};
     }
     SIDEDB_TRY(check_supported_fields(target->base, {"index_elems", "conname"}));

@@ -19,6 +19,12 @@ std::optional<std::string> encode_prefix(const Table& table, std::span<const Col
 // It is valid while the transaction holds its locks on both tables and does not change their definitions.
 class ForeignKeyAccess {
  public:
+  // The primary key or an index.
+  struct SearchKey {
+    MapId map;
+    const KeyCodec* codec = nullptr;
+  };
+
   // Locks both tables, the child for writing only if writes_children is set. nullopt if the constraint no longer
   // exists.
   static Task<Result<std::optional<ForeignKeyAccess>>> lock_tables(SessionState& session, ObjectId child_table,
@@ -28,6 +34,7 @@ class ForeignKeyAccess {
   const ForeignKey& get_definition() const { return *definition_; }
   const TableReference& get_child() const { return child_->get_reference(); }
   const TableReference& get_parent() const { return parent_->get_reference(); }
+  const SearchKey& get_child_key() const { return child_key_; }
 
   // Locks the parent row with values against deletion and key changes. Returns false if there is none; with a
   // transaction snapshot and unless ignore_snapshot is set, also if the snapshot does not have it.
@@ -56,12 +63,6 @@ class ForeignKeyAccess {
                                                           bool reads_snapshot, Lsn lsn = {}) const;
   Task<Result<bool>> lock_matching_parent(ExecutionContext& context, std::span<const std::string> keys,
                                           const KeyValues& values, bool reads_snapshot) const;
-
-  // The primary key or an index.
-  struct SearchKey {
-    MapId map;
-    const KeyCodec* codec = nullptr;
-  };
 
   std::shared_ptr<const TableConstraints> child_;
   std::shared_ptr<const TableConstraints> parent_;

@@ -7,6 +7,7 @@
 
 #include "sql/access/access_checks.h"
 #include "sql/binder/assignment_binder.h"
+#include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/executor/table_writer.h"
 
@@ -31,9 +32,20 @@ class ForeignKeyScopeNode : public PlanNode {
   PlanNodePointer input_;
 };
 
+// A rollback to a savepoint releases the parent's lock, but the transaction still knows the outcome of its search for
+// children. This read makes a serializable commit validate that outcome.
+Task<Status> record_search_for_children(ExecutionContext& context, const ForeignKeyAccess& access,
+                                        const KeyValues& values) {
+  if (!get_foreign_key_queue(*context.session).has_serializable_savepoint()) co_return Ok{};
+  const auto& [map, codec] = access.get_child_key();
+  const auto prefix = encode_prefix(*access.get_child().table, access.get_definition().columns, *codec, values);
+  if (!prefix) co_return Ok{};
+  co_return co_await record_range_read(context, map, make_prefix_range(*prefix));
+}
+
 Task<Status> check_no_children(ExecutionContext& context, const ForeignKeyAccess& access, const KeyValues& values) {
   SIDEDB_CO_ASSIGN(const auto children, co_await access.lock_children(context, values, RowLockMode::kKeyShare, 1));
-  if (children.empty()) co_return Ok{};
+  if (children.empty()) co_return co_await record_search_for_children(context, access, values);
   const Table& child = *access.get_child().table;
   const Table& parent = *access.get_parent().table;
   // The transaction may continue after the error, which shows the child. This read makes its commit validate that.
@@ -70,6 +82,7 @@ Task<Status> change_children(ExecutionContext& context, const ForeignKeyAccess& 
   const bool is_delete = action == ReferentialAction::kCascade && new_values.empty();
   const RowLockMode mode = is_delete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;
   SIDEDB_CO_ASSIGN(const auto children, co_await access.lock_children(context, values, mode, kAllRows));
+  SIDEDB_CO_TRY(co_await record_search_for_children(context, access, values));
   if (children.empty()) co_return Ok{};
 
   RowExpressions expressions(access.get_child().table);

@@ -43,6 +43,9 @@ class ForeignKeyQueue {
   Mark get_mark() const { return {deferred_events_.size(), deferred_bytes_, timing_}; }
   // Discards the later events. Earlier ones that SET CONSTRAINTS has checked since are pending again.
   void roll_back_to_mark(const Mark& mark);
+  // Whether the transaction is serializable and has a savepoint, so that it may undo a write and still commit.
+  bool has_serializable_savepoint() const { return has_serializable_savepoint_; }
+  void set_has_serializable_savepoint(bool has_savepoint) { has_serializable_savepoint_ = has_savepoint; }
 
  private:
   enum class EventKind : uint8_t { kChildWritten, kParentUpdated, kParentDeleted };
@@ -79,6 +82,7 @@ class ForeignKeyQueue {
   std::deque<Event> moved_child_events_;
   bool is_in_statement_ = false;
   bool is_checking_commit_ = false;
+  bool has_serializable_savepoint_ = false;
   std::deque<Event> deferred_events_;
   uint64_t deferred_bytes_ = 0;
   std::shared_ptr<const Timing> timing_;  // null before the first SET CONSTRAINTS

@@ -21,6 +21,16 @@ Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange ra
   }
 }
 
+Task<Status> record_range_read(ExecutionContext& context, MapId map, KeyRange keys) {
+  for (std::optional<KeyRange> range = std::move(keys); range;) {
+    SIDEDB_CO_ASSIGN(RowBatch batch,
+                     co_await context.get_engine().read_range(map, *range, Direction::kForward, kMaximumBatchRows));
+    range = std::move(batch.remaining);
+    if (range) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+  }
+  co_return Ok{};
+}
+
 Task<Result<RowPointer>> read_row_at(EngineSession& engine, MapId map, std::string_view key, Lsn lsn) {
   KeyRange range{std::string(key), make_next_key(key)};
   SIDEDB_CO_ASSIGN(const RowBatch batch, co_await engine.read_latest_range(map, std::move(range), 1, lsn));

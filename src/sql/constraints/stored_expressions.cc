@@ -3,8 +3,24 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/expression/evaluator.h"
 #include "sql/parser/expression_text.h"
+#include "sql/parser/tokens.h"
 
 namespace sidedb {
+namespace {
+
+// All collations sort like C. The binder refuses some combinations of them, which earlier versions have stored.
+Result<std::string> normalize_collations(std::string text) {
+  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
+  for (size_t first = tokens.size(); first-- > 1;) {
+    if (tokens[first - 1].kind != PG_QUERY__TOKEN__COLLATE) continue;
+    size_t last = first;
+    while (last + 2 < tokens.size() && tokens[last + 1].kind == PG_QUERY__TOKEN__ASCII_46) last += 2;
+    text.replace(tokens[last].begin, tokens[last].end - tokens[last].begin, "\"C\"");
+  }
+  return text;
+}
+
+}  // namespace
 
 RowExpressions::RowExpressions(std::shared_ptr<const Table> table) {
   TableCodec codec(*table);
@@ -27,7 +43,8 @@ Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, con
 
 Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, const CheckConstraint& check,
                                                      TimeZone time_zone) {
-  SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(check.expression));
+  SIDEDB_ASSIGN(const std::string text, normalize_collations(check.expression));
+  SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
   return bind_check(catalog, parsed.get_node(), time_zone);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/access/access_checks.h"
+#include "sql/binder/stored_definitions.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
@@ -11,6 +12,10 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumCachedTables = 64;
+
+bool is_abandoned(ExecutionContext& context, const auto& index) {
+  return index.is_pending && context.get_engine().is_index_abandoned(index.definition->id);
+}
 
 }  // namespace
 
@@ -27,8 +32,13 @@ Result<std::shared_ptr<const TableConstraints>> TableConstraints::get_instance(
   }
   auto constraints = std::make_shared<TableConstraints>(table);
   for (const CheckConstraint& check : table->checks) {
-    SIDEDB_ASSIGN(constraints->checks_.emplace_back(),
-                  constraints->expressions_.bind_check(*session.engine.get_catalog(), check));
+    Result<ExpressionPointer> condition = constraints->expressions_.bind_check(*session.engine.get_catalog(), check);
+    if (!condition) {
+      return make_stored_definition_error(
+          condition.get_error(), "constraint", check.name,
+          fmt::format("Drop it from table \"{}\", and add a corrected one.", table->name));
+    }
+    constraints->checks_.push_back(*std::move(condition));
   }
   if (cache.size() >= kMaximumCachedTables) cache.erase(cache.begin());
   return cache[table->id] = std::move(constraints);
@@ -59,10 +69,16 @@ Task<Status> TableConstraints::prepare_write(ExecutionContext& context, const Ke
                                              const KeyedRow& new_row, std::span<const size_t> verified_indexes) const {
   for (size_t i = 0; i < indexes_.size(); ++i) {
     const MaintainedIndex& index = indexes_[i];
-    if (index.is_pending && context.get_engine().is_index_abandoned(index.definition->id)) continue;
+    if (is_abandoned(context, index)) continue;
     if (index.is_pending || (index.definition->is_unique && std::ranges::count(verified_indexes, i) == 0)) {
       SIDEDB_CO_TRY(co_await prepare_index_write(context, i, old_row, new_row));
     }
+    // A rollback to a savepoint releases the value's lock, but the transaction still knows that the value was free.
+    const auto& queue = context.session->transaction.foreign_key_queue;
+    if (!queue || !queue->has_serializable_savepoint() || index.is_pending) continue;
+    SIDEDB_CO_ASSIGN(const IndexValue value, compute_index_value(index, new_row.row));
+    if (value.must_be_unique)
+      SIDEDB_CO_TRY(co_await record_range_read(context, index.definition->id, make_prefix_range(value.prefix)));
   }
   if (!has_foreign_key_events(get_table())) co_return Ok{};
   co_return get_foreign_key_queue(*context.session).add_events(context, get_reference(), old_row, new_row);
@@ -72,7 +88,7 @@ Task<Result<KeyedRow>> TableConstraints::find_conflicting_row(ExecutionContext& 
                                                               const RowPointer& row, bool locks_row) const {
   const MaintainedIndex& index = indexes_[index_position];
   SIDEDB_CO_ASSIGN(const IndexValue value, compute_index_value(index, row));
-  if (!value.must_be_unique) co_return KeyedRow{};
+  if (!value.must_be_unique || is_abandoned(context, index)) co_return KeyedRow{};
   while (true) {
     SIDEDB_CO_ASSIGN(KeyedRow existing, co_await find_row_with_value(context, index, value.prefix));
     if (!existing.row || !locks_row) co_return existing;
@@ -118,7 +134,7 @@ Task<Result<std::optional<std::string>>> TableConstraints::lock_unique_value(Exe
                                                                              const RowPointer& row) const {
   const MaintainedIndex& index = indexes_[index_position];
   SIDEDB_CO_ASSIGN(IndexValue value, compute_index_value(index, row));
-  if (!value.must_be_unique) co_return std::nullopt;
+  if (!value.must_be_unique || is_abandoned(context, index)) co_return std::nullopt;
   SIDEDB_CO_TRY(
       co_await lock_row_with_timeout(*context.session, index.definition->id, value.prefix, RowLockMode::kUpdate, true));
   co_return std::optional(std::move(value.prefix));

@@ -14,7 +14,7 @@ struct ConflictClause {
   ConflictAction action = ConflictAction::kFail;
   // The unique keys whose conflicts action applies to.
   bool is_primary_key_arbiter = false;
-  std::vector<size_t> arbiter_indexes;  // positions in Table::indexes
+  std::vector<size_t> arbiter_indexes;  // positions in Table::indexes followed by Table::pending_indexes
   // For kUpdate.
   const TableReference* excluded = nullptr;  // receives the proposed row
   ExpressionPointer predicate;               // may be null

@@ -108,6 +108,10 @@ Result<std::string_view> TransactionControl::execute_savepoint_command(const PgQ
     SessionSettings::Mark settings = connection_.get_settings().get_mark();
     SIDEDB_TRY(connection_.get_computation_control().get_memory().check_status());
     backend_.create_savepoint();
+    if (properties_.isolation_level == IsolationLevel::kSerializable) {
+      if (!properties_.foreign_key_queue) properties_.foreign_key_queue = std::make_shared<ForeignKeyQueue>();
+      properties_.foreign_key_queue->set_has_serializable_savepoint(true);
+    }
     savepoints_.push_back({std::string(name), properties_, std::move(settings), portals_.get_last_portal_number()});
     if (properties_.foreign_key_queue) savepoints_.back().foreign_keys = properties_.foreign_key_queue->get_mark();
     return "SAVEPOINT";
@@ -121,6 +125,8 @@ Result<std::string_view> TransactionControl::execute_savepoint_command(const PgQ
     properties_.is_read_only = newest->properties.is_read_only;
     backend_.release_savepoint(index);
     savepoints_.resize(index);
+    if (savepoints_.empty() && properties_.foreign_key_queue)
+      properties_.foreign_key_queue->set_has_serializable_savepoint(false);
     return "RELEASE";
   }
   portals_.close_portals_after(newest->last_portal_number);
