@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "page_server/row_growth.h"
+
 namespace sidedb {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr Duration kCollectionInterval = 200ms;
 // How long RowRead::staged_load keeps working after the publish.
 constexpr Duration kPublishedRetention = 5s;
 constexpr uint64_t kMinimumQueuedPartBytes = 16 * kUploadPartBytes;
+// Between these, an update load may grow a row to memory_bytes. They are the limits of a record and of a transaction.
+constexpr uint64_t kMinimumRowLimitBytes = uint64_t{64} << 20;
+constexpr uint64_t kMaximumRowLimitBytes = uint64_t{448} << 20;
 // A read needs a block of each run. The rewrite of deferred runs is urgent from half of this number on.
 constexpr ptrdiff_t kMaximumDeferredRunCount = 12;
 // That rewrite takes precedence over merges, so its outputs can accumulate too.
@@ -84,7 +89,7 @@ Status LoadStaging::recover_files(const std::vector<std::string>& file_names) {
   for (const auto& [manifest_hash, manifest] : manifests) {
     const bool is_only_manifest =
         std::ranges::count(std::views::values(manifests), manifest.load, &LoadManifest::load) == 1;
-    add_prepared_load(*loads_.at(manifest.load), manifest, manifest_hash, is_only_manifest);
+    prepared_loads_.add_load(make_prepared_load(*loads_.at(manifest.load), manifest), manifest_hash, is_only_manifest);
   }
   return Ok{};
 }
@@ -152,6 +157,7 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
     if (!staged->segments.contains(file_name)) SIDEDB_CO_TRY(co_await fetch_object(*staged, load, *object));
     SIDEDB_CO_TRY(check_object_summary(*staged->segments.at(file_name), *object));
   }
+  SIDEDB_CO_TRY(co_await check_updated_rows(request.manifest, *staged));
   const uint64_t manifest_hash = compute_manifest_hash(request.manifest);
   const std::string file_name = make_manifest_file_name(load, manifest_hash);
   // The confirmation after the seal must not fail for this reason, which would cause another seal.
@@ -161,8 +167,28 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
     return write_metadata_file(directory_.get_file_system(), directory_.get_path(file_name), kPageServerFormatVersion,
                                serialize(request.manifest));
   }));
-  add_prepared_load(*staged, std::move(request.manifest), manifest_hash, true);
+  prepared_loads_.add_load(make_prepared_load(*staged, std::move(request.manifest)), manifest_hash, true);
   co_return Ok{};
+}
+
+Task<Status> LoadStaging::check_updated_rows(const LoadManifest& manifest, const StagedLoad& staged) {
+  const ServerViewPointer view = store_.get_view();
+  const OpenLoad* load = view->catalog->find_open_load(manifest.load);
+  if (load == nullptr || load->begin.mode != LoadMode::kUpdate) co_return Ok{};
+  const PreparedLoadPointer prepared = make_prepared_load(staged, manifest);
+  const uint64_t limit_bytes =
+      std::clamp(store_.get_config().settings.memory_bytes, kMinimumRowLimitBytes, kMaximumRowLimitBytes);
+  co_return co_await run_blocking(pool_, [&]() -> Status {
+    for (const ReplicaPointer& replica : view->replicas) {
+      if (replica->state != ReplicaState::kComplete || std::ranges::count(load->begin.tables, replica->map) == 0)
+        continue;
+      SIDEDB_ASSIGN(SortedRun run, prepared->make_run(replica->map, replica->contents.range, {Lsn(1), Lsn(1)}));
+      const Status status =
+          check_row_growth(replica->contents, std::make_shared<SortedRun>(std::move(run)), limit_bytes);
+      if (!status) return store_.report_read_error(status.get_error());
+    }
+    return Ok{};
+  });
 }
 
 Task<Result<GetLoadKeyFilters::Response>> LoadStaging::get_key_filters(GetLoadKeyFilters request) {
@@ -292,15 +318,14 @@ void LoadStaging::add_segment(StagedLoad& staged, SegmentPointer segment) {
   staged_bytes_ += segment->get_summary().size_bytes;
 }
 
-void LoadStaging::add_prepared_load(const StagedLoad& staged, LoadManifest manifest, uint64_t manifest_hash,
-                                    bool is_latest) {
+PreparedLoadPointer LoadStaging::make_prepared_load(const StagedLoad& staged, LoadManifest manifest) {
   auto prepared = std::make_shared<PreparedLoad>(PreparedLoad{std::move(manifest)});
   for (const LoadObject& object : prepared->manifest.objects) {
     const auto found = staged.segments.find(make_object_file_name(prepared->manifest.load, object.name));
     const bool is_usable = found != staged.segments.end() && check_object_summary(*found->second, object);
     prepared->segments.push_back(is_usable ? found->second : nullptr);
   }
-  prepared_loads_.add_load(std::move(prepared), manifest_hash, is_latest);
+  return prepared;
 }
 
 }  // namespace sidedb

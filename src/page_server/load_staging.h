@@ -53,13 +53,14 @@ class LoadStaging {
   Upload& get_or_create_upload(StagedLoad& staged, const ObjectName& name);
   void update_upload_bytes(StagedLoad& staged, Upload& upload);
   void add_segment(StagedLoad& staged, SegmentPointer segment);
-  void add_prepared_load(const StagedLoad& staged, LoadManifest manifest, uint64_t manifest_hash, bool is_latest);
+  static PreparedLoadPointer make_prepared_load(const StagedLoad& staged, LoadManifest manifest);
   // manifests are keyed by the hash of their stored bytes, which may be those of an earlier release.
   Status recover_file(const std::string& file_name, std::map<uint64_t, LoadManifest>& manifests);
 
   // The objects that overlap this server's shards. kReplicaBehind if one of its replicas is incomplete.
   Result<std::vector<const LoadObject*>> list_required_objects(const LoadManifest& manifest) const;
   Task<Status> fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object);
+  Task<Status> check_updated_rows(const LoadManifest& manifest, const StagedLoad& staged);
   Task<> collect_load(LoadId load, StagedLoadPointer staged);
 
   const ClusterConfig& cluster_;

@@ -1,0 +1,12 @@
+// Each update load may fill other columns of a row, so the limit on a record does not bound the row.
+#pragma once
+
+#include "storage/shard_view.h"
+
+namespace sidedb {
+
+// kProgramLimitExceeded if updates, the staged run of an update load, would grow a row in the runs of contents beyond
+// limit_bytes. It reads only rows of several MiB. Blocks.
+Status check_row_growth(const ShardView& contents, const RunPointer& updates, uint64_t limit_bytes);
+
+}  // namespace sidedb

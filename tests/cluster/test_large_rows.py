@@ -1,0 +1,41 @@
+"""Rows that are large compared with a page server's memory."""
+
+import re
+from pathlib import Path
+
+import pytest
+from support.cluster import wait_until
+from support.loading import run_failing_load, run_load, write_csv
+
+MEMORY_BYTES = 64 << 20
+VALUE = "x" * (15 << 20)
+
+
+@pytest.fixture
+def small_cluster(create_cluster):
+    cluster = create_cluster("--page-servers=1", "--log-nodes=1", settings=[f"page_server.memory_bytes={MEMORY_BYTES}"])
+    with cluster.connect_primary() as connection:
+        connection.execute(f"CREATE TABLE wide (id int PRIMARY KEY, {', '.join(f'c{n} text' for n in range(12))})")
+        connection.execute("INSERT INTO wide (id) VALUES (1)")
+    return cluster
+
+
+def test_update_loads_cannot_grow_a_row_without_a_limit(small_cluster):
+    def list_arguments(*columns):
+        path = write_csv(small_cluster.import_directory / "wide.csv", [[1, *[VALUE] * len(columns)]], ["id", *columns])
+        return [small_cluster, "--table=wide", "--mode=update", path]
+
+    run_load(*list_arguments("c0", "c1", "c2"))
+    run_load(*list_arguments("c2", "c3"))
+    assert "would grow a row" in run_failing_load(*list_arguments("c4"))
+    with small_cluster.connect_scan() as connection:
+        assert connection.execute("SELECT length(c3), c4 FROM wide").fetchall() == [(len(VALUE), None)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a page server holds several copies of a row at once")
+def test_a_row_of_180_mib_stays_within_the_memory_budget(small_cluster):
+    with small_cluster.connect_primary() as connection:
+        connection.execute(f"UPDATE wide SET {', '.join(f'c{n} = repeat(id::text, {len(VALUE)})' for n in range(12))}")
+    wait_until(lambda: small_cluster.get_node("page-1")["metrics"].get("stored_bytes", 0) > 1 << 20, "it is flushed")
+    status = Path(f"/proc/{small_cluster.get_node('page-1')['pid']}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10 < 2 * MEMORY_BYTES + (400 << 20)
