@@ -52,10 +52,13 @@ def test_entries_of_deleted_rows_do_not_count_against_the_row_budget_and_are_swe
         run_load(cluster, "--table=events", *options, path)
 
     with cluster.connect_primary() as connection:
-        connection.execute("CREATE TABLE events (id int PRIMARY KEY, created int DEFAULT 0)")
+        connection.execute("CREATE TABLE days (day int PRIMARY KEY); INSERT INTO days VALUES (0)")
+        connection.execute("CREATE TABLE events (id int PRIMARY KEY, created int DEFAULT 0 REFERENCES days)")
         connection.execute("CREATE INDEX ON events (created, id)")
-        load_ids(range(100_000))
+        load_ids(range(5000))
         load_ids(range(5000), "--mode=delete")
+        connection.execute("DELETE FROM days; INSERT INTO days VALUES (0)")
+        load_ids(range(5000, 100_000))
         assert connection.execute("SELECT id FROM events ORDER BY created, id LIMIT 1").fetchone() == (5000,)
         load_ids(range(5000, 50_000), "--mode=delete")
         wait_until(lambda: sum_metric(cluster, "swept_index_entries") > 0.9 * REPLICA_COUNT * 50_000, "a sweep")

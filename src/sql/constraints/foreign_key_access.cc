@@ -241,7 +241,15 @@ Task<Result<std::vector<KeyedRow>>> ForeignKeyAccess::lock_children(ExecutionCon
   // A child can move to another key without a lock on its parent. So the search is repeated if a row has left its key.
   bool is_complete = true;
   const auto lock_batch = [&](std::span<KeyedRow> batch) -> Task<Result<Flow>> {
-    if (const Status status = context.count_examined_rows(batch.size()); !status) {
+    uint64_t examined_count = batch.size();
+    if (child_key_.map != table.id) {
+      SIDEDB_CO_TRY(co_await read_latest_indexed_rows(context.get_engine(), table.id, *child_key_.codec, batch));
+      for (const KeyedRow& child : batch) {
+        SIDEDB_CO_ASSIGN(const bool is_match, is_child_with_values(child.row, values));
+        examined_count -= !is_match;  // a stale entry
+      }
+    }
+    if (const Status status = context.count_examined_rows(examined_count); !status) {
       Error error = status.get_error();
       if (prefix->empty()) {
         error.hint = fmt::format(R"(Create an index on the columns of foreign key "{}" of table "{}".)",
@@ -249,9 +257,7 @@ Task<Result<std::vector<KeyedRow>>> ForeignKeyAccess::lock_children(ExecutionCon
       }
       co_return error;
     }
-    if (child_key_.map != table.id) {
-      SIDEDB_CO_TRY(co_await read_latest_indexed_rows(context.get_engine(), table.id, *child_key_.codec, batch));
-    } else if (batch.size() > 1 && row_limit > 1) {
+    if (batch.size() > 1 && row_limit > 1) {
       RowKeyList keys;
       for (const KeyedRow& child : batch) {
         SIDEDB_CO_ASSIGN(const bool is_match, is_child_with_values(child.row, values));
