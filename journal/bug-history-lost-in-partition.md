@@ -10,6 +10,10 @@ back.
 **Fix.** A server that lacks leased positions asks its peers. If one has strictly more of them, the replica counts as
 damaged and is copied from it. A snapshot that no server has any more causes no copy.
 
+**Failed attempt.** The first version also copied for a lease that every server had refused, as after an expired
+`SET sidedb.snapshot_lsn`. A model tester of the fix found that. The peer must now have accepted the lease, so a server
+that has itself lost it once is no source (`LeaseThatEveryServerRefusesCausesNoCopy`).
+
 **Costs and limits.** The whole shard is copied. `status` shows it from about half a second after the lease is renewed.
 
 **Tests.** `ServerOnWhichTheLeaseExpiredCopiesItsHistoryFromAPeer`.

@@ -57,9 +57,13 @@ std::vector<ShardId> HistoryRestorer::list_shards_without_leased_history() const
 }
 
 void HistoryRestorer::mark_replicas(const NodeName& peer, const GetCollectedHistory::Response& peer_histories) {
+  // A lease that the peer refuses too is that of an expired snapshot, whatever its replicas still have.
+  LsnSet unneeded_positions = compute_unleased_positions(store_.get_retention());
+  unneeded_positions.add_set(peer_histories.server.get_collected_positions());
   for (const ServerViewPointer view = store_.get_view(); const ReplicaPointer& replica : view->replicas) {
-    const auto history = peer_histories.find(replica->shard);
-    if (history == peer_histories.end() || replica->state != ReplicaState::kComplete ||
+    const auto history = peer_histories.replicas.find(replica->shard);
+    if (history == peer_histories.replicas.end() || replica->state != ReplicaState::kComplete ||
+        compute_missing_positions(replica->get_collected_history(), unneeded_positions).ranges.empty() ||
         !has_more_leased_history(history->second, *replica, store_.get_retention())) {
       continue;
     }
@@ -72,10 +76,11 @@ void HistoryRestorer::mark_replicas(const NodeName& peer, const GetCollectedHist
 }
 
 Task<Result<GetCollectedHistory::Response>> HistoryRestorer::get_collected_history(GetCollectedHistory request) {
-  GetCollectedHistory::Response histories;
+  const HistoryRetention& retention = store_.get_retention();
+  CollectedHistory histories{{.history = retention.get_horizon(), .gaps = retention.get_gaps()}};
   for (const ServerViewPointer view = store_.get_view(); const ReplicaPointer& replica : view->replicas) {
     if (replica->state == ReplicaState::kComplete && std::ranges::binary_search(request.shards, replica->shard)) {
-      histories.emplace(replica->shard, replica->get_collected_history());
+      histories.replicas.emplace(replica->shard, replica->get_collected_history());
     }
   }
   co_return histories;

@@ -43,10 +43,14 @@ struct ExportCatalogHistory {
   Lsn end_lsn;
 };
 
-// The positions that the server's complete replicas of shards have collected.
+struct CollectedHistory {
+  RetentionHorizons server;                       // the positions for which the server refuses a lease
+  std::map<ShardId, RetentionHorizons> replicas;  // of its complete replicas among the requested shards
+};
+
 struct GetCollectedHistory {
   static constexpr std::string_view kMethod = "page_server.get_collected_history";
-  using Response = std::map<ShardId, RetentionHorizons>;
+  using Response = CollectedHistory;
   std::vector<ShardId> shards;  // ascending
 };
 

@@ -92,6 +92,22 @@ TEST_F(LongSnapshotTest, ServerOnWhichTheLeaseExpiredCopiesItsHistoryFromAPeer) 
   expect_model_contents(kServerA);
 }
 
+TEST_F(LongSnapshotTest, LeaseThatEveryServerRefusesCausesNoCopy) {
+  ASSERT_TRUE(wait_until([&] {
+    EXPECT_TRUE(call(kServerB, RenewReadLease{1, pinned_lsn_}));
+    if (get_metric(kServerA, "memtable_bytes") == 0) write_rows(1000, 1);
+    return read_row(kServerA, 0, pinned_lsn_).has_error(ErrorCode::kSnapshotTooOld);
+  }));
+  // kServerB can neither flush nor merge, so its replicas keep the position after its horizon has passed it.
+  get_machine(kServerB).get_disk().set_capacity(0);
+  simulation.run_for(10s);
+  ASSERT_TRUE(read_row(kServerB, 0, pinned_lsn_));
+  for (const NodeName& server : {kServerA, kServerB}) ASSERT_FALSE(call(server, make_lease_request(2, {pinned_lsn_})));
+  const uint64_t written_bytes = get_metric(kServerA, "disk_written_bytes");
+  simulation.run_for(3s);
+  EXPECT_EQ(get_metric(kServerA, "disk_written_bytes"), written_bytes);
+}
+
 TEST_F(LongSnapshotTest, LoadsAfterTheSnapshotAreMerged) {
   uint64_t early_peak_bytes = 0;
   for (int round = 0; round < 40; ++round) {
