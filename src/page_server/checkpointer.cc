@@ -23,7 +23,7 @@ Task<> Checkpointer::write_checkpoints() {
   for (;;) {
     co_await request_notifier_.wait_for(kCheckpointInterval);
     std::erase_if(pins_, [](const auto& pin) { return pin.second.expiration_time <= get_monotonic_time(); });
-    if (!is_recovering()) tracked_files_.merge(std::exchange(orphan_files_, {}));
+    if (!is_recovering()) release_orphan_files();
     store_.advance_idle_replicas();
     if (is_durable(requested_number_) && durable_view_.lock() == store_.get_view() &&
         durable_position_ == store_.get_catalog_position() && list_unused_files().empty()) {

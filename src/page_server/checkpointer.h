@@ -38,6 +38,8 @@ class Checkpointer {
   // its replicas are complete. This turns all tracked files into orphans.
   void orphan_all_files();
   void add_orphan_files(FileNameSet file_names) { orphan_files_.merge(file_names); }
+  // Lets the next checkpoint remove them.
+  void release_orphan_files() { tracked_files_.merge(std::exchange(orphan_files_, {})); }
   void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }
   // The last checkpoint failed although the disk is not full.
   bool is_unwritable() const { return is_unwritable_; }

@@ -111,6 +111,7 @@ Task<> ReplicaCopier::restore_replica(ShardId shard) {
       status = co_await copy_replica(*replica, *peers[(shard.value + attempt + i) % peers.size()], fetched);
     }
     if (status) break;
+    if (status.has_error(ErrorCode::kDiskFull)) release_old_files(shard);
     if (std::has_single_bit(attempt) || attempt % kMaximumAttemptsPerRepair == 0) {
       spdlog::info("attempt {} to copy shard {} failed: {}", attempt, shard, status.get_error());
       status = co_await repair_replica(shard, fetched);
@@ -120,6 +121,25 @@ Task<> ReplicaCopier::restore_replica(ShardId shard) {
   }
   checkpointer_.release_pin(fetched.pin_id);
   active_shards_.erase(shard);
+  exported_shards_.erase(shard);
+}
+
+void ReplicaCopier::release_old_files(ShardId shard) {
+  const ServerViewPointer view = store_.get_view();
+  const auto has_complete_copy = [&](const ReplicaPointer& replica) {
+    return !needs_copy(*replica) || exported_shards_.contains(replica->shard);
+  };
+  if (checkpointer_.is_caught_up() && std::ranges::all_of(view->replicas, has_complete_copy)) {
+    checkpointer_.release_orphan_files();
+  }
+  const Replica* replica = view->find_replica(shard);
+  if (!replica || replica->state != ReplicaState::kIncomplete || replica->contents.runs.empty() ||
+      !exported_shards_.contains(shard)) {
+    return;
+  }
+  Replica emptied = *replica;
+  emptied.contents.runs.clear();
+  store_.replace_replica(std::move(emptied));
 }
 
 ReplicaPointer ReplicaCopier::find_incomplete_replica(ShardId shard) const {
@@ -213,7 +233,10 @@ Task<Result<ReplicaExport>> ReplicaCopier::fetch_export(const Replica& initial, 
   RpcChannel& channel = channels_.get_channel(peer.get_rpc_address());
   const Duration timeout = ranges.empty() ? kRequestTimeout : kRangeExportTimeout;
   const ExportReplica request{initial.shard, store_.get_catalog_position(), initial.flushed_lsn, std::move(ranges)};
-  SIDEDB_CO_ASSIGN(const ReplicaExport source, co_await channel.call(request, timeout));
+  Result<ReplicaExport> response = co_await channel.call(request, timeout);
+  if (!response) exported_shards_.erase(initial.shard);
+  SIDEDB_CO_ASSIGN(const ReplicaExport source, std::move(response));
+  if (request.ranges.empty()) exported_shards_.insert(initial.shard);
   Status status =
       make_error(ErrorCode::kSnapshotTooOld, "{} has no more history of shard {}", peer.name, initial.shard);
   if (!initial.history_of_new_runs || !request.ranges.empty() ||

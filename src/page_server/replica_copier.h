@@ -49,6 +49,8 @@ class ReplicaCopier {
   bool needs_copy(const Replica& replica) const;
   // Ends is_disk_full(). Never returns.
   Task<> watch_disk_space();
+  // Between two attempts of a copy that does not fit. Frees the old files whose rows complete peers have.
+  void release_old_files(ShardId shard);
   // Retries until the replica is complete or gone.
   Task<> restore_replica(ShardId shard);
   // The replica without its memtables. Null if the shard needs no copy.
@@ -84,6 +86,7 @@ class ReplicaCopier {
   RpcChannelPool channels_;
   Notifier view_notifier_;
   std::set<ShardId> active_shards_;
+  std::set<ShardId> exported_shards_;  // those of them that a complete peer exported in their last attempt
   std::map<std::string, std::shared_ptr<SharedCopy>> shared_copies_;  // by the file name on the peer
   uint64_t missing_disk_bytes_ = 0;  // the size of the last copy that did not fit; zero once it would
   uint64_t range_repair_count_ = 0;

@@ -143,6 +143,27 @@ TEST_F(PageServerRecoveryTest, CopiesOfTheChildrenOfASplitShareTheirFiles) {
   expect_model_contents(kServerA);
 }
 
+TEST_F(PageServerRecoveryTest, OldFilesAreRemovedForACopyThatDoesNotFitOnceAPeerIsComplete) {
+  fill_table_and_truncate_log();
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  const SimulatedDisk::Image old_image = disk.copy_image();
+  const std::vector<std::string> old_files = list_files(kServerA, "");
+  write_rows(0, 1);
+  ASSERT_TRUE(wait_until_flushed(kServerA) && wait_until_flushed(kServerB));
+  truncate_log({kServerA, kServerB});
+  disk.set_capacity(disk.get_used_bytes() * 5 / 4 + make_test_settings().memory_bytes);
+  for (const bool has_checkpoint : {false, true}) {
+    SimulatedDisk::Image image = old_image;
+    if (!has_checkpoint) image.erase("/data/checkpoint");
+    get_machine(kServerB).kill();
+    replace_disk(kServerA, image);
+    simulation.run_for(10s);
+    EXPECT_TRUE(std::ranges::includes(list_files(kServerA, ""), old_files));
+    get_machine(kServerB).start();
+    expect_model_contents(kServerA);
+  }
+}
+
 TEST_F(PageServerRecoveryTest, OldDiskKeepsItsFilesUntilTheCopyIsComplete) {
   fill_table_and_truncate_log();
   const SimulatedDisk::Image old_image = get_machine(kServerA).get_disk().copy_image();
