@@ -25,11 +25,15 @@ Task<> Checkpointer::write_checkpoints() {
     std::erase_if(pins_, [](const auto& pin) { return pin.second.expiration_time <= get_monotonic_time(); });
     if (!is_recovering()) release_orphan_files();
     store_.advance_idle_replicas();
-    if (is_durable(requested_number_) && durable_view_.lock() == store_.get_view() &&
+    const bool has_write_error = directory_.get_file_system().clear_write_error();
+    if (!has_write_error && is_durable(requested_number_) && durable_view_.lock() == store_.get_view() &&
         durable_position_ == store_.get_catalog_position() && list_unused_files().empty()) {
       continue;
     }
-    const Status status = co_await write_next_checkpoint();
+    Status status = co_await write_next_checkpoint();
+    if (status && has_write_error) {
+      status = co_await run_blocking(pool_, [&] { return directory_.check_writability(); });
+    }
     is_unwritable_ = status.has_error(ErrorCode::kIoError);
     if (!status) {
       spdlog::warn("checkpoint failed: {}", status.get_error());

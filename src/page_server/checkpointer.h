@@ -41,7 +41,7 @@ class Checkpointer {
   // Lets the next checkpoint remove them.
   void release_orphan_files() { tracked_files_.merge(std::exchange(orphan_files_, {})); }
   void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }
-  // The last checkpoint failed although the disk is not full.
+  // Checkpoints or segments cannot be written, although the disk is not full.
   bool is_unwritable() const { return is_unwritable_; }
   bool is_caught_up() const { return is_caught_up_ && !is_unwritable_; }
   bool is_recovering() const { return !is_caught_up() || store_.get_view()->count_incomplete_replicas() > 0; }

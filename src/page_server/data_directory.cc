@@ -104,6 +104,15 @@ Status DataDirectory::remove_files(const std::vector<std::string>& file_names) {
   return last_error;
 }
 
+Status DataDirectory::check_writability() {
+  const std::string path = get_path("probe.tmp");
+  SIDEDB_ASSIGN(const auto file, file_system_.open_file(path, OpenMode::kCreate, Caching::kDirect));
+  const AlignedBuffer block(kBlockSize);
+  std::ranges::fill(block.get_span(), 0);
+  SIDEDB_TRY(file->write(0, block.get_view()));
+  return file_system_.remove_path(path);
+}
+
 Status DataDirectory::check_free_space(uint64_t required_bytes) {
   SIDEDB_ASSIGN(const uint64_t free_bytes, file_system_.get_free_bytes(segment_directory_));
   if (free_bytes < required_bytes) {

@@ -65,6 +65,8 @@ class DataDirectory {
   // Tries every file, and returns the last error.
   Status remove_files(const std::vector<std::string>& file_names);
   Status sync_segment_directory() { return file_system_.sync_directory(segment_directory_); }
+  // Writes and removes a file in the segment directory.
+  Status check_writability();
   // kDiskFull if fewer than required_bytes are free.
   Status check_free_space(uint64_t required_bytes);
   // kDiskFull if writing size_bytes would use the space that flushes need.

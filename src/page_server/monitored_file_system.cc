@@ -20,7 +20,9 @@ class MonitoredFileSystem::MonitoredFile : public File {
   }
 
   Status write(uint64_t offset, std::string_view bytes) override {
-    SIDEDB_TRY(base_->write(offset, bytes));
+    const Status status = base_->write(offset, bytes);
+    if (status.has_error(ErrorCode::kIoError)) file_system_.has_write_error_ = true;
+    SIDEDB_TRY(status);
     file_system_.written_bytes_.fetch_add(bytes.size(), std::memory_order_relaxed);
     return Ok{};
   }
@@ -35,7 +37,9 @@ class MonitoredFileSystem::MonitoredFile : public File {
 };
 
 Result<std::unique_ptr<File>> MonitoredFileSystem::open_file(const std::string& path, OpenMode mode, Caching caching) {
-  SIDEDB_ASSIGN(std::unique_ptr<File> file, base_.open_file(path, mode, caching));
+  Result<std::unique_ptr<File>> opened = base_.open_file(path, mode, caching);
+  if (mode == OpenMode::kCreate && opened.has_error(ErrorCode::kIoError)) has_write_error_ = true;
+  SIDEDB_ASSIGN(std::unique_ptr<File> file, std::move(opened));
   return std::make_unique<MonitoredFile>(*this, std::move(file));
 }
 

@@ -30,6 +30,8 @@ class MonitoredFileSystem : public FileSystem {
 
   uint64_t get_read_bytes() const { return read_bytes_; }
   uint64_t get_written_bytes() const { return written_bytes_; }
+  // True if the creation of a file or a write has failed with kIoError since the last call.
+  bool clear_write_error() { return has_write_error_.exchange(false); }
 
  private:
   class MonitoredFile;
@@ -40,6 +42,7 @@ class MonitoredFileSystem : public FileSystem {
   FileSystem& base_;
   std::atomic<uint64_t> read_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
+  std::atomic<bool> has_write_error_ = false;
 };
 
 }  // namespace sidedb

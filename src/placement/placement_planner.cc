@@ -50,7 +50,11 @@ class PlacementPlanner {
     least_load_ = find_least_load();
     for (const ShardModel& shard : map.shards) {
       if (start_count_ == kMaximumStartsPerRound) return;
-      if (!shard.joining && shard.report) plan_shard(shard);
+      // A server that cannot write reports no complete replica, but may still be the source of a copy.
+      const auto may_be_source = [](const ServerModel* server) {
+        return server->is_responsive() && server->view.is_disk_full;
+      };
+      if (!shard.joining && (shard.report || std::ranges::any_of(shard.replicas, may_be_source))) plan_shard(shard);
     }
   }
 
@@ -61,7 +65,7 @@ class PlacementPlanner {
       ServerModel* destination = find_destination(shard, nullptr);
       if (!destination) destination = find_full_destination(shard);
       if (destination) start_join(shard, nullptr, *destination);
-    } else if (needs_split(shard)) {
+    } else if (shard.report && needs_split(shard)) {
       ++start_count_;
       changes_.emplace_back(SplitShard{map_->id, shard.shard->id, {shard.report->middle_key}});
     } else if (shard.replicas.size() > replica_count) {

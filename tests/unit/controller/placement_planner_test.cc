@@ -110,6 +110,15 @@ TEST_F(PlacementPlannerTest, RepairLeavesAFullDestinationOnlyForOneWithSpace) {
   EXPECT_EQ(get_shards().front().replicas, (std::vector<NodeName>{"page-01", "page-03"}));
 }
 
+TEST_F(PlacementPlannerTest, LastReplicaIsCopiedFromAServerThatCannotWrite) {
+  create_cluster(3);
+  servers_.at("page-00").liveness = Liveness::kDead;
+  servers_.at("page-01").is_disk_full = true;
+  servers_.at("page-01").replicas.begin()->second.is_complete = false;
+  apply_changes(plan_placement_changes(get_input()));
+  EXPECT_TRUE(get_shards().front().has_joining_replica("page-02"));
+}
+
 TEST_F(PlacementPlannerTest, SpreadsSingleCopies) {
   create_cluster(3, 1);
   split_table(uint64_t{1} << 30);
