@@ -14,6 +14,9 @@ damaged and is copied from it. A snapshot that no server has any more causes no 
 `SET sidedb.snapshot_lsn`. A model tester of the fix found that. The peer must now have accepted the lease, so a server
 that has itself lost it once is no source (`LeaseThatEveryServerRefusesCausesNoCopy`).
 
+That tester also found that an idle server did not copy the snapshot's catalog, and kept the versions between the
+renewed lease and its horizon. Both are fixed (`IdleServerCopiesTheCatalog...`).
+
 **Costs and limits.** The whole shard is copied. `status` shows it from about half a second after the lease is renewed.
 
 **Tests.** `ServerOnWhichTheLeaseExpiredCopiesItsHistoryFromAPeer`.

@@ -17,7 +17,7 @@ CatalogHistoryCopier::CatalogHistoryCopier(const ClusterConfig& cluster, Replica
 
 Task<> CatalogHistoryCopier::restore_history() {
   for (;; co_await sleep_for(kHistoryRetryDelay)) {
-    while (!lacks_history()) co_await view_notifier_.wait_for(1h);
+    while (!lacks_history()) co_await view_notifier_.wait_for(kHistoryRetryDelay);
     for (const NodeConfig* peer : cluster_.list_nodes(Role::kPageServer)) {
       if (peer->name == store_.get_config().name || !lacks_history()) continue;
       std::ignore = co_await copy_history(*peer);  // most failures mean that the peer has no more than this server

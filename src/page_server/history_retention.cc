@@ -54,7 +54,11 @@ void HistoryRetention::update_horizon(Lsn applied_lsn, TimePoint now) {
 }
 
 LsnSet HistoryRetention::compute_collection_gaps() const {
-  return is_collecting_ ? remove_leased_positions(gaps_) : LsnSet{};
+  if (!is_collecting_) return {};
+  // A lease that was renewed after it had expired is below the horizon.
+  LsnSet gaps = gaps_;
+  gaps.add_range({get_collection_horizon(), std::min(horizon_, gap_limit_.lsn)});
+  return remove_leased_positions(std::move(gaps));
 }
 
 LsnSet HistoryRetention::predict_collected_positions(Lsn applied_lsn) const {

@@ -37,7 +37,7 @@ class HistoryRetention {
   // The positions above the horizon that a new lease cannot keep. A position never leaves them before the horizon
   // passes.
   const LsnSet& get_gaps() const { return gaps_; }
-  // Versions that only these positions see may be collected now. A subset of get_gaps().
+  // Versions that only these positions see may be collected now. Each is in get_gaps() or below the horizon.
   LsnSet compute_collection_gaps() const;
   // The positions before applied_lsn that no long snapshot keeps. A snapshot is long once the log has been ahead of it
   // for twice the time after which gaps open.

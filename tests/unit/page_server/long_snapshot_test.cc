@@ -108,6 +108,24 @@ TEST_F(LongSnapshotTest, LeaseThatEveryServerRefusesCausesNoCopy) {
   EXPECT_EQ(get_metric(kServerA, "disk_written_bytes"), written_bytes);
 }
 
+TEST_F(LongSnapshotTest, IdleServerCopiesTheCatalogAndFinishesItsMergesAfterAnExpiredLeaseIsRenewed) {
+  append_change(ClaimController{"controller"});
+  for (int round = 0; round < 10; ++round) write_rows(0, 20);
+  // kServerA keeps all versions, because it flushes under the lease and cannot merge after its expiration.
+  ASSERT_TRUE(wait_until([&] {
+    for (const NodeName& server : {kServerA, kServerB}) EXPECT_TRUE(call(server, RenewReadLease{1, pinned_lsn_}));
+    return get_metric(kServerA, "flushed_lsn") == log.get_end_lsn().value;
+  }));
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes() + make_test_settings().memory_bytes);
+  const RenewReadLease lease = make_lease_request(1, {pinned_lsn_});
+  ASSERT_TRUE(wait_until([&] { return call(kServerB, lease) && !call(kServerA, GetCatalogAt{pinned_lsn_}); }));
+  const auto renew_leases = [&] { return call(kServerB, lease) && !call(kServerA, lease); };
+  EXPECT_TRUE(wait_until([&] { return renew_leases() && call(kServerA, GetCatalogAt{pinned_lsn_}); }));
+  disk.set_capacity(uint64_t{1} << 30);
+  EXPECT_TRUE(wait_until([&] { return renew_leases() && get_metric(kServerA, "pending_compactions") == 0; }));
+}
+
 TEST_F(LongSnapshotTest, LoadsAfterTheSnapshotAreMerged) {
   uint64_t early_peak_bytes = 0;
   for (int round = 0; round < 40; ++round) {
