@@ -131,6 +131,7 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
       case 1:
         return mutate_footer(plain_file, kOldestSegmentFormatVersion);
       case 2:
+        return mutate_footer(file, 2);
       case 3:
         return mutate_footer(file, kSegmentFormatVersion);
       default:
