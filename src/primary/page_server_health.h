@@ -5,14 +5,12 @@
 
 #include "common/cluster_config.h"
 #include "protocol/page_server_messages.h"
-#include "runtime/environment.h"
 
 namespace sidedb {
 
 struct PageServerState {
-  bool is_responsive = true;                       // it answered the last request, or none has ended yet
-  std::optional<ServerProgress> progress;          // from its last answer in this term
-  TimePoint response_time = get_monotonic_time();  // of that answer, or the start of the term
+  bool is_responsive = true;               // it answered the last request, or none has ended yet
+  std::optional<ServerProgress> progress;  // from its last answer in this term
 };
 
 using PageServerStates = std::map<NodeName, PageServerState>;

@@ -40,15 +40,15 @@ bool exceeds_retention_limit(Lsn flushed_lsn, Lsn commit_lsn, const Settings& se
 }
 
 // The lowest flushed position of the servers that need the log; zero if one of them has not reported any.
-Lsn compute_truncation_lsn(const ReplicaCounts& holders, const PageServerStates& servers, Lsn commit_lsn,
-                           const Settings& settings) {
+Lsn compute_truncation_lsn(const ReplicaCounts& holders, const PageServerStates& servers,
+                           const std::set<NodeName>& dead_servers, Lsn commit_lsn, const Settings& settings) {
   Lsn truncation_lsn = commit_lsn;
   // A server without a shard may have replicas of dropped maps, which snapshots still read. It keeps the log until it
   // is silent or lags for as long as would cost it any other replica.
   for (const auto& [server, state] : servers) {
     const Lsn flushed_lsn = state.progress.value_or(ServerProgress{}).flushed_lsn;
-    const bool is_dead = get_monotonic_time() - state.response_time > settings.page_server_timeout_ms * 1ms;
-    if (is_dead || (state.progress && exceeds_retention_limit(flushed_lsn, commit_lsn, settings))) continue;
+    if (dead_servers.contains(server)) continue;
+    if (state.progress && exceeds_retention_limit(flushed_lsn, commit_lsn, settings)) continue;
     truncation_lsn = std::min(truncation_lsn, flushed_lsn);
   }
   for (const auto& [server, replica_count] : holders) {
@@ -123,20 +123,33 @@ Task<> Retention::watch_page_servers() {
     const PageServerStates servers = shared_.page_servers.get_states();
     if (std::exchange(counted_catalog, catalog)->maps != catalog->maps) holders = count_replicas_by_server(*catalog);
     applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(holders, servers));
+    const std::set<NodeName> dead_servers = list_dead_servers(servers);
     if (!co_await shared_.log.get_commit_watermark().wait_until(catalog->lsn, kProgressTimeout)) {
       // The removal of a replica frees its log only once it is durable, so any server may still be a holder. The
       // truncation cannot wait for that: the record may need the space that it frees.
       ReplicaCounts possible_holders = holders;
       for (const auto& [server, state] : servers) possible_holders.try_emplace(server);
-      shared_.log.set_truncation_lsn(compute_truncation_lsn(possible_holders, servers, commit_lsn, shared_.settings));
+      shared_.log.set_truncation_lsn(
+          compute_truncation_lsn(possible_holders, servers, dead_servers, commit_lsn, shared_.settings));
       continue;
     }
-    const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, commit_lsn, shared_.settings);
+    const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, dead_servers, commit_lsn, shared_.settings);
     shared_.log.set_truncation_lsn(truncation_lsn);
     if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
       co_await evict_lagging_servers(*catalog, servers);
     }
   }
+}
+
+std::set<NodeName> Retention::list_dead_servers(const PageServerStates& servers) {
+  const TimePoint now = get_monotonic_time();
+  std::set<NodeName> dead_servers;
+  for (const auto& [server, state] : servers) {
+    TimePoint& response_time = response_times_.try_emplace(server, now).first->second;
+    if (state.is_responsive) response_time = now;
+    if (now - response_time > shared_.settings.page_server_timeout_ms * 1ms) dead_servers.insert(server);
+  }
+  return dead_servers;
 }
 
 Task<> Retention::renew_read_lease() {

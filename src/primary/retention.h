@@ -17,6 +17,8 @@ class Retention {
   Task<> resize_row_cache();
   Task<> drop_relocations();
   Task<> renew_read_lease();
+  // Those that have not been responsive at any call within page_server_timeout_ms.
+  std::set<NodeName> list_dead_servers(const PageServerStates& servers);
   Lsn compute_oldest_snapshot() const;
   Task<> evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers);
 
@@ -25,6 +27,7 @@ class Retention {
   ConflictCheckers& checkers_;
   const uint64_t lease_holder_;
   const Lsn term_start_lsn_;
+  std::map<NodeName, TimePoint> response_times_;
   TimePoint next_eviction_time_;
   Lsn applied_lsn_;  // by every responsive server with a replica
 };
