@@ -5,10 +5,13 @@ Found by a model tester of transactions. Values repeated after `RESTART IDENTITY
 `lock_timeout`.
 
 **Fix.** Every statement that changes how values are generated locks the sequence and makes its position part of the
-transaction, as PostgreSQL does. A rollback of such a statement therefore also takes back the values that the same
-transaction drew after it. Undoing any other change keeps the position.
+transaction, as PostgreSQL does. Undoing any other change keeps the position.
+
+At first a rollback then repeated the values drawn after such a statement. PostgreSQL does too, but the history checker
+reported it as a broken guarantee. Each draw now also advances the states that a rollback may restore, unless a `RESTART`
+or `setval`, which the rollback undoes, has moved the position.
 
 The refusal of `nextval` after an uncommitted `ALTER SEQUENCE` is gone, and a comparison with PostgreSQL replaces its
 test.
 
-**Tests.** `tests/sql/schema/sequence_changes.sql` and `tests/sql/test_session_schedules.py`.
+**Tests.** `test_rollback_of_sequence_change_repeats_no_value`, `tests/sql/schema/sequence_changes.sql` and `tests/sql/test_session_schedules.py`.

@@ -8,6 +8,7 @@
 #include "primary/ddl/session_bulk_ddl.h"
 #include "primary/log_space.h"
 #include "primary/part_writer.h"
+#include "primary/sequence_rollback.h"
 #include "runtime/detachable_section.h"
 #include "runtime/wall_clock.h"
 #include "types/big_endian.h"
@@ -35,6 +36,20 @@ constexpr Duration kSlowMessageInterval = 1s;  // for each loop
 
 TableLockMode get_lock_mode(const AdvisoryLock& lock) {
   return lock.is_shared ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
+}
+
+// state is the allocator's current one, and has at least count more values.
+Status skip_sequence_values(SequenceAllocator& allocator, Sequence state, uint64_t count) {
+  constexpr uint64_t kMaximumDrawCount = 1024;  // unlike set_value(), a draw rarely needs a log record
+  if (count == 0) return Ok{};
+  state.reserved_count += count;
+  const int64_t last_value = *get_last_reserved_value(state);
+  if (count > kMaximumDrawCount) return allocator.set_value(state.id, last_value, true);
+  // The allocator may first return older values, which it reserved before a load did.
+  while (true) {
+    SIDEDB_ASSIGN(const SequenceValue next, allocator.take_next_value(state.id));
+    if (state.increment > 0 ? next.value >= last_value : next.value <= last_value) return Ok{};
+  }
 }
 
 }  // namespace
@@ -402,12 +417,17 @@ Task<Status> Session::lock_sequence(SequenceId sequence) {
 Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
   if (!shared_.table_locks.try_acquire_weak(owner_, get_lock_id(sequence), TableLockMode::kRowExclusive))
     SIDEDB_CO_TRY(co_await lock_sequence(sequence));
-  if (Sequence* state = catalog_.find_private_sequence(sequence)) {
+  if (!shared_.sequencer.has_log_space(0)) SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, 0));
+  if (const Sequence* state = catalog_.find_private_sequence(sequence)) {
     SIDEDB_CO_ASSIGN(const int64_t value, get_first_unreserved_value(*state, 1));
-    ++state->reserved_count;
+    if (Result<Sequence> committed = shared_.sequences.get_state(sequence)) {
+      SIDEDB_CO_TRY(
+          skip_sequence_values(shared_.sequences, *committed, count_values_to_skip(*committed, *state, value)));
+      transaction_.observe_lsn(shared_.sequencer.get_catalog_lsn());
+    }
+    catalog_.advance_private_sequence(sequence, value);
     co_return value;
   }
-  if (!shared_.sequencer.has_log_space(0)) SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, 0));
   const Result<SequenceValue> next = shared_.sequences.take_next_value(sequence);
   transaction_.observe_lsn(next ? next->reservation_lsn : shared_.sequencer.get_catalog_lsn());
   SIDEDB_CO_TRY(next);

@@ -4,6 +4,7 @@
 #include "catalog/log_record.h"
 #include "catalog/sequence_change.h"
 #include "common/serialization.h"
+#include "primary/sequence_rollback.h"
 
 namespace sidedb {
 namespace {
@@ -106,6 +107,14 @@ Status SessionCatalog::add_access_edit(const AccessEdit& edit) {
 Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) {
   const auto found = private_sequences_.find(sequence);
   return found == private_sequences_.end() || !catalog_->sequences.contains(sequence) ? nullptr : &found->second;
+}
+
+void SessionCatalog::advance_private_sequence(SequenceId sequence, int64_t value) {
+  Sequence& current = private_sequences_.at(sequence);
+  for (auto& [change_index, replaced] : replaced_sequences_) {
+    if (replaced.id == sequence) replaced.reserved_count += count_values_to_skip(replaced, current, value);
+  }
+  ++current.reserved_count;
 }
 
 std::vector<CatalogChange> SessionCatalog::list_changes() {

@@ -33,8 +33,10 @@ class SessionCatalog {
   Status add_change(CatalogChange change);
   // As EngineSession::change_access().
   Status add_access_edit(const AccessEdit& edit);
-  // The state of a sequence that the transaction has created or replaced, for the caller to advance; else null.
+  // The state of a sequence that the transaction has created or replaced, which the caller may change; else null.
   Sequence* find_private_sequence(SequenceId sequence);
+  // Marks value, which is the next one of that state, as used.
+  void advance_private_sequence(SequenceId sequence, int64_t value);
   bool has_changes() const { return !changes_.empty(); }
   // Otherwise only the commit needs it.
   bool needs_schema_lock() const { return changes_.size() > access_edits_.size(); }
@@ -44,7 +46,7 @@ class SessionCatalog {
   std::vector<CatalogChange> list_changes();
   std::vector<MapStatePointer> list_new_maps() const;
   Mark get_mark();
-  // Values that were drawn from a sequence stay used, except those drawn after a replacement that is undone.
+  // Values that were drawn from a sequence stay used, except those drawn after a RESTART or setval() that is undone.
   void undo_changes(const Mark& mark);
   void end_transaction();
 

@@ -32,3 +32,23 @@ def test_statement_that_would_corrupt_rows_is_refused(cluster, statement, sqlsta
             CREATE TABLE sales (amount numeric(5, 2) REFERENCES prices ON UPDATE CASCADE, x int, y int);
             INSERT INTO prices VALUES (1); INSERT INTO sales VALUES (1, 2, 3)""")
         assert run_simple_query(primary, statement).sqlstate == sqlstate
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("increment", [1, 3, 7, 100_000])
+def test_rollback_of_sequence_change_repeats_no_value(cluster, sign, increment):
+    alteration = f"ALTER SEQUENCE altered INCREMENT {sign * increment}"
+    statements = [f"BEGIN; {alteration}", "ROLLBACK"] * 2
+    statements += [f"BEGIN; ALTER SEQUENCE altered START {sign * 5}", f"SAVEPOINT a; {alteration}", "ROLLBACK TO a"]
+    statements += ["COMMIT", f"BEGIN; SAVEPOINT a; {alteration}", "ROLLBACK TO a", "ROLLBACK"]
+    with cluster.connect_primary() as primary:
+        primary.execute(f"DROP SEQUENCE IF EXISTS altered; CREATE SEQUENCE altered INCREMENT {sign * 3}")
+        values = []
+        for statement in statements:
+            primary.execute(statement)
+            rows = primary.execute("SELECT nextval('altered') FROM generate_series(1, 50)")
+            values += [sign * value for (value,) in rows]
+        assert values == sorted(set(values))
+        assert values[-1] % 3 == 1, "the sequence keeps its own start and increment"
+        primary.execute(f"BEGIN; ALTER SEQUENCE altered RESTART {sign * 10**12}; SELECT nextval('altered'); ROLLBACK")
+        assert primary.execute("SELECT nextval('altered')").fetchone() == (sign * (values[-1] + 3),)

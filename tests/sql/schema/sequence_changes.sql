@@ -7,7 +7,7 @@ COMMIT
 BEGIN; ALTER SEQUENCE tickets AS bigint; SELECT setval('tickets', 3000000000)
 ROLLBACK; SELECT nextval('tickets')
 BEGIN; ALTER SEQUENCE tickets MAXVALUE 10 INCREMENT 2; SELECT nextval('tickets')
-SAVEPOINT first; ALTER SEQUENCE tickets INCREMENT 3; SELECT nextval('tickets')
+SAVEPOINT first; ALTER SEQUENCE tickets INCREMENT 3; SELECT setval('tickets', 1), nextval('tickets')
 SELECT setval('tickets', 100) -- error 22003
 ROLLBACK TO first; SELECT nextval('tickets')
 COMMIT; SELECT nextval('tickets')
