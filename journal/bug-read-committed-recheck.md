@@ -10,3 +10,6 @@ columns of subqueries.
 would merge into the query, on the table rows that they had joined.
 
 **Test.** `test_read_committed_rechecks_row_lists_and_lateral_subqueries` compares with PostgreSQL.
+
+**A first attempt** filled a `LATERAL` column of a join that had found no row, which a model tester of the fix found.
+`NOT EXISTS` is evaluated again for the new version, whereas PostgreSQL's anti join keeps its earlier answer.

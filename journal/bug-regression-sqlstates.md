@@ -9,3 +9,7 @@
 them. Locking checks privileges as reading does.
 
 **Test.** `tests/sql/test_privileges.py` and `tests/sql/access/roles.sql`.
+
+**Left.** Of the statements in 17 RC1's files, 9 on the primary instead of 65, and 16 scans instead of 46. On the primary,
+five pass the comparison's timeout of 5 s and two the key size limit. One names a dropped column by its internal name, and
+one evaluates the `WHERE` of a query with only a constant `HAVING`.

@@ -152,6 +152,13 @@ def test_statement_beyond_the_memory_budget_fails_and_keeps_its_session(small_cl
         assert connection.execute("SELECT 1").fetchone() == (1,)
 
 
+def test_rows_of_a_wide_insert_count_once(small_cluster):
+    """Their expression lists take 60% of the budget."""
+    with small_cluster.connect_primary() as connection:
+        connection.execute(f"CREATE TABLE wide_rows ({', '.join(f'c{index} int' for index in range(500))})")
+        assert connection.execute(f"INSERT INTO wide_rows VALUES {'(1),' * 4999}(1)").rowcount == 5000
+
+
 def raise_unless_successful(result):
     if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
         raise psycopg.errors.error_from_result(result)

@@ -27,3 +27,5 @@ SELECT 1; SELECT 2 \bind -- error 42601
 SELECT $1::int; -- error 42P02
 DELETE FROM parcels WHERE fragile = $1 RETURNING id \bind t
 SHOW statement_timeout \bind
+CREATE TABLE stamped_notes (note text, created_at timestamp DEFAULT now())
+PREPARE add_note (text) AS INSERT INTO stamped_notes VALUES ($1) RETURNING note; EXECUTE add_note ('a')

@@ -29,3 +29,4 @@ CREATE TABLE voucher_triples (a bigint DEFAULT nextval('voucher_ids') PRIMARY KE
 INSERT INTO voucher_triples (c, b) VALUES (nextval('voucher_ids'), nextval('voucher_ids')) RETURNING *
 INSERT INTO voucher_triples (c, b) VALUES (nextval('voucher_ids'), nextval('voucher_ids')), (currval('voucher_ids'), 0) RETURNING *
 INSERT INTO voucher_triples (c, a, b) VALUES (nextval('voucher_ids'), DEFAULT, 1), (2, DEFAULT, nextval('voucher_ids')) RETURNING *
+INSERT INTO voucher_triples (c, b) VALUES (0, 0), (nextval('voucher_ids'), (SELECT nextval('voucher_ids'))) RETURNING *

@@ -81,6 +81,11 @@ RECHECKED_STATEMENTS = [
             "LEFT JOIN LATERAL (SELECT 1 AS flag WHERE value < 22) s ON true",
             *(f", LATERAL {LATERAL_LOOKUP.format(symbol)} ORDER BY value" for symbol in ("=", "<=")),
             *(f"LEFT JOIN LATERAL {LATERAL_LOOKUP.format(symbol)} ON true" for symbol in ("=", "<=", ">")),
+            *(
+                f"LEFT JOIN (cells o {join} ON true) ON o.id = c.id + 10 OR c.value = 25"
+                for join in ("JOIN LATERAL (VALUES (c.value)) s", "LEFT JOIN LATERAL (SELECT c.value) s")
+            ),
+            ", LATERAL (SELECT c.value, b.id FROM cells a LEFT JOIN cells b ON b.value = c.value) s",
             "LEFT JOIN LATERAL (SELECT c.value FROM cells o WHERE o.value IS NULL) s ON true",
         ]
     ),

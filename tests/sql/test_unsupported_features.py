@@ -1,5 +1,6 @@
 """What the primary does not implement is refused by name, and its limits give errors instead of crashes."""
 
+import psycopg
 import pytest
 from support.sql_results import run_simple_query
 
@@ -109,3 +110,19 @@ def test_row_budget_names_the_scan_endpoint(create_cluster):
             assert outcome.sqlstate == "54000" and "scan endpoint" in outcome.message
         assert primary.execute("SELECT max(a) FROM t").fetchall() == [(999,)]
         assert primary.execute("SELECT a FROM t WHERE b = 0 ORDER BY c DESC LIMIT 2").fetchall() == [(998,), (996,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.DivisionByZero, reason="the query reads rows that it does not need"
+)
+def test_having_without_aggregates_or_groups_does_not_evaluate_where(cluster):
+    with cluster.connect_primary() as connection:
+        query = "SELECT 1 FROM generate_series(0, 1) a WHERE 1 / a = 1 HAVING 1 < 2"
+        assert connection.execute(query).fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="the subquery computes all rows")
+def test_outer_case_guards_an_overflow_in_a_subquery(cluster):
+    with cluster.connect_primary() as connection:
+        squares = "SELECT n, n * n AS square FROM generate_series(100000, 100000) n"
+        assert connection.execute(f"SELECT CASE WHEN n < 10 THEN square END FROM ({squares}) s").fetchall() == [(None,)]

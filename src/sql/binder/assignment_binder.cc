@@ -84,7 +84,8 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
       // Only the statement that has stored the default needed USAGE on the schemas that it names.
       std::vector<PrivilegeRequirement> requirements = std::exchange(context.get_plan().privilege_requirements, {});
       BindOptions options = context.get_options();
-      options.time_zone = {};  // the literals of a stored expression are in UTC
+      options.time_zone = {};           // the literals of a stored expression are in UTC
+      options.parameter_types.reset();  // the plan has them already
       BindContext stored_context(context.get_catalog(), options, context.get_plan());
       Result<ExpressionPointer> value = bind_default_expression(stored_context, parsed.get_node(), column);
       context.get_plan().privilege_requirements = std::move(requirements);

@@ -48,6 +48,13 @@ Result<ExpressionPointer> ClauseBinder::bind_node(const ParseNode& node) {
   return function->set_returning != nullptr ? bind_set_call(node) : ExpressionBinder::bind_node(node);
 }
 
+bool ClauseBinder::reads_own_column(const ExpressionPointer& expression) const {
+  for (const NameScope* link = &scope_; link != nullptr; link = link->parent) {
+    if (link->query != nullptr) return !reads_only_slots(expression, link->query->outer_slots);
+  }
+  return expression->reads_slots;
+}
+
 const Function* ClauseBinder::find_called_function(const ParseNode& node) const {
   if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return nullptr;
   const Result<std::string_view> name = get_builtin_name(SIDEDB_NODE_LIST(*node.func_call, funcname));

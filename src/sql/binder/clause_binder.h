@@ -45,6 +45,7 @@ class ClauseBinder final : public ExpressionBinder {
   struct SubqueryParts;
 
   Result<ExpressionPointer> bind_node(const ParseNode& node) override;
+  bool reads_own_column(const ExpressionPointer& expression) const override;
   // The first overload of the function that node calls, if it is a call of a known function.
   const Function* find_called_function(const ParseNode& node) const;
   Result<ExpressionPointer> bind_set_call(const ParseNode& node);

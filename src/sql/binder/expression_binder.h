@@ -68,6 +68,8 @@ class ExpressionBinder {
   Result<ExpressionPointer> bind_row_operator(PgQuery__AExprKind kind, std::string_view symbol, ParseNodeList rows);
 
   Result<ExpressionPointer> bind_operator(const PgQuery__AExpr& expression);
+  // A column of an enclosing query does not count.
+  virtual bool reads_own_column(const ExpressionPointer& expression) const { return expression->reads_slots; }
   Result<ExpressionPointer> bind_in_list(std::string_view operator_name, ExpressionList operands);
   Result<ExpressionPointer> bind_between(PgQuery__AExprKind kind, const ExpressionList& operands);
   Result<ExpressionPointer> bind_nullif(ExpressionList operands);

@@ -12,6 +12,8 @@
 namespace sidedb {
 namespace {
 
+constexpr size_t kLargeBlockBytes = size_t{4} << 10;
+
 class InsertBinder {
  public:
   InsertBinder(BindContext& context, const NameScope& scope, const PgQuery__InsertStmt& statement,
@@ -81,12 +83,16 @@ class InsertBinder {
   // A row is computed in the order of the table's columns. For several rows, PostgreSQL computes the value_count listed
   // values first, as they are written. So the first volatile column computes those into slots.
   void order_volatile_values(ExpressionList& row, size_t value_count) {
-    if (std::ranges::count(row, Volatility::kVolatile, &Expression::volatility) < 2) return;
-    ExpressionPointer& first_value = *std::ranges::find(row, Volatility::kVolatile, &Expression::volatility);
+    // An uncorrelated subquery is asynchronous, and counts as stable whatever it calls.
+    const auto may_have_effect = [](const ExpressionPointer& value) {
+      return value->volatility == Volatility::kVolatile || value->is_asynchronous;
+    };
+    if (std::ranges::count_if(row, may_have_effect) < 2) return;
+    ExpressionPointer& first_value = *std::ranges::find_if(row, may_have_effect);
     ExpressionList assignments;
     for (const size_t column_index : std::span(column_indexes_).first(value_count)) {
       ExpressionPointer& value = row[column_index];
-      if (value->volatility != Volatility::kVolatile) continue;
+      if (!may_have_effect(value)) continue;
       const size_t slot = context_.allocate_slots();
       assignments.push_back(make_assignment(slot, value));
       value = make_slot_reference(value->type, slot);
@@ -106,8 +112,9 @@ class InsertBinder {
     if (values.size() < statement_.n_cols) {
       return Error{ErrorCode::kSyntaxError, "INSERT has more target columns than expressions"};
     }
-    // A short row of VALUES becomes one with all columns of the table.
-    Computation::count_allocation(table_.columns.size() * sizeof(ExpressionPointer));
+    // A short row of VALUES becomes one with all columns of the table. The allocator counts only a large one.
+    const size_t row_bytes = table_.columns.size() * sizeof(ExpressionPointer);
+    if (row_bytes < kLargeBlockBytes) Computation::count_allocation(row_bytes);
     SIDEDB_TRY(Computation::check_current());
     if (rows_.empty())
       target_.assigned_columns.insert(column_indexes_.begin(), column_indexes_.begin() + std::ssize(values));

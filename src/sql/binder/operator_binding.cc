@@ -102,15 +102,16 @@ Result<ExpressionPointer> ExpressionBinder::bind_in_list(std::string_view operat
   const bool is_negated = operator_name != "=";
   std::vector<TypeId> types = {operands[0]->type.id};
   for (const ExpressionPointer& item : items) {
-    if (!item->reads_slots) types.push_back(item->type.id);
+    if (!reads_own_column(item)) types.push_back(item->type.id);
   }
   const Result<TypeId> common_type = select_common_type(types, "IN");
   const bool has_common_type = types.size() > 2 && common_type;
+  const ExpressionPointer written_operand = operands[0];
   for (size_t i = 0; has_common_type && i < operands.size(); ++i) {
-    if (i == 0 ? types[0] != TypeId::kUnknown : operands[i]->reads_slots) continue;
+    if (i == 0 ? types[0] != TypeId::kUnknown : reads_own_column(operands[i])) continue;
     SIDEDB_ASSIGN(operands[i], context_.coerce_expression(operands[i], {*common_type}));
   }
-  if (has_common_type && types.size() == operands.size()) {
+  if (has_common_type && std::ranges::none_of(items, &Expression::reads_slots)) {
     // The operator for another number type and real converts to double precision.
     const TypeId type =
         *common_type == TypeId::kReal && operands[0]->type.id != TypeId::kReal ? TypeId::kDouble : *common_type;
@@ -124,7 +125,11 @@ Result<ExpressionPointer> ExpressionBinder::bind_in_list(std::string_view operat
   }
   ExpressionList comparisons;
   for (const ExpressionPointer& item : items) {
-    SIDEDB_ASSIGN(comparisons.emplace_back(), make_resolved_call(operator_name, {operands[0], item}));
+    ExpressionPointer operand = operands[0];
+    if (has_common_type && reads_own_column(item)) {  // a literal is read again in the type of that item
+      SIDEDB_ASSIGN(operand, context_.apply_inferred_type(written_operand));
+    }
+    SIDEDB_ASSIGN(comparisons.emplace_back(), make_resolved_call(operator_name, {operand, item}));
   }
   return make_logical_expression(is_negated ? ExpressionKind::kAnd : ExpressionKind::kOr, std::move(comparisons));
 }

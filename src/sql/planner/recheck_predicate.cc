@@ -20,14 +20,23 @@ bool has_volatile_expression(const ExpressionList& expressions) {
   return std::ranges::count(expressions, Volatility::kVolatile, &Expression::volatility) > 0;
 }
 
+bool has_correlated_outer_join(const RowSource& source, const SlotSet& outer_slots) {
+  const auto* join = std::get_if<JoinSource>(&source.definition);
+  if (join == nullptr) return false;
+  if (join->kind == JoinKind::kLeft || join->kind == JoinKind::kFull)
+    return std::ranges::any_of(source.outer_slots, [&](size_t slot) { return outer_slots.contains(slot); });
+  return has_correlated_outer_join(*join->left, outer_slots) || has_correlated_outer_join(*join->right, outer_slots);
+}
+
 // The subquery of source, if PostgreSQL would merge it into the enclosing query. It keeps the old row of any other.
-QueryBlock* find_simple_subquery(const RowSource& source) {
+const QueryBlock* find_simple_subquery(const RowSource& source) {
   const auto* subquery = std::get_if<SubquerySource>(&source.definition);
   if (subquery == nullptr) return nullptr;
-  QueryBlock& query = *subquery->query;
+  const QueryBlock& query = *subquery->query;
   const bool is_simple = query.is_row_by_row() && query.sort_keys.empty() && !query.distinct_keys && !query.limit &&
                          !query.offset && query.locks.empty() && query.with_queries.empty() &&
-                         !has_volatile_expression(query.targets);
+                         !has_volatile_expression(query.targets) &&
+                         !(query.source && has_correlated_outer_join(*query.source, query.outer_slots));
   return is_simple ? &query : nullptr;
 }
 
@@ -44,6 +53,13 @@ bool is_computed_row(const RowSource& source) {
   return find_simple_values(source) != nullptr;
 }
 
+// What an outer join above a source means for its recheck.
+enum class RowPresence : uint8_t {
+  kCertain,
+  kRecomputed,  // the join's whole nullable side is a computed row, which may match now if it did not before
+  kUnknown,     // if the join has found no row, there is still none
+};
+
 class RecheckBuilder {
  public:
   RecheckBuilder(std::span<const RowLockRequest> locks, SlotSet& referenced_slots, size_t& slot_count)
@@ -53,14 +69,23 @@ class RecheckBuilder {
     }
   }
 
-  // is_nullable: an outer join may have found no row of source.
-  void append_rechecks(RowSource& source, bool is_nullable, ExpressionList& rechecks) {
+  void append_rechecks(RowSource& source, RowPresence presence, ExpressionList& rechecks) {
     if (const auto* join = std::get_if<JoinSource>(&source.definition))
-      return append_join_rechecks(*join, is_nullable, rechecks);
-    if (!reads_changing_slot(source) && !(is_nullable && is_computed_row(source))) return;
-    if (const ExpressionList* values = find_simple_values(source)) append_assignments(source, *values, rechecks);
-    if (QueryBlock* query = find_simple_subquery(source))
-      append_subquery_rechecks(source, *query, is_nullable, rechecks);
+      return append_join_rechecks(*join, presence, rechecks);
+    if (!reads_changing_slot(source) && presence != RowPresence::kRecomputed) return;
+    const ExpressionList* values = find_simple_values(source);
+    const QueryBlock* query = find_simple_subquery(source);
+    if (values == nullptr && query == nullptr) return;
+    ExpressionList own_rechecks;
+    if (query != nullptr) {
+      append_subquery_rechecks(source, *query, presence == RowPresence::kUnknown ? RowPresence::kCertain : presence,
+                               own_rechecks);
+    } else {
+      append_assignments(source, *values, own_rechecks);
+    }
+    if (presence == RowPresence::kUnknown)  // this column is NULL if there was no row
+      rechecks.push_back(replace_null_by_false(add_column(source, make_boolean_constant(true), slot_count_++)));
+    std::ranges::move(own_rechecks, std::back_inserter(rechecks));
   }
 
  private:
@@ -68,18 +93,19 @@ class RecheckBuilder {
     return std::ranges::any_of(source.outer_slots, [&](size_t slot) { return changing_slots_.contains(slot); });
   }
 
-  void append_join_rechecks(const JoinSource& join, bool is_nullable, ExpressionList& rechecks) {
+  void append_join_rechecks(const JoinSource& join, RowPresence presence, ExpressionList& rechecks) {
     if (join.kind == JoinKind::kFull) return;
-    append_rechecks(*join.left, is_nullable, rechecks);
+    append_rechecks(*join.left, presence, rechecks);
     const ExpressionPointer& condition = join.row_list_condition ? join.row_list_condition : join.condition;
     if (join.kind != JoinKind::kLeft) {
-      append_rechecks(*join.right, is_nullable, rechecks);
+      append_rechecks(*join.right, presence, rechecks);
       std::ranges::transform(split_conjuncts(condition), std::back_inserter(rechecks), replace_null_by_false);
       return;
     }
     ExpressionList match_rechecks;
-    if (reads_changing_slot(*join.right) || is_computed_row(*join.right))
-      append_rechecks(*join.right, true, match_rechecks);
+    const bool is_recomputed = presence != RowPresence::kUnknown && is_computed_row(*join.right);
+    if (is_recomputed || reads_changing_slot(*join.right))
+      append_rechecks(*join.right, is_recomputed ? RowPresence::kRecomputed : RowPresence::kUnknown, match_rechecks);
     if (condition) match_rechecks.push_back(condition);
     ExpressionList null_assignments = {make_boolean_constant(true)};
     for (const size_t slot : list_output_slots(*join.right)) {
@@ -91,19 +117,17 @@ class RecheckBuilder {
                                                                      make_conjunction(std::move(null_assignments))}));
   }
 
-  void append_subquery_rechecks(RowSource& source, QueryBlock& query, bool is_nullable, ExpressionList& rechecks) {
-    ExpressionList inner_rechecks;
-    if (query.source) append_rechecks(*query.source, is_nullable && is_computed_row(source), inner_rechecks);
-    std::ranges::transform(split_conjuncts(query.predicate), std::back_inserter(inner_rechecks), replace_null_by_false);
-    append_assignments(source, query.targets, inner_rechecks);
+  // rechecks is empty.
+  void append_subquery_rechecks(RowSource& source, const QueryBlock& query, RowPresence presence,
+                                ExpressionList& rechecks) {
+    if (query.source) append_rechecks(*query.source, presence, rechecks);
+    std::ranges::transform(split_conjuncts(query.predicate), std::back_inserter(rechecks), replace_null_by_false);
+    append_assignments(source, query.targets, rechecks);
     // As columns, the subquery's own slots pass through the buffers between it and the locks.
     const SlotSet inner_slots = query.source ? list_output_slots(*query.source) : SlotSet();
-    for (const size_t slot : list_slots(inner_rechecks)) {
-      if (inner_slots.contains(slot)) add_column(source, query, make_slot_reference({}, slot), slot);
+    for (const size_t slot : list_slots(rechecks)) {
+      if (inner_slots.contains(slot)) add_column(source, make_slot_reference({}, slot), slot);
     }
-    if (is_nullable && !is_computed_row(source))
-      rechecks.push_back(replace_null_by_false(add_column(source, query, make_boolean_constant(true), slot_count_++)));
-    std::ranges::move(inner_rechecks, std::back_inserter(rechecks));
   }
 
   void append_assignments(const RowSource& source, const ExpressionList& values, ExpressionList& rechecks) {
@@ -115,9 +139,15 @@ class RecheckBuilder {
     }
   }
 
-  ExpressionPointer add_column(RowSource& source, QueryBlock& query, const ExpressionPointer& value, size_t slot) {
-    query.targets.push_back(value);
-    query.target_names.emplace_back();
+  // source is a simple subquery or VALUES list.
+  ExpressionPointer add_column(RowSource& source, const ExpressionPointer& value, size_t slot) {
+    if (auto* values = std::get_if<ValuesSource>(&source.definition)) {
+      values->rows[0].push_back(value);
+    } else {
+      QueryBlock& query = *std::get<SubquerySource>(source.definition).query;
+      query.targets.push_back(value);
+      query.target_names.emplace_back();
+    }
     referenced_slots_.insert(slot);
     return source.columns.emplace_back(make_slot_reference(value->type, slot));
   }
@@ -132,7 +162,8 @@ class RecheckBuilder {
 ExpressionPointer make_recheck_predicate(const QueryBlock& query, const ExpressionList& conjuncts,
                                          SlotSet& referenced_slots, size_t& slot_count) {
   ExpressionList rechecks;
-  RecheckBuilder(query.locks, referenced_slots, slot_count).append_rechecks(*query.source, false, rechecks);
+  RecheckBuilder(query.locks, referenced_slots, slot_count)
+      .append_rechecks(*query.source, RowPresence::kCertain, rechecks);
   rechecks.insert(rechecks.end(), conjuncts.begin(), conjuncts.end());
   return make_conjunction(std::move(rechecks));
 }
