@@ -8,7 +8,7 @@ the `LIMIT` of a join or a grouping lost rows too.
 **Cause.** When a streaming `LIMIT` has its rows, DuckDB 1.4.3 ends the pipeline without flushing the later operators. Its
 filters and joins hold back small chunks, and our partial aggregate holds back its groups.
 
-**Fix.** A wrapper of `PipelineExecutor::Execute` treats a finished operator as the end of the source, which flushes all
+**Fix.** A wrapper of `PipelineExecutor::Execute` treats a finished operator as the end of the source, and flushes the later
 operators.
 
 **Rejected.** Turning off the caching of chunks above a `LIMIT` would not cover the partial aggregate.

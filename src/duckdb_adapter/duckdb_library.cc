@@ -213,16 +213,31 @@ void duckdb::JoinHashTable::ScanStructure::NextRightSemiOrAntiJoin(DataChunk& ke
 
 // When an operator such as LIMIT needs no more input, the original ends the pipeline at once. That loses the rows which
 // later operators hold back: the small chunks of filters and joins, and the groups of a partial aggregate. Here it
-// counts as the end of the source instead, after which all operators are flushed.
+// counts as the end of the source instead, after which the later operators are flushed. The earlier ones must not be,
+// because a join among them may be in the middle of an input chunk.
 duckdb::OperatorResultType duckdb::PipelineExecutor::Execute(DataChunk& input, DataChunk& result, idx_t initial_index) {
   static const auto kLibraryMethod =
       sidedb::find_library_function<OperatorResultType(PipelineExecutor*, DataChunk&, DataChunk&, idx_t)>(
           "_ZN6duckdb16PipelineExecutor7ExecuteERNS_9DataChunkES2_m");
   const OperatorResultType outcome = kLibraryMethod(this, input, result, initial_index);
-  if (outcome != OperatorResultType::FINISHED) return outcome;
+  if (outcome != OperatorResultType::FINISHED || started_flushing) return outcome;
   exhausted_source = true;
-  finished_processing_idx = -1;
+  started_flushing = true;
+  flushing_idx = std::exchange(finished_processing_idx, -1);  // the index of the operator after the finished one
   return OperatorResultType::NEED_MORE_INPUT;
+}
+
+// The same for an operator that finishes during the flush.
+bool duckdb::PipelineExecutor::TryFlushCachingOperators(ExecutionBudget& chunk_budget) {
+  static const auto kLibraryMethod = sidedb::find_library_function<bool(PipelineExecutor*, ExecutionBudget&)>(
+      "_ZN6duckdb16PipelineExecutor24TryFlushCachingOperatorsERNS_15ExecutionBudgetE");
+  while (kLibraryMethod(this, chunk_budget)) {
+    // A finished sink sets the largest index.
+    if (!IsFinished() || std::cmp_greater_equal(finished_processing_idx, intermediate_states.size())) return true;
+    flushing_idx = std::exchange(finished_processing_idx, -1);
+    should_flush_current_idx = true;
+  }
+  return false;
 }
 
 // Before it returns the unmatched rows, each thread of an outer range join spins until the others have returned their

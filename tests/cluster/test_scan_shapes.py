@@ -66,6 +66,12 @@ DUCKDB_QUERIES = [
     "SELECT sum(n) FROM (SELECT count(*) AS n FROM (TABLE serials LIMIT 5000) s GROUP BY bucket) g",
     "SELECT count(*) FROM (SELECT s.id FROM serials s JOIN crates c ON c.id = bucket LIMIT 10) s WHERE id > 0",
     "SELECT count(*) FROM (SELECT id FROM serials GROUP BY id LIMIT 10) s JOIN (VALUES (0), (1)) v (k) ON k = id % 2",
+    # The LIMIT gets its last rows from the flush of a filter, and then more from that of a join
+    """SELECT count(*) FROM (SELECT a FROM generate_series(1, 100000) a JOIN generate_series(1, 4100) b ON b % 2 = a % 2
+        WHERE a % 100000 = 7 LIMIT 10) s WHERE a % 5 = 2""",
+    # A filter that holds rows back, below a join that the LIMIT stops in the middle of a chunk
+    """SELECT count(q) FROM (SELECT b / a AS q FROM generate_series(1, 100000) a
+        JOIN generate_series(1, 1000) b ON b % 100 = a % 100 WHERE a % 1000 = 0 OR a % 50000 > 20000 LIMIT 10000) s""",
     "SELECT count(*) FROM (SELECT n FROM generate_series(1, 2050) n JOIN docks ON id = n / 9000 + 1 LIMIT 10) s"
     " WHERE n > 0",
     # Joins above LIMIT and OFFSET
