@@ -5,6 +5,7 @@
 #include "common/error_reason.h"
 #include "scan/copy_load.h"
 #include "scan/fragments/query_coordinator.h"
+#include "scan/held_cursor_context.h"
 #include "scan/suspended_queries.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/expression_text.h"
@@ -50,17 +51,20 @@ struct ScanPortal : PortalState {
 // All that a statement on the row executor refers to. So it can continue after later statements and transactions.
 struct RowExecutorPortal : PortalState {
   RowExecutorPortal(const ScanServices& services, SessionContext& connection, const SnapshotPointer& snapshot,
-                    CatalogPointer catalog, TransactionProperties current_transaction)
-      : pacer(services.bulk_budget, connection.get_computation_control()),
+                    CatalogPointer catalog, TransactionProperties current_transaction,
+                    std::unique_ptr<SessionContext> cursor_context)
+      : held_cursor_context(std::move(cursor_context)),
+        pacer(services.bulk_budget, connection.get_computation_control()),
         reader(services.snapshots.create_row_reader(snapshot, pacer)),
         engine(create_catalog_engine(std::move(catalog), snapshot->get_lsn(), &reader)),
         settings(services.settings),
         transaction(std::move(current_transaction)),
-        session{*engine, connection, settings, transaction} {
+        session{*engine, held_cursor_context ? *held_cursor_context : connection, settings, transaction} {
     settings.statement_row_budget = UINT64_MAX;
     session.yield_statement = [this] { return pacer.yield_statement(); };
   }
 
+  const std::unique_ptr<SessionContext> held_cursor_context;  // null if the statement uses the session's settings
   StatementPacer pacer;
   SnapshotRowReader reader;
   const std::unique_ptr<EngineSession> engine;
@@ -149,6 +153,12 @@ class ScanSession final : public BaseSession {
     auto& statement = static_cast<ScanStatement&>(*portal.statement);
     if (statement.plan) {
       SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+      if (portal.is_holdable) {  // create_held_cursor_context() needs the views at this position
+        SIDEDB_CO_ASSIGN(const PlanPointer plan, plan_for_row_executor(statement, snapshot->get_catalog()));
+        if (plan->columns != statement.columns) co_return make_changed_result_error();
+        statement.plan = plan;
+        statement.search_path_hash = get_connection().get_settings().get_search_path_hash();
+      }
       create_row_executor(portal, snapshot);
       co_return co_await run_row_executor(portal, writer);
     }
@@ -207,9 +217,16 @@ class ScanSession final : public BaseSession {
   }
 
   RowExecutorPortal& create_row_executor(Portal& portal, const SnapshotPointer& snapshot) {
-    auto state = std::make_unique<RowExecutorPortal>(services_, get_connection(), snapshot,
-                                                     attach_newest_access(snapshot), get_transaction());
+    std::unique_ptr<SessionContext> cursor_context;
+    if (portal.is_holdable)
+      cursor_context =
+          create_held_cursor_context(get_connection(), static_cast<SqlStatement&>(*portal.statement), access_);
+    auto state =
+        std::make_unique<RowExecutorPortal>(services_, get_connection(), snapshot, attach_newest_access(snapshot),
+                                            get_transaction(), std::move(cursor_context));
     state->plan_portal = {portal.statement, std::move(portal.parameters)};
+    // Without its own settings, the cursor computes all its rows now.
+    state->plan_portal.is_holdable = portal.is_holdable && !state->held_cursor_context;
     portal.state = std::move(state);
     return static_cast<RowExecutorPortal&>(*portal.state);
   }

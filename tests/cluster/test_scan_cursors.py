@@ -24,6 +24,9 @@ def cluster(tmp_path_factory):
     with run_cluster(tmp_path_factory.mktemp("cluster"), "--scan-workers=1") as started_cluster:
         with started_cluster.connect_primary() as primary:
             primary.execute("CREATE TABLE events (id int PRIMARY KEY, note text)")
+            primary.execute("""CREATE ROLE alice; CREATE ROLE bob;
+                CREATE VIEW tenant_events AS SELECT id, current_setting('app.tenant') AS tenant FROM events;
+                GRANT SELECT ON tenant_events TO alice""")
         with started_cluster.connect_scan() as scan, scan.cursor().copy("COPY events FROM STDIN") as copy:
             generator = random.Random(1)
             copy.write("".join(f"{key}\t{generator.randbytes(200).hex()}\n" for key in range(1, 100_001)))
@@ -51,6 +54,58 @@ def test_cursor_on_the_row_executor_streams(scan, is_held):
     for key in (1, 2001, 4001):
         assert scan.execute("FETCH 1 export").fetchone()[:2] == (key, start_time)
         scan.execute("MOVE 1999 export; SELECT count(*) FROM pg_class")
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        pytest.param("1", id="DuckDB"),
+        pytest.param("clock_timestamp(), 1 / (4 - id)", id="row executor that must not compute ahead"),
+        pytest.param("1 / (4 - id)", id="restart on the row executor"),
+        pytest.param("current_setting('app.' || left('tenant', id + 5))", id="computed setting name"),
+    ],
+)
+def test_held_cursor_keeps_the_settings_of_its_transaction(scan, expression):
+    scan.execute(f"""BEGIN; SET LOCAL ROLE alice; SET LOCAL app.tenant = 'first'; SET LOCAL TIME ZONE 'Asia/Tokyo';
+        SET LOCAL extra_float_digits = -13; SET LOCAL search_path = information_schema, public;
+        DECLARE report CURSOR WITH HOLD FOR
+            SELECT current_user, tenant, to_timestamp(id)::text, (id / 3::float8)::text, current_schema, {expression}
+            FROM tenant_events WHERE id <= 4 ORDER BY id;
+        MOVE 1 report; COMMIT""")
+    scan.execute("SET ROLE bob; SET app.tenant = 'second'")
+    expected_values = ("alice", "first", "1970-01-01 09:00:02+09", "0.67", "information_schema")
+    assert scan.execute("FETCH 1 report").fetchone()[:5] == expected_values
+    assert scan.execute("SELECT current_user, current_setting('app.tenant')").fetchone() == ("bob", "second")
+
+
+def test_held_cursor_changes_settings_in_its_transaction(scan):
+    scan.execute("DECLARE assignment CURSOR WITH HOLD FOR SELECT set_config('app.tenant', 'first', false)")
+    assert scan.execute("SHOW app.tenant").fetchone() == ("first",)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        pytest.param("clock_timestamp()", id="row executor"),
+        pytest.param(
+            "1",
+            id="DuckDB",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB gets the settings at DECLARE"),
+        ),
+    ],
+)
+def test_cursor_without_hold_uses_the_settings_of_each_fetch(scan, expression):
+    scan.execute(f"""BEGIN; SET app.tenant = 'first';
+        DECLARE report CURSOR FOR SELECT tenant, {expression} FROM tenant_events WHERE id <= 4;
+        MOVE 1 report; SET app.tenant = 'second'""")
+    assert scan.execute("FETCH 1 report").fetchone()[0] == "second"
+
+
+@pytest.mark.xfail(strict=True, raises=errors.DivisionByZero, reason="DECLARE computes all rows of such a cursor")
+def test_held_cursor_with_a_computed_setting_name_streams(scan):
+    scan.execute("""DECLARE report CURSOR WITH HOLD FOR
+        SELECT id, 1 / (4 - id), current_setting('app.name' || id, true) FROM events ORDER BY id""")
+    assert scan.execute("FETCH 1 report").fetchone()[0] == 1
 
 
 def test_cursor_fails_only_at_the_failing_row(scan):
