@@ -8,8 +8,8 @@ their innermost 8 stack frames.
 
 | Experiment | Queries | Result |
 | --- | --- | --- |
-| Fork at each new stack, and throw in the child | Joins and groupings | About 3,500 stacks; no child terminated or crashed before the exception was handled |
-| Search the innermost 13 frames of each new stack for an exported destructor, or a call that the exception table omits | Those of `test_scan_shapes.py`, and five others | About 34,000 stacks, counted per process; none had such a frame |
+| Fork at each new stack, and throw in the child | Five, with joins, groupings, subqueries and recursion | About 6,300 stacks; no child terminated or crashed before the exception was handled |
+| Search the innermost 13 frames of each new stack for an exported destructor, or a call that the exception table omits | Those of `test_scan_shapes.py`, and those five | About 34,000 stacks, counted per process; none had such a frame |
 
 The second experiment did report a `noexcept` caller in a control program.
 

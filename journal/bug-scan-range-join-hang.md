@@ -13,5 +13,6 @@ interrupt while they search for a match; one had ignored a timeout for 4 s.
 
 **Cost.** That phase, and the operators in its pipeline, use one thread of each worker.
 
-**Test.** `test_outer_range_join_ends_before_its_last_row` in `tests/cluster/test_scan_resources.py`. The added interrupt
-checks have no test, because it would assert a speed.
+**Test.** `test_outer_range_join_ends_before_its_last_row` in `tests/cluster/test_scan_resources.py`.
+`test_join_without_matches_ends_on_cancel` there counts the worker's CPU time after a cancel. Without the interrupt checks,
+the nested loop join used 41 s, and the range join had not ended after 130 s.

@@ -1,19 +1,13 @@
 """Table locks and advisory locks use bounded CPU time and memory on the primary."""
 
 import contextlib
-import os
 import time
-from pathlib import Path
 
 import pytest
 from psycopg import errors
+from support.processes import read_cpu_seconds
 
 WAITER_COUNT = 400
-
-
-def read_cpu_seconds(process_id):
-    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def test_long_lock_queue_uses_little_cpu_time(cluster):

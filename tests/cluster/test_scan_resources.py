@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster, wait_until
+from support.processes import read_cpu_seconds
 from support.sanitizers import requires_own_allocator
 
 SPILLING_QUERY = "SELECT count(*) FROM (SELECT DISTINCT i, i + 1 FROM generate_series(1, 30000000) i) pairs"
@@ -139,3 +140,23 @@ def test_outer_range_join_ends_before_its_last_row(create_cluster):
         finally:
             scan.close()
     wait_until(lambda: cluster.get_node("scan-1")["metrics"]["active_queries"] == 0, "the query has ended", timeout=60)
+
+
+@pytest.mark.parametrize("condition", ["true", "n > -m"], ids=["nested loop join", "range join"])
+def test_join_without_matches_ends_on_cancel(create_cluster, condition):
+    """One vector of n takes 40 billion comparisons. The test counts CPU time, which other processes do not affect."""
+    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={2 << 30}"])
+    process_id = cluster.get_node("scan-1")["pid"]
+    query = f"""SELECT count(*) FROM generate_series(1, 20000000) n
+        JOIN generate_series(1, 20000000) m ON {condition} AND n / 100000000 <> m / 100000000"""
+    with cluster.connect_scan() as scan, ThreadPoolExecutor(1) as pool:
+        result = pool.submit(scan.execute, query)
+        try:
+            wait_until(lambda: read_cpu_seconds(process_id) > 4, "the join has read its right input", timeout=120)
+        finally:
+            scan.cancel_safe()
+        cpu_seconds_at_cancel = read_cpu_seconds(process_id)
+        with pytest.raises(errors.QueryCanceled):
+            result.result()
+    wait_until(lambda: cluster.get_node("scan-1")["metrics"]["active_queries"] == 0, "the query has ended")
+    assert read_cpu_seconds(process_id) - cpu_seconds_at_cancel < 5
