@@ -63,7 +63,7 @@ def test_whole_row_of_join_omits_dropped_column(cluster, postgres, alias):
             server.rollback()
 
 
-@pytest.mark.parametrize("function", ["json_object_agg", "jsonb_object_agg"])
+@pytest.mark.parametrize("function", ["json_build_object", "jsonb_object_agg"])
 def test_view_with_row_as_json_key_is_unsupported(cluster, function):
     query = f"SELECT {function}(ROW(1, 2), 3)"
     with cluster.connect_primary() as primary:
