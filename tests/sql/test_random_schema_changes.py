@@ -98,7 +98,8 @@ MAP_CHANGES = [
     "ALTER TABLE items ALTER code SET NOT NULL",
     "ALTER TABLE items ALTER code DROP NOT NULL",
     "ALTER TABLE items ADD CHECK (id < 0)",
-    "ALTER SEQUENCE items_id_seq INCREMENT {key}",
+    # Without RESTART, only PostgreSQL would repeat the values drawn before a rollback.
+    "ALTER SEQUENCE items_id_seq INCREMENT {key} RESTART {key}{scale}00000",
     "INSERT INTO items (code, size) VALUES (-{key}, -{key})",
     "UPDATE items SET size = -{key} WHERE id = {key}",
     "DELETE FROM items WHERE id = {key}",
