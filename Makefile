@@ -35,7 +35,9 @@ SHORT_ADDRESS_TESTS := runtime_test pgwire_test
 SHORT_THREAD_TESTS := runtime_test
 SHORT_CLUSTER_TESTS := tests/cluster/test_authentication.py tests/cluster/test_load_formats.py \
   tests/cluster/test_load_parquet.py tests/cluster/test_scan_sql.py tests/sql/test_concurrent_sessions.py \
-  tests/sql/test_statement_views.py
+  tests/sql/test_statement_views.py tests/cluster/test_scan_shapes.py \
+  tests/cluster/test_scan_distribution.py::test_cancel_and_timeout_reach_every_fragment \
+  tests/cluster/test_scan_distribution.py::test_outputs_spill_and_fragments_obey_the_memory_limit
 
 .PHONY: dependencies configure compile build test unit-test cluster-test sanitizer-build sanitizer-test lint format demo \
   package install clean
