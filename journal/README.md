@@ -82,3 +82,133 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [What is left in the tail](latency-tail.md)
 - [Where privileges are checked](privilege-checks.md)
 - [The whole-cluster simulation](cluster-simulation.md)
+
+## Bugs
+
+Each of these files records who found a bug, its cause, the fix or the failed attempts, and its test.
+
+- [A cancel through another gateway missed a waiting statement](bug-gateway-cancel-waiting-statement.md)
+- [A canceled unique index kept rejecting rows](bug-canceled-index-rejects-rows.md)
+- [A client with a long pipeline kept its locks after it disconnected](bug-pipelined-client-disconnect.md)
+- [A correlated aggregate under IN was NULL in scans](bug-scan-correlated-total.md)
+- [A correlated volatile query ran once for equal outer values](bug-correlated-volatile-query.md)
+- [A deferred check ignored cancel and transaction_timeout](bug-deferred-check-ignores-cancel.md)
+- [A failed pipeline undid CREATE INDEX CONCURRENTLY](bug-concurrent-index-not-committed.md)
+- [A file that was rewritten during its decoding was published as a mixture](bug-load-file-rewritten.md)
+- [A filtered join with LIMIT crashed the scan worker](bug-scan-limit-flushes-earlier-operators.md)
+- [A foreign key error was not a recorded read](bug-serializable-foreign-key-error.md)
+- [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
+- [A grant or password took effect before it was durable](bug-undurable-grant.md)
+- [A grant showed a relation's earlier definition](bug-grant-shows-earlier-definition.md)
+- [A held scan cursor used the settings of later transactions](bug-scan-held-cursor-settings.md)
+- [A load skipped a link without a target](bug-load-dangling-link.md)
+- [A load waited without end beside overlapping transactions](bug-publish-starvation.md)
+- [A log node that was reached under two names counted as a majority](bug-node-counted-twice.md)
+- [A long queue for one lock stalled the primary](bug-lock-queue-stalls-primary.md)
+- [A page server that missed a restore served the abandoned history](bug-repeated-term-after-restore.md)
+- [A page server that was over half full could not be rebuilt](bug-old-files-block-rebuild.md)
+- [A page server whose writes failed counted as healthy](bug-unwritable-page-server.md)
+- [A pinned scan lost its privileges on a dropped table](bug-pinned-scan-dropped-grants.md)
+- [A pipeline lost all but its last index](bug-pipeline-discards-index.md)
+- [A prepared scan read its literals in the current time zone](bug-scan-literal-time-zone.md)
+- [A publish waited for unrelated inserts and loads](bug-publish-unrelated-waits.md)
+- [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
+- [A recursive scan that met a NaN failed with an internal error](bug-scan-recursion-nan.md)
+- [A regular expression with an empty group did not match in scans](bug-scan-empty-regex-group.md)
+- [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
+- [A restart soon after a drop lost another table](bug-restart-after-drop.md)
+- [A resumed load kept sequence values that setval had released](bug-resumed-load-setval.md)
+- [A role without privileges could block its own revocation](bug-unprivileged-schema-lock.md)
+- [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
+- [A rollback through nested savepoints hid committed rows](bug-nested-savepoint-hides-rows.md)
+- [A rolled-back log directory lost acknowledged commits](bug-rolled-back-log-directory.md)
+- [A scan COPY changed values](bug-copy-changes-values.md)
+- [A scan COPY loaded another table than the one that it had checked](bug-copy-table-by-name.md)
+- [A scan COPY showed stored values and used sequences without privileges](bug-copy-privileges.md)
+- [A scan COPY stayed published after its pipeline had failed](bug-copy-in-pipeline.md)
+- [A scan lost the rows of a subquery with LIMIT](bug-scan-limit-loses-rows.md)
+- [A second reader restarted a recursive WITH query](bug-recursive-query-read-twice.md)
+- [A subquery without an alias shifted the statements after it](bug-subquery-alias-offsets.md)
+- [A transaction with much DDL aborted the primary](bug-oversized-ddl-record.md)
+- [A view of a whole row depended on every column](bug-whole-row-view-dependency.md)
+- [A waiting publish held its table locks](bug-publish-table-locks.md)
+- [ALTER COLUMN TYPE used the wrong context](bug-column-type-changes.md)
+- [Advisory locks were outside the memory budget](bug-advisory-lock-memory.md)
+- [An added node exited if it started before the log](bug-added-node-exits.md)
+- [An idle scan worker kept gigabytes of free memory](bug-scan-worker-keeps-free-memory.md)
+- [An index run was merged endlessly under a long snapshot](bug-endless-index-merge.md)
+- [An older executable overwrote the log's control file](bug-newer-log-format.md)
+- [An outer range join that ended early never returned](bug-scan-range-join-hang.md)
+- [An update load evaluated CHECK constraints in UTC](bug-load-check-time-zone.md)
+- [Another segment's block or file passed the checksums](bug-foreign-block.md)
+- [Bind with Flush took no snapshot, and Execute refused a SCROLL cursor](bug-portal-snapshot-and-scroll.md)
+- [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
+- [Commits that `accept-data-loss` gave up came back with their node](bug-accepted-loss-returns.md)
+- [Concurrent `node remove` commands removed a role's last node](bug-concurrent-node-removals.md)
+- [Concurrent groupings returned a group twice, crashed, or did not spill](bug-aggregate-partition-counts.md)
+- [Constraint errors showed rows to a role without SELECT](bug-constraint-detail-shows-rows.md)
+- [Copies did not fit, and were never placed elsewhere](bug-redundancy-not-restored.md)
+- [DDL on a large table ignored the session's time zone](bug-large-table-ddl-time-zone.md)
+- [DDL that waited for other DDL blocked its table's readers](bug-ddl-waits-with-table-lock.md)
+- [DISCARD ALL dropped the role of the startup packet](bug-reset-drops-startup-role.md)
+- [DROP INDEX CONCURRENTLY never ended beside overlapping transactions](bug-concurrent-index-drop-never-ends.md)
+- [Defaults, views and type changes differed from PostgreSQL](bug-names-in-stored-definitions.md)
+- [Files on several loaders lost their order](bug-load-imported-file-order.md)
+- [Files that were deleted under a running page server went unnoticed](bug-deleted-segment.md)
+- [Files that were lost under a running log node went unnoticed](bug-lost-log-files.md)
+- [Following the advice of `accept-data-loss` destroyed whole tables](bug-flushed-commits-after-accepted-loss.md)
+- [Full log disks were never truncated](bug-full-log-disks.md)
+- [Groupings failed instead of spilling](bug-scan-grouping-memory.md)
+- [IN, BETWEEN and equal expressions differed from PostgreSQL](bug-operand-types-and-equal-expressions.md)
+- [Idle cursors took the memory of other scans, and exceeded every budget](bug-scan-idle-cursor-memory.md)
+- [Interrupting planning inside a noexcept function: not reproduced](bug-scan-planning-interrupt-in-noexcept.md)
+- [Loads refused valid input](bug-load-valid-input-refused.md)
+- [Loads repeated sequence values beside ALTER SEQUENCE](bug-load-repeats-sequence-values.md)
+- [Loads stored other values than their input had](bug-load-input-misread.md)
+- [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
+- [ON CONFLICT DO NOTHING failed beside an index that was being dropped](bug-on-conflict-ignores-pending-index.md)
+- [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
+- [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
+- [Page servers exceeded their memory budget in three ways](bug-page-server-memory.md)
+- [Parsing SET (a, b) = ... took exponential memory](bug-multiple-column-assignment-memory.md)
+- [Prepared statements kept the old types of their literals](bug-prepared-literal-types.md)
+- [Printed expressions changed their meaning](bug-deparsed-expressions.md)
+- [Removing a page server failed DDL, or was refused after its drain](bug-page-server-removal.md)
+- [Renames and catalog lookups skipped privilege checks](bug-rename-privileges.md)
+- [Reordered log nodes made an intact node declare its disk lost](bug-reordered-log-nodes.md)
+- [Replaced large rows were never reclaimed](bug-replaced-large-rows.md)
+- [Row and table locks differed from PostgreSQL](bug-lock-differences.md)
+- [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
+- [Scan cursors computed rows that were never fetched](bug-scan-cursor-computes-ahead.md)
+- [Scans cannot pin a position after an interrupted election](bug-scans-after-interrupted-election.md)
+- [Scans of unreadable shards waited too long, or failed too widely](bug-unreadable-shard-errors.md)
+- [Sequence functions skipped privilege checks](bug-sequence-privileges.md)
+- [Sequences did not follow their transaction](bug-sequence-changes-in-transactions.md)
+- [Session statements differed from PostgreSQL](bug-session-statement-differences.md)
+- [Sessions followed the old name of a renamed role](bug-renamed-role-in-sessions.md)
+- [Settings were misread or wrongly refused](bug-misread-settings.md)
+- [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
+- [Slow log disks prevented elections and recovery](bug-slow-log-syncs.md)
+- [Stale index entries failed a one-row query](bug-stale-entries-exceed-row-budget.md)
+- [Statements that PostgreSQL runs failed with another SQLSTATE than 0A000](bug-regression-sqlstates.md)
+- [Test changes and fixes without a second review](bug-unreviewed-test-changes.md)
+- [The primary missed a commit that a scan had returned](bug-commit-visible-to-scans-first.md)
+- [The recheck after a lock wait skipped rows or kept old LATERAL values](bug-read-committed-recheck.md)
+- [The statement cache grew without a bound](bug-statement-cache-memory.md)
+- [The test of a paused load timed out on a busy machine](bug-paused-load-test-timeout.md)
+- [Two single-row inserts deadlocked](bug-upsert-lock-order.md)
+- [Update loads had no backpressure](bug-update-load-backpressure.md)
+- [VALIDATE CONSTRAINT missed an orphan that changed its key](bug-validation-misses-moved-orphan.md)
+- [Views of release 0.1.0 failed after the upgrade](bug-stored-views-after-upgrade.md)
+- [Window frames of scans had negative sizes, or missed infinite peers](bug-scan-window-frames.md)
+- [Window keys and array conversions ignored timeouts](bug-planning-ignores-timeout.md)
+- [With a large catalog, no standby took over](bug-large-transfer-timeout.md)
+- [`DROP TABLE` could not free a full page server disk](bug-full-page-server-disk.md)
+- [`TRUNCATE` and rewrites lowered a table's replica count](bug-replica-count-after-rewrite.md)
+- [`cluster down` left a node running, and `cluster start` started nothing](bug-missed-node-processes.md)
+- [`cluster up` of a copy reported the running original as its own](bug-copy-reports-original.md)
+- [`log accept-data-loss` damaged page servers that it rewound](bug-page-server-rewind.md)
+- [`node remove` killed another page server](bug-shared-data-directory.md)
+- [`update` loads grew a row until the primary could not read it](bug-row-growth.md)
+- [keep-newer overwrote the commits during a stream](bug-keep-newer-stream.md)
+- [pg_get_viewdef failed or changed the meaning of a view](bug-view-definition-text.md)
