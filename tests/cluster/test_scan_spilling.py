@@ -1,6 +1,7 @@
 """Groupings are right when only some of their inputs spill."""
 
 import pytest
+from psycopg import errors
 
 LARGE_INPUT = "SELECT i FROM generate_series(1, 4000000) i"
 SMALL_INPUT = "SELECT i FROM generate_series(1, 20000) i"
@@ -25,3 +26,11 @@ def test_groupings_fit_in_little_memory(create_cluster):
         assert scan.execute(f"SELECT count(*) FROM ({keys}) g").fetchone() == (4_000_000,)
         counts = ", ".join(f"count(DISTINCT i % {divisor})" for divisor in range(1, 61))
         assert scan.execute(f"SELECT {counts} FROM ({SMALL_INPUT}) s").fetchone() == tuple(range(1, 61))
+
+
+@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="each DISTINCT aggregate pins its own partitions")
+def test_several_large_distinct_aggregates_spill(create_cluster):
+    settings = ["scan_worker.thread_count=1", f"scan_worker.memory_bytes={128 << 20}"]
+    counts = ", ".join(f"count(DISTINCT 'a key of column {index}: ' || i)" for index in range(6))
+    with create_cluster("--scan-workers=1", settings=settings).connect_scan() as scan:
+        assert scan.execute(f"SELECT {counts} FROM generate_series(1, 1000000) i").fetchone() == (1_000_000,) * 6
