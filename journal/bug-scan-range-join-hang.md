@@ -9,7 +9,8 @@ the same.
 interrupted, or that waits for the client, never does.
 
 **Fix.** The matching phase of an outer range join runs on one thread. Nested loop and range joins also check for an
-interrupt while they search for a match; one had ignored a timeout for 4 s.
+interrupt while they search for a match; one had ignored a timeout for 4 s. So does the join of an `ANY` or `ALL`
+comparison, which a later model tester saw end 25 s after its timeout.
 
 **Cost.** That phase, and the operators in its pipeline, use one thread of each worker.
 

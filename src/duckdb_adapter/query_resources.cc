@@ -368,3 +368,12 @@ duckdb::idx_t duckdb::PhysicalRangeJoin::SelectJoinTail(const ExpressionType& co
   sidedb::check_task_interrupt();
   return kLibraryFunction(condition, left, right, sel, count, true_sel);
 }
+
+// The join of an ANY or ALL comparison reads its whole right input through this method for each chunk of the left one.
+bool duckdb::ColumnDataCollection::Scan(ColumnDataScanState& state, DataChunk& result) const {
+  static const auto kLibraryMethod =
+      sidedb::find_library_function<bool(const ColumnDataCollection*, ColumnDataScanState&, DataChunk&)>(
+          "_ZNK6duckdb20ColumnDataCollection4ScanERNS_19ColumnDataScanStateERNS_9DataChunkE");
+  sidedb::check_task_interrupt();
+  return kLibraryMethod(this, state, result);
+}

@@ -5,9 +5,12 @@
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <numeric>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
+#include "common/interruption.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "runtime/computation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/set_returning_functions.h"
 #include "types/input_error.h"
@@ -45,6 +48,16 @@ duckdb::unique_ptr<duckdb::FunctionData> bind_routine(
   return duckdb::make_uniq<RoutineBinding>(routine, QueryState::get_request(context).text_options, context.interrupted);
 }
 
+// Of the query whose routine the calling thread evaluates, or null.
+constinit thread_local const std::atomic<bool>* current_interrupt_flag = nullptr;
+
+// Replaces check_interruption, because a routine runs outside any Computation.
+Status check_routine_interruption() {
+  if (current_interrupt_flag != nullptr && current_interrupt_flag->load(std::memory_order_relaxed))
+    throw duckdb::InterruptException();
+  return Computation::check_current();
+}
+
 // The state of one thread.
 class RoutineEvaluator : public duckdb::FunctionLocalState {
  public:
@@ -57,6 +70,8 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
   }
 
   void evaluate_rows(duckdb::DataChunk& input, size_t row_count, duckdb::Vector& result) {
+    current_interrupt_flag = &is_interrupted_;
+    const absl::Cleanup reset_flag = [] { current_interrupt_flag = nullptr; };
     if (expression_.function != nullptr && expression_.function->aggregate)
       return collect_lists(input.data[1], row_count, result);
     readers_.clear();
@@ -203,6 +218,7 @@ void evaluate_routine(duckdb::DataChunk& input, duckdb::ExpressionState& state, 
 }  // namespace
 
 void register_routine_function(duckdb::ExtensionLoader& loader) {
+  check_interruption = check_routine_interruption;
   duckdb::ScalarFunction function(kRoutineFunction, {duckdb::LogicalType::INTEGER}, duckdb::LogicalType::ANY,
                                   evaluate_routine, bind_routine);
   function.init_local_state = create_evaluator;

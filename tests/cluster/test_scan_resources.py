@@ -142,17 +142,16 @@ def test_outer_range_join_ends_before_its_last_row(create_cluster):
     wait_until(lambda: cluster.get_node("scan-1")["metrics"]["active_queries"] == 0, "the query has ended", timeout=60)
 
 
-@pytest.mark.parametrize("condition", ["true", "n > -m"], ids=["nested loop join", "range join"])
-def test_join_without_matches_ends_on_cancel(create_cluster, condition):
-    """One vector of n takes 40 billion comparisons. The test counts CPU time, which other processes do not affect."""
-    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={2 << 30}"])
+def check_query_ends_on_cancel(cluster, query, cpu_seconds_before_cancel):
+    """Counts the worker's CPU time, which other processes do not affect."""
     process_id = cluster.get_node("scan-1")["pid"]
-    query = f"""SELECT count(*) FROM generate_series(1, 20000000) n
-        JOIN generate_series(1, 20000000) m ON {condition} AND n / 100000000 <> m / 100000000"""
+    cancel_threshold = read_cpu_seconds(process_id) + cpu_seconds_before_cancel
     with cluster.connect_scan() as scan, ThreadPoolExecutor(1) as pool:
         result = pool.submit(scan.execute, query)
         try:
-            wait_until(lambda: read_cpu_seconds(process_id) > 4, "the join has read its right input", timeout=120)
+            wait_until(
+                lambda: read_cpu_seconds(process_id) > cancel_threshold, "the query is in its long loop", timeout=120
+            )
         finally:
             scan.cancel_safe()
         cpu_seconds_at_cancel = read_cpu_seconds(process_id)
@@ -160,3 +159,23 @@ def test_join_without_matches_ends_on_cancel(create_cluster, condition):
             result.result()
     wait_until(lambda: cluster.get_node("scan-1")["metrics"]["active_queries"] == 0, "the query has ended")
     assert read_cpu_seconds(process_id) - cpu_seconds_at_cancel < 5
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        pytest.param("JOIN {} ON n / 100000000 <> m / 100000000", id="nested loop join"),
+        pytest.param("JOIN {} ON n > -m AND n / 100000000 <> m / 100000000", id="range join"),
+        pytest.param("WHERE n / 100000000 = ALL (SELECT m / 100000000 FROM {})", id="ALL subquery"),
+    ],
+)
+def test_join_without_matches_ends_on_cancel(create_cluster, clause):
+    """One vector of n takes 40 billion comparisons."""
+    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={2 << 30}"])
+    query = "SELECT count(*) FROM generate_series(1, 20000000) n " + clause.format("generate_series(1, 20000000) m")
+    check_query_ends_on_cancel(cluster, query, cpu_seconds_before_cancel=4)
+
+
+def test_long_cast_ends_on_cancel(cluster):
+    query = "SELECT cardinality(('{' || repeat('1e130000,', 30000 * id) || '1}')::numeric[]) FROM notes WHERE id = 1"
+    check_query_ends_on_cancel(cluster, query, cpu_seconds_before_cancel=1)
