@@ -5,7 +5,9 @@ Found by a model tester of loads.
 
 **Cause.** The publish took its table locks first, and kept them while it waited for further locks and for the holders of row locks.
 
-**Fix.** It holds them only for the append of its record. It waits 3 ms for all of them, which is too short to enter the wait graph,
-and otherwise releases them and tries again later. So it may start up to 1 s after the end of a table lock.
+**Fix.** It waits for one table lock at a time, holding no other, and later requests pass it while it is blocked. It keeps the
+locks for at most 6 ms, and takes them again for the append if that time has passed.
 
-**Test:** `PublishTest.BlockedPublishHoldsNoTableLock`.
+A first version waited only 3 ms for a lock. A model tester showed that it never reached the head of a busy queue.
+
+**Test:** `PublishTest.BlockedPublishHoldsNoTableLock` and `PublishTest.GetsItsTurnAmongTransactionsThatQueueForATableLock`.

@@ -49,6 +49,29 @@ Task<Status> TableLocks::acquire(LockOwner& owner, LockTarget target, TableLockM
   co_return co_await wait_graph_.wait_for_lock(owner, try_grant, deadline, check_interval);
 }
 
+Task<Blockers> TableLocks::acquire_with_low_priority(LockOwner& owner, MapId table, TableLockMode mode,
+                                                     absl::FunctionRef<bool()> should_stop) {
+  constexpr Duration kPollInterval = 2ms;
+  if (try_acquire_weak(owner, table, mode)) co_return Blockers();
+  Queue::iterator request;
+  {
+    const std::scoped_lock lock(mutex_);
+    request = add_request(owner, table, mode);
+    request->has_low_priority = true;
+  }
+  const absl::Cleanup leave_queue = [&] {
+    const std::scoped_lock lock(mutex_);
+    remove_request(table, request);
+  };
+  const auto try_grant = [&] {
+    const std::scoped_lock lock(mutex_);
+    return try_grant_request(table, *request);
+  };
+  for (;; co_await owner.wait_for_notification(kPollInterval)) {
+    if (Blockers blockers = try_grant(); blockers.empty() || should_stop()) co_return blockers;
+  }
+}
+
 bool TableLocks::try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode) {
   const std::scoped_lock lock(mutex_);
   const auto request = add_request(owner, target, mode);
@@ -110,6 +133,14 @@ TableLocks::Queue::iterator TableLocks::add_request(LockOwner& owner, const Lock
   return queue.insert(queue.end(), request);
 }
 
+bool TableLocks::is_grantable(const Queue& queue, const Request& request) {
+  bool is_ahead = true;
+  return std::ranges::none_of(queue, [&](const Request& other) {
+    is_ahead &= &other != &request;
+    return (other.is_granted || is_ahead) && has_conflict(request.mode, get_mode_bit(other.mode));
+  });
+}
+
 Blockers TableLocks::try_grant_request(const LockTarget& target, Request& request) {
   Blockers blockers;
   bool is_ahead = true;
@@ -119,7 +150,8 @@ Blockers TableLocks::try_grant_request(const LockTarget& target, Request& reques
     // A holder goes ahead of the first request that waits for it.
     if (&other == &request || (!other.is_granted && has_conflict(other.mode, request.held_modes))) is_ahead = false;
     if (other.owner == request.owner || !(other.is_granted || is_ahead) ||
-        !has_conflict(request.mode, get_mode_bit(other.mode))) {
+        !has_conflict(request.mode, get_mode_bit(other.mode)) ||
+        (other.has_low_priority && !is_grantable(queues_.at(target), other))) {
       continue;
     }
     if (other.is_granted && other.mode == TableLockMode::kAccessExclusive) return {other.owner->get_transaction()};
@@ -161,7 +193,7 @@ void TableLocks::notify_waiters(const LockTarget& target) const {
   for (const Request& request : queue->second) {
     const bool may_be_unblocked = request.held_modes != 0 || !has_conflict(request.mode, earlier_modes);
     if (!request.is_granted && may_be_unblocked) request.owner->notify();
-    earlier_modes |= get_mode_bit(request.mode);
+    if (!request.has_low_priority) earlier_modes |= get_mode_bit(request.mode);
   }
 }
 

@@ -31,6 +31,10 @@ class TableLocks {
   Task<Status> acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline = TimePoint::max());
   // Returns false where acquire() would wait.
   bool try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode);
+  // As acquire() for a weak mode, but later requests pass this one while it is blocked, so it is never part of a
+  // deadlock. Returns no blockers if it has got the lock, and otherwise returns them once should_stop() is true.
+  Task<Blockers> acquire_with_low_priority(LockOwner& owner, MapId table, TableLockMode mode,
+                                           absl::FunctionRef<bool()> should_stop);
   // Waits for the end of the other transactions whose weak locks on table conflict with mode now, and delays none.
   // Fails as acquire() does.
   Task<Status> wait_for_holders(LockOwner& owner, MapId table, TableLockMode mode);
@@ -48,6 +52,7 @@ class TableLocks {
     TableLockMode mode = TableLockMode::kAccessShare;
     uint8_t held_modes = 0;  // a bit for each mode in which owner holds the target already
     bool is_granted = false;
+    bool has_low_priority = false;
   };
   using Queue = std::list<Request>;
 
@@ -59,6 +64,8 @@ class TableLocks {
   // Grants request if the result is empty. The result omits waiters that lead to no other holder than the listed
   // transactions do, so a long queue adds few edges to the WaitGraph.
   Blockers try_grant_request(const LockTarget& target, Request& request);
+  // Whether no granted or earlier request of queue conflicts with request.
+  static bool is_grantable(const Queue& queue, const Request& request);
   void remove_request(const LockTarget& target, Queue::iterator request);
   void notify_waiters(const LockTarget& target) const;
 

@@ -1,7 +1,9 @@
 #include "primary/publish/publisher.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "pgwire/scoped_timer.h"
 #include "primary/publish/cache_prober.h"
 #include "primary/publish/holder_drain.h"
 #include "protocol/constraint_messages.h"
@@ -12,8 +14,9 @@ namespace {
 // After a hold has expired, so that holds take at most 1% of the time in the long run.
 constexpr Duration kFirstHoldPause = 32ms;
 constexpr Duration kMaximumHoldPause = 1s;
-// Shorter than the time after which a wait enters the WaitGraph, so that a publish is never part of a deadlock.
-constexpr Duration kTableLockTimeout = 3ms;
+// While it holds a table lock, a publish waits this long for the other ones, and then this long for its turn to append.
+constexpr Duration kTableLockTimeout = 2ms;
+constexpr Duration kMaximumTableLockDuration = 6ms;
 // A blocked publish lets the next one of its tables try after this time.
 constexpr Duration kMinimumTurn = 500ms;
 // The key filters of a load are fetched only if they are this much smaller than the cached rows. So the primary's work
@@ -109,6 +112,7 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   co_await prober.probe_cached_keys(start_time + warmup_timeout - get_monotonic_time());
   const Duration warmup_time = get_monotonic_time() - start_time;
   Result<Lsn> result = co_await run_phases(attempt, *publish, prober, *owner, warmup_time);
+  shared_.table_locks.release_weak_locks(*owner);
   if (result && !prober.has_checked_all_keys())
     spawn(restore_unchecked_entries(shared_, loop_, publish, *result, maps));
   if (result && key_filters) retain_key_filters(key_filters);
@@ -136,6 +140,8 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
   const auto should_stop = [&] {
     return get_monotonic_time() >= deadline || (get_monotonic_time() >= turn_deadline && attempt.ticket->has_waiters());
   };
+  const auto stop_at_once = [] { return true; };
+  const auto release_table_locks = [&] { shared_.table_locks.release_weak_locks(owner); };
 
   SIDEDB_CO_TRY(publish.start_tracking());
   SIDEDB_CO_TRY(co_await prober.register_earlier_holders());
@@ -146,49 +152,73 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
     // Leaves little for the check within the hold.
     SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
     // A hold would delay transactions in vain while a table is locked.
-    Status lock_status = co_await lock_tables(attempt, owner);
-    shared_.table_locks.release_weak_locks(owner);
+    std::optional<LockConflict> conflict = co_await lock_tables(attempt, owner, should_stop);
     bool is_closed = false;
-    if (lock_status) {
+    if (!conflict) {
+      ScopedTimer release_timer;
+      release_timer.start_timer(kMaximumTableLockDuration, release_table_locks);
       SIDEDB_CO_ASSIGN(is_closed, co_await drain.try_close(should_stop));
-    }
-    if (is_closed) {
       // Every write that can conflict with the load has been appended by now.
-      SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
-      lock_status = co_await lock_tables(attempt, owner);
+      if (is_closed) SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
     }
-    if (is_closed && lock_status) {
-      const Result<std::optional<Lsn>> lsn = append_publish(attempt, publish);
-      shared_.table_locks.release_weak_locks(owner);
-      SIDEDB_CO_TRY(lsn);
-      if (*lsn) co_return **lsn;
+    if (is_closed) conflict = co_await lock_tables(attempt, owner, stop_at_once);
+    if (is_closed && !conflict) {
+      SIDEDB_CO_ASSIGN(const std::optional<Lsn> lsn, append_publish(attempt, publish));
+      if (lsn) co_return *lsn;
     }
+    release_table_locks();
     SIDEDB_CO_TRY(check_preconditions(attempt.request));
     const TimePoint pause_deadline = get_monotonic_time() + pause;
     while (!should_stop() && get_monotonic_time() < pause_deadline) co_await sleep_for(kFirstHoldPause);
-    if (!should_stop()) continue;
-    SIDEDB_CO_TRY(lock_status);
-    Error error = drain.make_blocked_error(attempt.catalog);
-    const bool is_starved = starvation_detectors_[attempt.load.id].add_blocked_attempt(publish.list_holders());
-    co_return is_starved ? add_reason(std::move(error), kPublishStarved) : error;
+    if (should_stop()) co_return make_blocked_error(attempt, publish, drain, conflict);
   }
 }
 
-// DDL reads a table under its exclusive lock, for example to fill an index, and must not miss the loaded rows.
-Task<Status> Publisher::lock_tables(const Attempt& attempt, LockOwner& owner) {
-  const TimePoint deadline = get_monotonic_time() + kTableLockTimeout;
-  for (const MapId table : attempt.tables) {
-    const bool is_loaded = std::ranges::count(attempt.load.begin.tables, table) > 0;
-    const TableLockMode mode = is_loaded ? TableLockMode::kRowExclusive : TableLockMode::kRowShare;
-    const Status status = co_await shared_.table_locks.acquire(owner, table, mode, deadline);
-    if (status) continue;
-    shared_.table_locks.release_weak_locks(owner);
-    const std::shared_ptr<const Table> definition =
-        is_loaded ? attempt.catalog.find_table(table) : attempt.constraints.get_table(table).definition;
-    co_return make_error(ErrorCode::kLockNotAvailable, "the publish is blocked by DDL or LOCK on table \"{}\": {}",
-                         definition->name, status.get_error().message);
+Error Publisher::make_blocked_error(const Attempt& attempt, const StagedPublish& publish, const HolderDrain& drain,
+                                    const std::optional<LockConflict>& conflict) {
+  Error error = drain.make_blocked_error(attempt.catalog);
+  Blockers blockers;
+  if (conflict) {
+    const auto& checked_tables = attempt.constraints.get_tables();
+    const std::shared_ptr<const Table> table = checked_tables.contains(conflict->table)
+                                                   ? checked_tables.at(conflict->table).definition
+                                                   : attempt.catalog.find_table(conflict->table);
+    blockers = conflict->blockers;
+    error.message = fmt::format("the publish is blocked by DDL or LOCK on table \"{}\", in transaction {}", table->name,
+                                fmt::join(blockers, ", "));
   }
-  co_return Ok{};
+  for (const StagedPublish::Holder& holder : publish.list_holders()) blockers.push_back(holder.transaction);
+  const bool is_starved = starvation_detectors_[attempt.load.id].add_blocked_attempt(blockers);
+  return is_starved ? add_reason(std::move(error), kPublishStarved) : error;
+}
+
+// DDL reads a table under its exclusive lock, for example to fill an index, and must not miss the loaded rows.
+Task<std::optional<Publisher::LockConflict>> Publisher::lock_tables(const Attempt& attempt, LockOwner& owner,
+                                                                    absl::FunctionRef<bool()> should_stop) {
+  TableLocks& locks = shared_.table_locks;
+  const auto get_mode = [&](MapId table) {
+    return std::ranges::count(attempt.load.begin.tables, table) > 0 ? TableLockMode::kRowExclusive
+                                                                    : TableLockMode::kRowShare;
+  };
+  const auto contended_table = std::ranges::find_if(attempt.tables, [&](MapId table) {
+    return !locks.try_acquire_weak(owner, table, get_mode(table)) && !locks.try_acquire(owner, table, get_mode(table));
+  });
+  if (contended_table == attempt.tables.end()) co_return std::nullopt;
+  locks.release_weak_locks(owner);
+  Blockers blockers =
+      co_await locks.acquire_with_low_priority(owner, *contended_table, get_mode(*contended_table), should_stop);
+  if (!blockers.empty()) co_return LockConflict{*contended_table, std::move(blockers)};
+
+  const auto is_expired = [deadline = get_monotonic_time() + kTableLockTimeout] {
+    return get_monotonic_time() >= deadline;
+  };
+  for (const MapId table : attempt.tables) {
+    blockers = co_await locks.acquire_with_low_priority(owner, table, get_mode(table), is_expired);
+    if (blockers.empty()) continue;
+    locks.release_weak_locks(owner);
+    co_return LockConflict{table, std::move(blockers)};
+  }
+  co_return std::nullopt;
 }
 
 Result<std::optional<Lsn>> Publisher::append_publish(const Attempt& attempt, StagedPublish& publish) {

@@ -11,6 +11,7 @@
 namespace sidedb {
 
 class CacheProber;
+class HolderDrain;
 
 // Belongs to the maintenance loop. Publishes that write or check a common table run one at a time.
 class Publisher {
@@ -32,14 +33,21 @@ class Publisher {
     std::shared_ptr<const StagedRows> rows;  // see PublishedRows
     const PublishQueue::Ticket* ticket = nullptr;
   };
+  struct LockConflict {
+    MapId table;
+    Blockers blockers;
+  };
 
   Task<Result<Lsn>> try_to_publish(PublishLoad request, const Catalog& catalog);
   Task<Result<Lsn>> stage_and_publish(const Attempt& attempt);
   // Those after kWarming.
   Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober, LockOwner& owner,
                                Duration warmup_time);
-  // Takes the table locks of attempt within a few milliseconds, or none of them.
-  Task<Status> lock_tables(const Attempt& attempt, LockOwner& owner);
+  // Takes all table locks of attempt, or none. Until should_stop(), it waits for one of them while it holds no other.
+  Task<std::optional<LockConflict>> lock_tables(const Attempt& attempt, LockOwner& owner,
+                                                absl::FunctionRef<bool()> should_stop);
+  Error make_blocked_error(const Attempt& attempt, const StagedPublish& publish, const HolderDrain& drain,
+                           const std::optional<LockConflict>& conflict);
   // Returns nullopt if publish has left kClosed. The caller holds the table locks.
   Result<std::optional<Lsn>> append_publish(const Attempt& attempt, StagedPublish& publish);
   Status check_preconditions(const PublishLoad& request) const;

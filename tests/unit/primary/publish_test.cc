@@ -374,6 +374,9 @@ TEST(PublishTest, BlockedPublishHoldsNoTableLock) {
       EXPECT_TRUE(co_await stays_pending(result));
       const TimePoint start_time = get_monotonic_time();
       EXPECT_TRUE(co_await holder->lock_table(kFirstTable, TableLockMode::kShare));
+      const SessionPointer later_locker = fixture.begin_session();
+      EXPECT_TRUE(co_await later_locker->lock_table(kSecondTable, TableLockMode::kShare));
+      later_locker->rollback();
       EXPECT_LT(get_monotonic_time() - start_time, kMaximumWait);
       holder->rollback();
       EXPECT_TRUE(co_await result);
@@ -454,6 +457,31 @@ TEST(PublishTest, LoadThatALargePublishOutdatesPrecedesTheNextLargeOne) {
     EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"b", "b"}})));
     EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.seal_load(outdated.load, rows)));
     EXPECT_TRUE(co_await fixture.propose_change(large));
+  });
+}
+
+TEST(PublishTest, GetsItsTurnAmongTransactionsThatQueueForATableLock) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    constexpr int kClientCount = 3;
+    constexpr Duration kLockDuration = 50ms;
+    bool is_stopped = false;
+    const auto lock_repeatedly = [&]() -> Task<Ok> {
+      while (!is_stopped) {
+        const SessionPointer session = fixture.begin_session();
+        const TimePoint start_time = get_monotonic_time();
+        EXPECT_TRUE(co_await session->lock_table(kFirstTable, TableLockMode::kExclusive));
+        EXPECT_LT(get_monotonic_time() - start_time, (kClientCount - 1) * kLockDuration + kMaximumWait);
+        co_await sleep_for(kLockDuration);
+        session->rollback();
+      }
+      co_return Ok{};
+    };
+    std::vector<Future<>> clients(kClientCount);
+    for (Future<>& client : clients) client = start_task(lock_repeatedly());
+    const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kFail, {{"a", "loaded"}});
+    EXPECT_LT(co_await measure_publish(fixture, publish), 1s);
+    is_stopped = true;
+    for (const Future<>& client : clients) co_await client;
   });
 }
 
