@@ -12,4 +12,7 @@ Rewrites of tables use the same code.
 Input whose entries are more than a third larger than its text, such as narrow rows with indexes, now spills during the
 map phase if its splits have the maximum size.
 
+**Open.** The limit covers only the columns of one load. Successive `update` loads of different columns can grow a row past
+it, until reading the row exhausts a page server's memory. A check would have to read the stored rows; none was built.
+
 **Test:** `tests/cluster/test_load_memory.py`, and `PartitionSorterTest` for the merge passes.

@@ -3,6 +3,7 @@
 import re
 from pathlib import Path
 
+import pytest
 from support.loading import run_failing_load, run_load, write_csv
 from support.sanitizers import IS_SANITIZED
 
@@ -29,3 +30,19 @@ def test_a_row_that_padding_makes_too_large_is_refused(cluster, tmp_path):
         primary.execute(f"CREATE TABLE wide ({', '.join(f'{name} char(10000000)' for name in names)})")
     path = write_csv(tmp_path / "a.csv", [["a"] * len(names)], names)
     assert "line 2: the row exceeds" in run_failing_load(cluster, "--table=wide", path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="loaders do not know the size of the stored row")
+def test_an_update_load_that_makes_a_stored_row_too_large_is_refused(cluster, tmp_path):
+    names = [f"note_{index}" for index in range(14)]
+    with cluster.connect_primary() as primary:
+        primary.execute(
+            f"CREATE TABLE grown (id int PRIMARY KEY, {', '.join(f'{name} char(10000000)' for name in names)})"
+        )
+    row = [1, *["a"] * 7]
+    run_load(cluster, "--table=grown", write_csv(tmp_path / "a.csv", [row], ["id", *names[:7]]))
+    path = write_csv(tmp_path / "b.csv", [row], ["id", *names[7:]])
+    result = cluster.run_command("load", "--table=grown", "--mode=update", "--dry-run", path, check=False)
+    if result.returncode == 0:
+        pytest.fail("a row of 140 MB passed every check")
+    assert "exceeds" in result.stderr
