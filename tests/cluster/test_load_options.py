@@ -1,6 +1,7 @@
 """Combinations of input options and files, which `sidedb load` reads exactly or refuses with the cause."""
 
 import dataclasses
+import os
 
 import pytest
 from support.loading import run_failing_load, run_load
@@ -32,6 +33,7 @@ CASES = {
         ["%d/%m/%Y", "%d/%m/%Y - %H:%M"], "01/02/2024 - 10:30", ['("2024-02-01 10:30:00")']
     ),
     "time_and_zone_after_format": make_date_case(["%d/%m/%Y"], "1/2/2024 9:30:45.5-05", ['("2024-02-01 09:30:45.5")']),
+    "zone_after_compact_time": make_date_case(["%d/%m/%Y %H%M"], "01/02/2024 1030 -0500", ['("2024-02-01 10:30:00")']),
     "zone_in_format": make_date_case(["%Y%m%d%H%M%z"], "202402011030+00:00", ['("2024-02-01 10:30:00")']),
     "time_like_an_offset": make_date_case(["%d/%m/%Y"], "01/02/2024 - 10:30", "does not match"),
     "seconds_like_a_fraction": make_date_case(["%d.%m.%Y %H.%M"], "01.02.2024 10.30.45", "does not match"),
@@ -61,6 +63,9 @@ CASES = {
         "id serial, a text", {"a.csv": "ID,A\n7,x\n"}, ["--ignore-column=id"], ["(1,x)"]
     ),
     "ignored_name_beside_other_case": Case("id int", {"a.csv": "ID,id\n7,8\n"}, ["--ignore-column=ID"], ["(8)"]),
+    "ignored_name_of_another_file": Case(
+        "id int", {"a.csv": "ID,id\n7,8\n", "b.csv": "id\n9\n"}, ["--ignore-column=ID"], ["(8)", "(9)"]
+    ),
     "json_keys_of_another_file": Case(
         "id int, status text DEFAULT 'new'",
         {"a.jsonl": '{"id":1}', "b.jsonl": '{"id":2,"status":"paid"}', "c.jsonl": ""},
@@ -141,3 +146,9 @@ def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster)
         primary.execute("CREATE TABLE parts (id serial, part int)")
         run_load(cluster, "--table=parts", "--on-workers", "parts")
         assert primary.execute("SELECT part FROM parts ORDER BY id").fetchall() == [(0,), (1,), (2,), (3,)]
+        # The files differ only outside the samples of their hash.
+        for directory, part in (("first", 4), ("second", 5)):
+            path = cluster.directory / directory / "large.csv"
+            path.write_text("part\n" + "0\n" * 10_000 + f"{part}\n" + ("0" * 99 + "\n") * 50_000)
+            os.utime(path, (1, 1))
+        assert "different versions" in run_failing_load(cluster, "--table=parts", "--on-workers", "large.csv")

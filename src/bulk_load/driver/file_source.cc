@@ -69,11 +69,8 @@ class FileSource final : public InputSource {
     std::map<MapId, BindingOptions> binding_options;
     for (const ListedFile& listed : files_) {
       SIDEDB_ASSIGN(const std::shared_ptr<const Table> table, find_table(context, catalog, listed.table));
-      BindingOptions& table_options =
-          binding_options.try_emplace(table->id, options.read_options, options.mode, options.policy).first->second;
-      const InputFile& file = *listed.file;
-      if (file.syntax.format == FileFormat::kJsonLines)
-        table_options.json_keys.insert(file.header.begin(), file.header.end());
+      binding_options.try_emplace(table->id, options.read_options, options.mode, options.policy)
+          .first->second.add_file(*listed.file);
     }
     Tables tables;
     bindings_.clear();

@@ -72,7 +72,7 @@ Task<Status> add_imported_file(const ClusterConfig& cluster, std::vector<ListedF
     listed = listed_files.insert(listed, {table, file});
   } else if (listed->file->path == file->path && std::ranges::count(listed->readers, group[0]->name) > 0) {
     co_return Ok{};
-  } else if (listed->file->modification_time != file->modification_time) {
+  } else if (listed->file->path != file->path || listed->file->modification_time != file->modification_time) {
     if (file->size_bytes > kMaximumFullyHashedBytes && file->get_first_row() == 0) {
       SIDEDB_CO_TRY(co_await check_copies_are_equal(cluster, *listed, file, group));
     }

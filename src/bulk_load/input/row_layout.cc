@@ -59,11 +59,10 @@ Result<const Column*> find_column(const InputFile& file, const Table& table, std
 }
 
 // An ignored name matches as a header's name does, unless it is exactly that of another field or column.
-bool is_ignored_field(const std::string& name, const auto& field_names, const Table& table,
-                      const ReadOptions& options) {
-  return std::ranges::any_of(options.ignored_columns, [&](const std::string& ignored) {
+bool is_ignored_field(const std::string& name, const Table& table, const BindingOptions& options) {
+  return std::ranges::any_of(options.read_options.ignored_columns, [&](const std::string& ignored) {
     return ignored == name ||
-           (normalize_name(ignored) == normalize_name(name) && std::ranges::count(field_names, ignored) == 0 &&
+           (normalize_name(ignored) == normalize_name(name) && !options.distinct_names.contains(name) &&
             (table.find_column(ignored) == nullptr || table.find_column(name) == nullptr));
   });
 }
@@ -84,10 +83,10 @@ Result<std::vector<std::string>> list_field_names(const InputFile& file, const T
 }
 
 Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table, std::span<const std::string> names,
-                                       const ReadOptions& options) {
+                                       const BindingOptions& options) {
   FieldIndexes indexes;
   for (uint32_t i = 0; i < names.size(); ++i) {
-    if (names[i].empty() || is_ignored_field(names[i], names, table, options)) continue;
+    if (names[i].empty() || is_ignored_field(names[i], table, options)) continue;
     SIDEDB_ASSIGN(const Column* column, find_column(file, table, names[i]));
     if (!indexes.emplace(column->id, i).second) {
       return make_error(ErrorCode::kDuplicateColumn, "the header names column \"{}\" twice", column->name);
@@ -99,7 +98,7 @@ Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table
 // Adds the columns that only other files of the table name.
 void add_json_fields(const InputFile& file, const BindingOptions& options, RowLayout& layout, FieldIndexes& fields) {
   for (const std::string& key : options.json_keys) {
-    if (is_ignored_field(key, options.json_keys, *layout.table, options.read_options)) continue;
+    if (is_ignored_field(key, *layout.table, options)) continue;
     // The file that has an unknown key reports it.
     const Result<const Column*> column = find_column(file, *layout.table, key);
     if (column && fields.emplace((*column)->id, layout.field_names.size()).second) layout.field_names.push_back(key);
@@ -200,10 +199,8 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
                        is_json || file.parquet_rows ? EmptyRecordPolicy::kSkipNone : read_options.empty_record_policy,
                    .requires_all_fields = options.mode == LoadMode::kUpdate};
   SIDEDB_ASSIGN(layout.field_names, list_field_names(file, *table, options));
-  SIDEDB_ASSIGN(FieldIndexes fields, match_field_names(file, *table, layout.field_names, read_options));
-  const auto is_ignored = [&](const Column& column) {
-    return is_ignored_field(column.name, std::span<const std::string>(), *table, read_options);
-  };
+  SIDEDB_ASSIGN(FieldIndexes fields, match_field_names(file, *table, layout.field_names, options));
+  const auto is_ignored = [&](const Column& column) { return is_ignored_field(column.name, *table, options); };
   for (const Column& column : table->columns) {
     if (options.mode == LoadMode::kDelete || fields.contains(column.id) || is_ignored(column)) continue;
     SIDEDB_TRY(check_column_is_not_in_path(file, column));
@@ -237,6 +234,17 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
 }
 
 }  // namespace
+
+void BindingOptions::add_file(const InputFile& file) {
+  if (file.syntax.format == FileFormat::kJsonLines) json_keys.insert(file.header.begin(), file.header.end());
+  const std::vector<std::string>& names = read_options.columns.empty() ? file.header : read_options.columns;
+  for (const std::string& ignored : read_options.ignored_columns) {
+    if (std::ranges::count(names, ignored) == 0) continue;
+    for (const std::string& name : names) {
+      if (normalize_name(name) == normalize_name(ignored)) distinct_names.insert(name);
+    }
+  }
+}
 
 bool takes_defaults(LoadMode mode, ConflictPolicy policy) {
   return mode == LoadMode::kReplaceTable || (mode == LoadMode::kUpsert && policy == ConflictPolicy::kFail);

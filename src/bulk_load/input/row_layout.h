@@ -54,6 +54,11 @@ struct BindingOptions {
   LoadMode mode = LoadMode::kUpsert;
   ConflictPolicy policy = ConflictPolicy::kFail;
   std::set<std::string> json_keys;  // the headers of all JSON Lines files of the table, which select the same columns
+  // The names of the table's files that stand beside an ignored name, and are therefore no other spelling of it.
+  std::set<std::string> distinct_names;
+
+  // Call it for all files of the table before any is bound.
+  void add_file(const InputFile& file);
 };
 
 // Whether the columns that the input lacks get their defaults.

@@ -50,6 +50,7 @@ bool is_suffix_ambiguous(std::string_view format, std::string_view prefix, std::
   const size_t digit_offset = suffix.find_first_of(kDigits);
   if (digit_offset == std::string_view::npos || has_directive(format, "STXrc")) return false;
   const std::string_view separator = suffix.substr(0, digit_offset);
+  if (separator == " -" && has_directive(format, "M")) return false;
   return separator.ends_with('.') || (absl::StrContains(separator, '-') && !absl::StrContains(prefix, ':'));
 }
 
