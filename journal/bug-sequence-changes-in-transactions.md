@@ -9,7 +9,8 @@ transaction, as PostgreSQL does. Undoing any other change keeps the position.
 
 At first a rollback then repeated the values drawn after such a statement. PostgreSQL does too, but the history checker
 reported it as a broken guarantee. Each draw now also advances the states that a rollback may restore, unless a `RESTART`
-or `setval`, which the rollback undoes, has moved the position.
+or `setval`, which the rollback undoes, has moved the position. Rounding down to the old increment failed the checker
+again, so the position is rounded up. It stops at the old limit: a value beyond it can repeat if the change is retried.
 
 The refusal of `nextval` after an uncommitted `ALTER SEQUENCE` is gone, and a comparison with PostgreSQL replaces its
 test.

@@ -14,7 +14,9 @@ namespace sidedb {
 inline uint64_t count_values_to_skip(const Sequence& restored, const Sequence& current, int64_t value) {
   const auto count_values_through = [&](int64_t last_value) -> absl::int128 {
     const absl::int128 distance = absl::int128(last_value) - restored.start;
-    return (restored.increment > 0 ? distance < 0 : distance > 0) ? 0 : distance / restored.increment + 1;
+    const bool is_after_start = (distance > 0) == (restored.increment > 0);
+    // Rounding up keeps a later change of the increment from reaching last_value.
+    return distance / restored.increment + (is_after_start && distance % restored.increment != 0 ? 2 : 1);
   };
   const std::optional<int64_t> previous_value = get_last_reserved_value(current);
   const bool has_same_position = previous_value ? count_values_through(*previous_value) == restored.reserved_count

@@ -52,3 +52,27 @@ def test_rollback_of_sequence_change_repeats_no_value(cluster, sign, increment):
         assert values[-1] % 3 == 1, "the sequence keeps its own start and increment"
         primary.execute(f"BEGIN; ALTER SEQUENCE altered RESTART {sign * 10**12}; SELECT nextval('altered'); ROLLBACK")
         assert primary.execute("SELECT nextval('altered')").fetchone() == (sign * (values[-1] + 3),)
+
+
+@pytest.mark.parametrize(
+    "option",
+    [
+        "INCREMENT 3",
+        pytest.param(
+            "INCREMENT 20 MAXVALUE 99",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a rollback cannot keep a position beyond the old MAXVALUE"
+            ),
+        ),
+    ],
+)
+def test_retried_sequence_change_repeats_no_value(cluster, option):
+    with cluster.connect_primary() as primary:
+        primary.execute("DROP SEQUENCE IF EXISTS altered; CREATE SEQUENCE altered INCREMENT 4 MAXVALUE 13")
+        primary.execute("SELECT nextval('altered')")
+        values = set()
+        for ending in ("ROLLBACK", "ROLLBACK", "COMMIT"):
+            primary.execute(f"BEGIN; ALTER SEQUENCE altered {option}")
+            values.add(primary.execute("SELECT nextval('altered')").fetchone())
+            primary.execute(ending)
+        assert len(values) == 3
