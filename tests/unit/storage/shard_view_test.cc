@@ -19,6 +19,7 @@ TEST_F(ShardViewTest, ReadsLoadFewBlocksOfAFrequentlyUpdatedRow) {
   const std::vector<uint64_t> version_counts{999, 1, 9, 999, 999, 30, 999};
   const auto make_version = [](uint64_t key, uint64_t lsn) {
     std::vector<Cell> cells;
+    cells.reserve(16);
     for (uint64_t i = 0; i < 16; ++i) cells.push_back(Cell::make_integer(compute_checksum("", lsn * 16 + i)));
     return make_row_version(key, make_stamp(lsn), make_row(cells));
   };
