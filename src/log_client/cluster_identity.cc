@@ -1,5 +1,7 @@
 #include "log_client/cluster_identity.h"
 
+#include "common/election_number.h"
+
 namespace sidedb {
 
 bool may_belong_to_cluster(StoredIdentity stored, ClusterId cluster_id) {
@@ -40,14 +42,21 @@ Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Durati
   co_return make_error(ErrorCode::kUnavailable, "none of {} log nodes is available", state_channels.size());
 }
 
-Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Duration timeout) {
+Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term first_term, Duration timeout) {
   const ClusterId own_id = get_environment().log_identity.get_identity().cluster_id;
   if (!own_id) co_return;
   ConcurrentCalls<LogNodeState> calls(state_channels, GetLogNodeState{}, timeout);
   size_t foreign_count = 0;
   while (const auto response = co_await calls.wait_for_response()) {
     const Result<LogNodeState>& state = response->result;
-    if (!state || state->is_recovering || state->cluster_id == own_id) continue;
+    if (!state || state->is_recovering) continue;
+    if (state->cluster_id == own_id) {
+      if (!first_term ||
+          get_election_number(state->committed.term) < get_election_number(first_term) + kSkippedTermCount)
+        continue;
+      co_return get_environment().restart_node(
+          fmt::format("an operator has accepted a loss of commits since term {}", first_term));
+    }
     if (++foreign_count < get_majority(state_channels.size())) continue;
     co_return get_environment().restart_node(
         fmt::format("the log nodes now belong to cluster {}, not to cluster {}", state->cluster_id, own_id));

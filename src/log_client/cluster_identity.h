@@ -6,6 +6,9 @@
 
 namespace sidedb {
 
+// An accepted loss of commits raises the election number by this much, past every term that an absent node may have.
+constexpr uint64_t kSkippedTermCount = 1'000'000;
+
 // Set in the id of a cluster whose log is older than cluster ids. Ids stay below 2^53, so JSON numbers are exact.
 constexpr uint64_t kUpgradedClusterFlag = uint64_t{1} << 52;
 
@@ -28,6 +31,7 @@ ClusterId remove_foreign_states(LogNodeStates& states, StoredIdentity own);
 Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Duration timeout);
 
 // Restarts the node if a majority of log nodes is active under another id than the process has learned.
-Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Duration timeout);
+// The same if a loss of commits was accepted after first_term, the first term that the process has read (0 for none).
+Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term first_term, Duration timeout);
 
 }  // namespace sidedb

@@ -1,7 +1,7 @@
 #include "log_client/election.h"
 
+#include "common/election_number.h"
 #include "log_client/cluster_identity.h"
-#include "log_client/election_number.h"
 
 namespace sidedb {
 namespace {

@@ -31,8 +31,14 @@ Task<> follow_log_nodes(const ClusterConfig& cluster) {
   for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) {
     spawn(follow_log_node(cluster, node->get_bulk_address(), has_failed));
   }
-  for (;; co_await sleep_for(kIdentityCheckInterval)) {
-    if (std::exchange(*has_failed, false)) co_await restart_if_cluster_was_replaced(state_channels, kStateTimeout);
+  Term first_term;
+  for (Term checked_term;; co_await sleep_for(kIdentityCheckInterval)) {
+    const Term term = get_environment().log_identity.get_identity().term;
+    if (!first_term) first_term = checked_term = term;
+    const bool has_new_term = std::exchange(checked_term, term) != term;
+    if (std::exchange(*has_failed, false) || has_new_term) {
+      co_await restart_if_cluster_was_replaced(state_channels, first_term, kStateTimeout);
+    }
   }
 }
 

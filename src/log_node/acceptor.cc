@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/election_number.h"
 #include "log_client/cluster_identity.h"
-#include "log_client/election_number.h"
 
 namespace sidedb {
 namespace {
@@ -15,7 +15,6 @@ constexpr Duration kAcknowledgmentWriteInterval = 1s;
 // Once a vote is durable, the candidate has this fraction of a lease to send its first heartbeat before another can
 // depose it.
 constexpr int kVoteHoldDivisor = 3;
-constexpr uint64_t kSkippedTermCount = 1'000'000;
 
 Error make_flush_error() { return make_error(ErrorCode::kUnavailable, "the log's disk is full or stalled"); }
 
@@ -23,6 +22,17 @@ std::vector<NodeName> list_log_node_names(const ClusterConfig& cluster) {
   std::vector<NodeName> names;
   for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) names.push_back(node->name);
   return names;
+}
+
+// True if the peer has committed a later term at an LSN that the local checkpoint, at start, already covers.
+bool contradicts_checkpoint(const FetchedEntries& fetched, LogPosition start) {
+  if (fetched.checkpoint) {
+    // A peer whose log contained start would have sent entries.
+    return fetched.committed.term > start.term && fetched.checkpoint->position.lsn <= start.lsn;
+  }
+  return std::ranges::any_of(fetched.entries, [&](const LogEntryPointer& entry) {
+    return entry->term > start.term && entry->start_lsn < std::min(start.lsn, fetched.committed.lsn);
+  });
 }
 
 }  // namespace
@@ -262,7 +272,12 @@ Task<Result<LogNodeState>> Acceptor::handle_announcement(AnnounceIncarnation req
 Task<bool> Acceptor::apply_fetched_entries(FetchedEntries fetched) {
   const LogPositions previous = store_.get_positions();
   if (fetched.boundary <= previous.boundary) co_return false;
-  // This follows only from accept-data-loss while this node was unreachable. A restart forgets the commit position.
+  // The next two cases follow only from accept-data-loss while this node was unreachable.
+  if (contradicts_checkpoint(fetched, previous.start)) {
+    co_await store_.restart_without_checkpoint("the peers have continued without entries that the checkpoint covers");
+    co_return false;
+  }
+  // A restart forgets the commit position.
   if (previous.committed > previous.start && fetched.committed.term > previous.committed.term &&
       !fetched.entries.empty() && fetched.entries.front()->start_lsn < previous.committed.lsn &&
       fetched.entries.front()->term > previous.committed.term) {

@@ -1,6 +1,6 @@
 #include "log_node/log_node.h"
 
-#include "log_client/election_number.h"
+#include "common/election_number.h"
 #include "log_node/catalog_follower.h"
 #include "log_node/disk_validator.h"
 #include "log_node/log_scrubber.h"
@@ -46,8 +46,10 @@ class LogNode : public Node {
     SIDEDB_CO_TRY(read_server_.listen(config_.get_bulk_address(), read_loops));
 
     spawn(validator_->validate_disk());
-    // Until a damaged log is repaired, its files may hold the only copy of the entries after the damage.
-    spawn(store_.run_maintenance([this] { return acceptor_.get_state().is_intact; }));
+    // Until a damaged log is repaired, its files may hold the only copy of the entries after the damage. If the
+    // peers have them, the repair may use the space of those files.
+    spawn(store_.run_maintenance(
+        [this] { return acceptor_.get_state().is_intact || synchronizer_.are_peers_complete(); }));
     synchronizer_.start_polling();
     spawn(scrub_metadata());
     spawn_on(*read_loops.front(), [this] { return catalog_follower_.follow_log(); });

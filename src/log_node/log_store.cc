@@ -79,6 +79,7 @@ void LogStore::replay_entry(ScannedEntry scanned, const std::shared_ptr<const Lo
   const LogEntry& entry = scanned.entry;
   if (!is_well_formed(entry)) return;  // like an entry with a wrong checksum
   result.highest_term = std::max(result.highest_term, entry.term);
+  last_written_sequence_ = file->name.sequence;
   if (entry.start_lsn < checkpoint_.position.lsn) {
     history_ = TermHistory(checkpoint_.position);
     boundary_ = checkpoint_.position;
@@ -288,6 +289,11 @@ Task<Status> LogStore::repair_checkpoint() {
   const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
   if (co_await directory_.verify_metadata(kCheckpointFileName)) co_return Ok{};
   co_return co_await directory_.write_metadata(kCheckpointFileName, get_checkpoint());
+}
+
+Task<> LogStore::restart_without_checkpoint(std::string_view reason) {
+  const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
+  if (co_await directory_.write_metadata(kCheckpointFileName, LogCheckpoint{})) get_environment().restart_node(reason);
 }
 
 Task<Status> LogStore::install_checkpoint(LogCheckpoint checkpoint) {

@@ -55,9 +55,11 @@ Task<bool> PeerSynchronizer::fetch_entries(size_t peer_index) {
   if (!is_peer_ahead()) co_return false;
   const Semaphore::Permit permit = co_await fetch_mutex_.acquire();
   if (!is_peer_ahead()) co_return false;
+  const LogPosition start = store_.get_positions().start;
   const FetchEntries request{store_.get_history().get_term_ends(), acceptor_.get_cluster_id()};
   auto fetched = co_await fetch_channels_[peer_index].call(request, kFetchTimeout);
-  if (!fetched) co_return false;
+  // The acceptor compares a peer's checkpoint with the start of the log that the request has described.
+  if (!fetched || (fetched->checkpoint && store_.get_positions().start != start)) co_return false;
   co_return co_await acceptor_.apply_fetched_entries(*std::move(fetched));
 }
 
@@ -89,6 +91,16 @@ std::optional<RecoveryWait> PeerSynchronizer::describe_repair_wait() const {
     }
   }
   return wait.awaited_nodes.empty() && states_.size() > 1 ? std::nullopt : std::optional(wait);
+}
+
+bool PeerSynchronizer::are_peers_complete() const {
+  const LogPosition committed = store_.get_positions().committed;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    if (index == node_index_) continue;
+    const std::optional<LogNodeState>& state = states_[index];
+    if (!state || state->is_recovering || state->has_damaged_entry || state->flushed < committed) return false;
+  }
+  return states_.size() > 1;
 }
 
 // Recovery drops the log from the damaged entry on and copies it again, so the restart waits until no peer is missing.

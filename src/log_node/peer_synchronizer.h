@@ -19,6 +19,8 @@ class PeerSynchronizer {
   void request_poll();
   // Set while the log is damaged and a peer that its repair needs is missing, or there is no peer.
   std::optional<RecoveryWait> describe_repair_wait() const;
+  // True if the node has peers, and each is active, undamaged, and has stored all that this node knows to be committed.
+  bool are_peers_complete() const;
 
  private:
   Task<> poll_peer(size_t peer_index);

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/log_record.h"
+#include "common/election_number.h"
 #include "common/serialization.h"
-#include "log_client/election_number.h"
 #include "primary/ddl/session_bulk_ddl.h"
 #include "primary/log_space.h"
 #include "primary/part_writer.h"

@@ -1,6 +1,6 @@
 #include "primary/transaction_engine.h"
 
-#include "log_client/election_number.h"
+#include "common/election_number.h"
 #include "primary/hot_keys.h"
 #include "primary/publish/publisher.h"
 #include "primary/retention.h"

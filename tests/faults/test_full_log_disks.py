@@ -1,6 +1,7 @@
 """A log that has filled its disks recovers without an operator."""
 
 import os
+import shutil
 import sys
 import threading
 from pathlib import Path
@@ -66,11 +67,69 @@ def fill_and_release_log(directory):
             assert connection.execute("SELECT count(*) FROM documents").fetchone() == (row_count + 100,)
 
 
+def recover_node_on_full_disk(directory, fault):
+    """Needs a mount namespace of its own."""
+    log_directory = directory / "data" / "log-1"
+    run_program("mount", "--mkdir", "--types=tmpfs", "--options=size=16m", "tmpfs", log_directory)
+    options = ("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0")
+    with run_cluster(directory, *options, settings=["flush_interval_ms=100", "log_file_bytes=262144"]) as cluster:
+
+        def fill_disk(free_bytes):
+            (log_directory / "filler").write_bytes(bytes(shutil.disk_usage(log_directory).free - free_bytes))
+
+        def get_metric(node_name, metric):
+            return cluster.get_node(node_name)["metrics"].get(metric, 0)
+
+        with cluster.connect_primary() as connection:
+            connection.execute("CREATE TABLE documents (body text)")
+            cluster.kill_node("page-1")  # the log is retained for it
+            insert = f"INSERT INTO documents VALUES (repeat('x', {ROW_BYTES}))"
+            for _ in range(40):
+                connection.execute(insert)
+            wait_until(lambda: get_metric("log-1", "flush_lsn") > 40 * ROW_BYTES, "log-1 has the rows", timeout=20)
+            cluster.kill_node("log-1")
+            if fault == "damaged entry":
+                with open(min(log_directory.glob("log-*")), "r+b") as file:
+                    file.seek(ROW_BYTES)
+                    file.write(b"damage" * 2000)
+                fill_disk(free_bytes=3 << 20)
+                cluster.start_node("log-1")
+                wait_until(
+                    lambda: shutil.disk_usage(log_directory).free < 3 << 19, "the repair fills the disk", timeout=20
+                )
+                cluster.start_node("page-1")
+            else:
+                fill_disk(free_bytes=256 << 10)
+                cluster.start_node("page-1")
+                for _ in range(20):
+                    connection.execute(insert)
+                wait_until(
+                    lambda: min(get_metric(name, "start_lsn") for name in ("log-2", "log-3")) > 45 * ROW_BYTES,
+                    "the peers have truncated the log of log-1",
+                    timeout=40,
+                )
+                cluster.start_node("log-1")
+        wait_until(lambda: cluster.get_node("log-1")["state"] == "up", "log-1 is up", timeout=40)
+
+
+def run_in_mount_namespace(*arguments):
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
+    run_program("unshare", "--mount", sys.executable, "-m", __name__, *arguments, env=environment)
+
+
 @pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
 def test_commits_resume_after_an_oversized_transaction_and_a_restart_on_full_disks(tmp_path):
-    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
-    run_program("unshare", "--mount", sys.executable, "-m", __name__, tmp_path, env=environment)
+    run_in_mount_namespace(tmp_path)
+
+
+@pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
+@pytest.mark.parametrize("fault", ["damaged entry", "missed truncation"])
+def test_a_recovering_log_node_releases_the_files_that_fill_its_disk(tmp_path, fault):
+    run_in_mount_namespace(tmp_path, fault)
 
 
 if __name__ == "__main__":
-    fill_and_release_log(Path(sys.argv[1]))
+    if len(sys.argv) > 2:
+        recover_node_on_full_disk(Path(sys.argv[1]), sys.argv[2])
+    else:
+        fill_and_release_log(Path(sys.argv[1]))

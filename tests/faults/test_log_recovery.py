@@ -83,6 +83,17 @@ def commit_until_checkpointed(cluster):
     wait_until(lambda: all(path.exists() and path.stat().st_mtime > applied_time for path in paths), "checkpoints")
 
 
+def wait_for_controller_rounds(cluster):
+    """Each round begins with a successful read of the latest catalog."""
+    round_counts = set()
+
+    def has_run_rounds():
+        round_counts.add(cluster.get_node("controller-1")["metrics"].get("rounds"))
+        return len(round_counts - {None}) > 2
+
+    wait_until(has_run_rounds, "the controller runs rounds", timeout=30)
+
+
 def commit_without_log_3(cluster):
     wait_until(
         lambda: len({node["metrics"]["flush_lsn"] for node in cluster.list_nodes("log_node")}) == 1, "logs are equal"
@@ -225,6 +236,46 @@ def test_an_operator_accepts_the_loss_of_a_commit(create_cluster):
     cluster.kill_node("log-1")
     for connect in (cluster.connect_primary, cluster.connect_scan):
         assert query_rows(connect, "SELECT k FROM t ORDER BY k") == [(1,), (3,)]
+
+
+def test_nodes_discard_the_checkpoint_and_the_catalogs_of_an_accepted_loss(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(
+        create_cluster, "--standbys=0", settings=["flush_interval_ms=100", "log_file_bytes=262144"]
+    )
+    restored_names = ("log-1", "log-3", "page-1", "page-2")
+    kill_nodes(cluster, "primary", "page_server", "log_node")
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    cluster.start()
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE lost (body text)")
+
+        def has_truncated_log():
+            connection.execute("INSERT INTO lost VALUES (repeat('x', 100000))")
+            return cluster.get_node("log-2")["metrics"].get("start_lsn", 0) > 100000
+
+        wait_until(has_truncated_log, "the checkpoint of log-2 is after the end of the backup")
+        connection.execute("ALTER TABLE lost ADD COLUMN n int")
+    wait_for_controller_rounds(cluster)
+    assert query_rows(cluster.connect_scan, "SELECT count(*) > 0 FROM lost") == [(True,)]
+    # The controller and the scan worker keep running, with catalogs that contain the table.
+    kill_nodes(cluster, "primary", "page_server", "log_node")
+    for name in restored_names:
+        shutil.rmtree(cluster.directory / "data" / name)
+        (backup / name).rename(cluster.directory / "data" / name)
+    start_nodes(cluster, excluded_names=["log-2"])
+    cluster.run_command("log accept-data-loss")
+    query_rows(cluster.connect_primary, "INSERT INTO t VALUES (3) RETURNING k")
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE VIEW kept AS SELECT k FROM t")
+
+    query = "SELECT relname FROM pg_class WHERE relname IN ('lost', 'kept')"
+    wait_until(lambda: query_rows(cluster.connect_scan, query) == [("kept",)], "scans use the new catalog", timeout=30)
+    wait_for_controller_rounds(cluster)
+    cluster.start_node("log-2")
+    wait_until(lambda: cluster.get_node("log-2")["state"] == "up", "log-2 is up", timeout=30)
+    cluster.kill_node("log-1")
+    query_rows(cluster.connect_primary, "UPDATE t SET k = 5 WHERE k = 3 RETURNING k")
+    assert query_rows(cluster.connect_scan, "SELECT k FROM kept ORDER BY k") == [(1,), (5,)]
 
 
 @pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="flushed versions cannot be removed")

@@ -1,6 +1,6 @@
 // Elections, leases and fencing. Durations are virtual time.
 #include "catalog/log_record.h"
-#include "log_client/election_number.h"
+#include "common/election_number.h"
 #include "simulation/log_test_fixture.h"
 
 namespace sidedb {
