@@ -8,6 +8,7 @@
 #include "catalog/placement_summary.h"
 #include "catalog/sequence_change.h"
 #include "common/cluster_config.h"
+#include "common/election_number.h"
 
 namespace sidedb {
 namespace {
@@ -215,10 +216,18 @@ class ChangeApplier {
     }
     auto& times = catalog_.recorded_times;
     times[catalog_.lsn] = change.unix_microseconds;
-    Lsn horizon;
-    while (times.begin()->second < change.unix_microseconds - kTombstoneRetentionMicroseconds) {
-      horizon = times.extract(times.begin()).key();
+    const auto is_expired = [&](const auto& time) {
+      return time.second < change.unix_microseconds - kTombstoneRetentionMicroseconds;
+    };
+    // A reading of a clock that was far ahead would hold back the horizon. Earlier releases, whose terms have no salt,
+    // kept it, and their records must be replayed with the same result.
+    if (get_election_number(catalog_.term) != catalog_.term.value && std::ranges::any_of(times, is_expired)) {
+      std::erase_if(times, [&](const auto& time) {
+        return time.second - kTombstoneRetentionMicroseconds > change.unix_microseconds;
+      });
     }
+    Lsn horizon;
+    while (is_expired(*times.begin())) horizon = times.extract(times.begin()).key();
     for (const auto& [id, load] : catalog_.open_loads) horizon = std::min(horizon, load.begin.since_lsn);
     catalog_.tombstone_horizon = std::max(catalog_.tombstone_horizon, horizon);
     expire_labels(change.unix_microseconds - std::chrono::microseconds(kGeneratedLabelRetention).count());

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/election_number.h"
 #include "common/serialization.h"
 
 namespace sidedb {
@@ -176,6 +177,22 @@ TEST_F(CatalogTest, KeepNewerBackdatesThePrecedenceOfRowsButNotOfIndexEntries) {
   const OpenLoad& load = *catalog_->find_open_load(id);
   EXPECT_EQ(load.get_stamp(kTable, Lsn(900)), (VersionStamp{Lsn(id.value), Lsn(900)}));
   EXPECT_EQ(load.get_stamp(kIndex, Lsn(900)), (VersionStamp{Lsn(900), Lsn(900)}));
+}
+
+TEST_F(CatalogTest, TheTombstoneHorizonAdvancesAfterAFarFutureTime) {
+  constexpr int64_t kDay = int64_t{24} * 3600 * 1'000'000;
+  ASSERT_TRUE(apply(RecordTime{10'000 * kDay}));
+  ASSERT_TRUE(apply(RecordTime{100 * kDay}));
+  const Lsn expected_horizon = catalog_->lsn;
+  ASSERT_TRUE(apply(RecordTime{103 * kDay}));
+  EXPECT_EQ(catalog_->tombstone_horizon, Lsn());  // as in the releases whose terms have no salt
+  ASSERT_TRUE(apply(StartTerm{make_term(2, 7), "primary-1"}));
+  ASSERT_TRUE(apply(RecordTime{103 * kDay}));
+  EXPECT_EQ(catalog_->tombstone_horizon, expected_horizon);
+  // A time in the far past does not make the correct ones count as future.
+  ASSERT_TRUE(apply(RecordTime{0}));
+  ASSERT_TRUE(apply(RecordTime{104 * kDay}));
+  EXPECT_EQ(catalog_->tombstone_horizon, expected_horizon);
 }
 
 TEST_F(CatalogTest, AnOpenLoadHoldsBackTheTombstoneHorizon) {
