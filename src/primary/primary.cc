@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log_client/quorum.h"
 #include "page_client/read_coalescer.h"
 #include "pgwire/endpoint_credentials.h"
 #include "pgwire/wire_server.h"
@@ -14,6 +15,15 @@
 
 namespace sidedb {
 namespace {
+
+constexpr Duration kProbeInterval = 2s;
+constexpr Duration kProbeTimeout = 1s;
+// After this many consecutive probes in which only a standby reaches a page server, the primary gives up its role.
+constexpr int kMaximumFailedProbes = 5;
+// A starting node that reaches no page server lets the standby win, by waiting for this many leases.
+constexpr int kElectionDelayLeases = 4;
+constexpr Duration kStartProbeTimeout = 250ms;
+constexpr auto kReachableServersMetric = "reachable_page_servers";
 
 // The loop that starts it serves the RPCs and is the engine's maintenance loop. SQL runs on loops of its own.
 class Primary final : public PrimaryNode {
@@ -39,6 +49,7 @@ class Primary final : public PrimaryNode {
     rpc_server_.add_handler<ListHotKeys>([this](ListHotKeys request) { return list_hot_keys(request); });
     SIDEDB_TRY(rpc_server_.listen(config_.get_rpc_address()));
     spawn(become_primary());
+    spawn(probe_page_servers());
     return Ok{};
   }
 
@@ -57,6 +68,9 @@ class Primary final : public PrimaryNode {
     get_environment().dedicate_cores(sql_loops);
 
     spawn(hot_keys_.follow_primary(cluster_, config_.settings.standby_key_bytes));
+    if (co_await probe_isolation(kStartProbeTimeout)) {
+      co_await sleep_for(kElectionDelayLeases * config_.settings.primary_lease_ms * 1ms);
+    }
     log_ = co_await LogWriter::win_election(cluster_, config_);
     engine_.emplace(config_.settings, *log_, cluster_, [this](RoutingCatalogSource source) {
       return PageClient::create(cluster_, std::move(source), &read_coalescer_);
@@ -72,6 +86,39 @@ class Primary final : public PrimaryNode {
     co_await accept_connections(*std::move(listener), std::move(sql_loops), [this](std::unique_ptr<Stream> stream) {
       return wire_server_.serve_connection(std::move(stream));
     });
+  }
+
+  // The statuses of those nodes that respond.
+  Task<std::vector<NodeStatus>> poll_statuses(std::vector<const NodeConfig*> nodes, Duration timeout) {
+    ConcurrentCalls<NodeStatus> calls;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      RpcChannel& channel = probe_channels_.get_channel(nodes[index]->get_rpc_address());
+      calls.add_call(index, channel.call(GetNodeStatus{}, timeout));
+    }
+    std::vector<NodeStatus> statuses;
+    while (auto response = co_await calls.wait_for_response()) {
+      if (response->result) statuses.push_back(*std::move(response->result));
+    }
+    co_return statuses;
+  }
+
+  // True if this node reaches no page server, but a standby does.
+  Task<bool> probe_isolation(Duration timeout) {
+    reachable_server_count_ = (co_await poll_statuses(cluster_.list_nodes(Role::kPageServer), timeout)).size();
+    if (reachable_server_count_ > 0) co_return false;
+    const std::vector<NodeStatus> candidates = co_await poll_statuses(cluster_.list_primary_candidates(), timeout);
+    co_return std::ranges::any_of(
+        candidates, [](const NodeStatus& status) { return status.get_metric(kReachableServersMetric) > 0; });
+  }
+
+  // A primary that reaches the log nodes keeps its lease, although it can read no row without a page server.
+  Task<> probe_page_servers() {
+    for (int failed_count = 0; failed_count < kMaximumFailedProbes;) {
+      co_await sleep_for(kProbeInterval);
+      const bool is_isolated = co_await probe_isolation(kProbeTimeout);
+      failed_count = is_isolated && is_active_ ? failed_count + 1 : 0;
+    }
+    get_environment().restart_node("no page server responds to this primary, but a standby reaches one");
   }
 
   Task<Result<std::unique_ptr<SessionHandler>>> create_handler(SessionContext& connection) {
@@ -101,7 +148,10 @@ class Primary final : public PrimaryNode {
   Error make_standby_error() const { return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name); }
 
   Task<Result<NodeStatus>> get_status() const {
-    if (!is_active_) co_return NodeStatus{.metrics = {{"hot_keys", hot_keys_.get_key_count()}}};
+    if (!is_active_) {
+      co_return NodeStatus{
+          .metrics = {{"hot_keys", hot_keys_.get_key_count()}, {kReachableServersMetric, reachable_server_count_}}};
+    }
     NodeStatus status{.is_active = log_->has_lease(), .metrics = engine_->get_metrics()};
     status.metrics["connections"] = wire_server_.get_connection_count();
     status.metrics["session_memory_bytes"] = wire_server_.get_memory_bytes();
@@ -121,6 +171,8 @@ class Primary final : public PrimaryNode {
   BulkGovernor governor_;
   Lsn governed_membership_;  // the version of the members that governor_ knows
   HotKeyCopy hot_keys_;
+  RpcChannelPool probe_channels_;
+  uint64_t reachable_server_count_ = 0;  // in the last probe
   BulkDdlClient bulk_ddl_client_{cluster_};
   std::unique_ptr<LogWriter> log_;
   std::optional<TransactionEngine> engine_;
