@@ -146,6 +146,18 @@ def test_a_draining_scan_worker_keeps_its_sessions_and_gets_no_new_ones(loaded_c
     assert_scan_finds_price(cluster, 1)
 
 
+def test_a_paused_scan_worker_with_a_session_is_not_removed(create_cluster):
+    cluster = create_cluster(*WORKER_OPTIONS)
+    with cluster.connect_scan() as session, ThreadPoolExecutor() as executor:
+        run_node_command(cluster, "add", "--role", "scan_worker", "scan-new")
+        run_node_command(cluster, "drain", "--no-wait", "scan-1")
+        with pause_node(cluster, "scan-1"):
+            removal = executor.submit(assert_is_refused, cluster, "scan-1 has 1 open sessions", "remove", "scan-1")
+            time.sleep(4)  # a status request times out after 2 s, and is repeated for 10 s
+        removal.result()
+        assert session.execute("SELECT 1").fetchone() == (1,)
+
+
 def test_a_load_includes_the_files_that_only_an_added_and_draining_loader_sees(loaded_cluster, tmp_path):
     cluster = loaded_cluster
     old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")

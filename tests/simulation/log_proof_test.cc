@@ -347,6 +347,8 @@ TEST(LogIdentityTest, FollowerIsConfirmedOnlyAtAPositionOfThisLog) {
   EXPECT_TRUE(confirm({}, first.committed).has_error(kMismatch));  // format 1, under a log that is newer
   EXPECT_TRUE(confirm(first.cluster_id, {first.committed.term, latest.lsn}).has_error(kMismatch));
   EXPECT_TRUE(confirm(first.cluster_id, {first.committed.term, Lsn(1 << 30)}).has_error(kMismatch));
+  // The same election in a copy of the cluster may have a greater salt.
+  EXPECT_TRUE(confirm(first.cluster_id, {Term(latest.term.value + 1), latest.lsn}).has_error(kMismatch));
   EXPECT_FALSE(confirm(first.cluster_id, {latest.term, Lsn(1 << 30)}));
 }
 

@@ -61,14 +61,15 @@ class SimulatedProcess::SimulatedLoop final : public EventLoop {
 // A job runs in one step, at the end of a random service time on the thread that is free first.
 class SimulatedProcess::SimulatedPool final : public Executor {
  public:
-  SimulatedPool(SimulatedProcess& process, size_t thread_count)
-      : Executor(process), process_(process), thread_busy_until_(thread_count) {}
+  SimulatedPool(SimulatedProcess& process, size_t thread_count, bool is_log_writer)
+      : Executor(process), process_(process), is_log_writer_(is_log_writer), thread_busy_until_(thread_count) {}
 
   void post(Callback callback) override {
     EventQueue& events = process_.events_;
     const SchedulingConditions& conditions = process_.conditions_;
     const bool is_long = events.draw_chance(conditions.long_job_delay_probability);
     Duration& busy_until = *std::ranges::min_element(thread_busy_until_);
+    if (is_log_writer_) busy_until = std::max(busy_until, conditions.log_stall_end_time);
     busy_until = std::max(busy_until, events.get_time()) +
                  events.draw_duration(10us, is_long ? conditions.maximum_long_job_delay : conditions.maximum_job_delay);
     process_.schedule(*this, busy_until - events.get_time(), std::move(callback));
@@ -76,6 +77,7 @@ class SimulatedProcess::SimulatedPool final : public Executor {
 
  private:
   SimulatedProcess& process_;
+  const bool is_log_writer_;
   std::vector<Duration> thread_busy_until_;
 };
 
@@ -98,8 +100,8 @@ EventLoop& SimulatedProcess::create_event_loop(std::string_view, Priority) {
   return *loops_.emplace_back(std::make_unique<SimulatedLoop>(*this));
 }
 
-Executor& SimulatedProcess::create_thread_pool(std::string_view, size_t thread_count, Priority) {
-  return *pools_.emplace_back(std::make_unique<SimulatedPool>(*this, thread_count));
+Executor& SimulatedProcess::create_thread_pool(std::string_view name, size_t thread_count, Priority) {
+  return *pools_.emplace_back(std::make_unique<SimulatedPool>(*this, thread_count, name == "log-write"));
 }
 
 TimePoint SimulatedProcess::get_monotonic_time() {

@@ -17,6 +17,7 @@ struct SchedulingConditions {
   Duration maximum_job_delay = 1ms;  // of a thread-pool job, which stands for disk I/O or computation
   double long_job_delay_probability = 0;
   Duration maximum_long_job_delay = 200ms;
+  Duration log_stall_end_time{};  // log nodes start no write before this simulated time
 };
 
 enum class ProcessEnd : uint8_t { kKill, kPowerLoss, kRestart };

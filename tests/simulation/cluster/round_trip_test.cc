@@ -230,13 +230,26 @@ TEST_F(RoundTripTest, HotRowIsLockedForOneRoundTripOfTheClientAndNoneOfTheLog) {
   EXPECT_GE(commit_count, 90);
 }
 
-// Isolated log nodes would otherwise withhold the confirmation of every statement too.
-class UnconfirmedRoundTripTest : public RoundTripTest {
+// The parameter is disable_read_confirmation.
+class EarlyReplyTest : public testing::WithParamInterface<uint64_t>, public RoundTripTest {
  protected:
-  UnconfirmedRoundTripTest() : RoundTripTest(/*disable_read_confirmation=*/1) {}
+  EarlyReplyTest() : RoundTripTest(GetParam()) {}
+
+  // Isolated log nodes also withhold the confirmation of every statement, so with confirmations only their writes
+  // stall.
+  void withhold_durability() {
+    if (GetParam() == 0) {
+      simulation_.scheduling.log_stall_end_time = simulation_.get_events().get_time() + 21 * kRoundTrip;
+      return;
+    }
+    simulation_.isolate_machine("log_node-1");
+    simulation_.isolate_machine("log_node-2");
+  }
 };
 
-TEST_F(UnconfirmedRoundTripTest, OnlyResultsThatShowAValueWaitForItsCommit) {
+INSTANTIATE_TEST_SUITE_P(DisableReadConfirmation, EarlyReplyTest, testing::Values(0, 1));
+
+TEST_P(EarlyReplyTest, OnlyResultsThatShowAValueWaitForItsCommit) {
   SqlClient& writer = open_client();
   SqlClient& client = open_client();
   const std::vector<std::pair<Statements, bool>> cases = {
@@ -265,8 +278,7 @@ TEST_F(UnconfirmedRoundTripTest, OnlyResultsThatShowAValueWaitForItsCommit) {
   measure_round_trips(writer, &SqlClient::run_pipeline, {updates[0], updates[1], "INSERT INTO events VALUES (0)"});
   for (const auto& [statements, waits] : cases) {
     measure_round_trips(client, &SqlClient::run_pipeline, {"BEGIN", "SELECT nextval('events_id_seq')"});
-    simulation_.isolate_machine("log_node-1");
-    simulation_.isolate_machine("log_node-2");
+    withhold_durability();
     size_t reply_count = 0;
     const auto start_pipeline = [&](SqlClient& sender, const Statements& pipeline) {
       spawn_on(get_client_machine().get_main_loop(), [&]() -> Task<> {

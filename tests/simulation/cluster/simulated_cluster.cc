@@ -148,6 +148,7 @@ Task<Result<std::unique_ptr<Node>>> SimulatedCluster::boot_node(NodeName name) {
   if (node.role == Role::kPageServer) co_return co_await start_page_server(cluster, node);
   if (node.role == Role::kController) co_return co_await start_controller(cluster, node);
   if (node.role == Role::kLoader) co_return co_await start_loader(cluster, node);
+  last_candidate_start_time_ = workload_.events.get_time();
   SIDEDB_CO_ASSIGN(std::unique_ptr<Node> primary, co_await start_primary(cluster, node));
   for (size_t i = 0; i <= kWritersPerPrimary; ++i) {
     const auto is_read_only = [this, &node, i] {
@@ -259,15 +260,23 @@ std::string SimulatedCluster::find_garbage() {
   return "";
 }
 
+bool SimulatedCluster::has_candidate_started_since_last_commit() const {
+  return std::ranges::none_of(workload_.history.transactions, [this](const auto& transaction) {
+    return transaction.acknowledged_time != kNever && transaction.acknowledged_time > last_candidate_start_time_;
+  });
+}
+
 void SimulatedCluster::accept_uncertain_tail_beside_lost_node() {
   const auto is_lost = [this](const NodeConfig* node) { return workload_.lost_machines.contains(node->name); };
   if (std::ranges::none_of(config_.list_nodes(Role::kLogNode), is_lost)) return;
-  std::ignore = simulation_->run_task(simulation_->get_machine("observer"), [this]() -> Task<Status> {
+  const bool may_lack_proof = get_settings().log_disks_can_roll_back != 0 || has_candidate_started_since_last_commit();
+  std::ignore = simulation_->run_task(simulation_->get_machine("observer"), [this, may_lack_proof]() -> Task<Status> {
     LogNodeChannels channels = create_log_node_channels(config_, &NodeConfig::get_rpc_address);
     ConcurrentCalls<LogNodeState> calls(channels, GetLogNodeState{}, 200ms);
     while (const auto response = co_await calls.wait_for_response()) {
       const Result<LogNodeState>& state = response->result;
-      if (state && state->is_recovering && state->is_intact && !state->is_proven) {
+      if (state && state->is_recovering && state->is_intact && !state->is_proven &&
+          (state->has_uncertain_tail || may_lack_proof)) {
         SIDEDB_CO_TRY(co_await accept_data_loss(config_));
       }
     }

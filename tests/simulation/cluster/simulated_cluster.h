@@ -65,6 +65,9 @@ class SimulatedCluster {
   std::string find_garbage();
   // Runs the simulation for a few seconds. Names a page server that writes or has pending merges then, or nothing.
   std::string find_disk_activity();
+  // False if the primary and the standbys have all been running since the last commit, which needed a majority of the
+  // log nodes. A restarted log node must then recover without an operator.
+  bool has_candidate_started_since_last_commit() const;
   // A restarted log node may lack its last writes, and only the lost one could tell. This is the operator.
   void accept_uncertain_tail_beside_lost_node();
   // Adds a violation if find_obstacle still returns text after the recovery timeout.
@@ -75,6 +78,7 @@ class SimulatedCluster {
   std::deque<NodeReplacement> replacements_;
   std::optional<size_t> unfinished_loads_[2];
   std::vector<std::string> machine_names_;
+  Duration last_candidate_start_time_{};
   LogReader* log_reader_ = nullptr;  // owned by a coroutine on the observer
   std::unique_ptr<Simulation> simulation_;
   Workload workload_;

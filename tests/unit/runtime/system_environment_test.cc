@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <thread>
 
@@ -75,6 +76,14 @@ TEST_F(SystemEnvironmentTest, ReportsAnUnreadableSectorAsCorruptionOfItsFile) {
   const Error error = file->read(0, buffer).get_error();
   EXPECT_EQ(error.code, ErrorCode::kDataCorrupted);
   EXPECT_EQ(error.detail, "/proc/self/mem");
+}
+
+// Linux sends SIGIO if another process, such as a backup, opens a removed file while the releaser holds its lease.
+TEST_F(SystemEnvironmentTest, ReleaseOfARemovedFileIgnoresTheLeaseBreakSignal) {
+  const std::string path = fmt::format("{}leased-file-{}", testing::TempDir(), getpid());
+  ASSERT_TRUE(replace_file(get_system_file_system(), path, std::string(size_t{4} << 20, 'x')));
+  ASSERT_TRUE(get_system_file_system().remove_path(path));
+  EXPECT_EQ(std::raise(SIGIO), 0);  // the default action terminates the process
 }
 
 TEST_F(SystemEnvironmentTest, RemovedFileStaysWholeWhileItIsOpenAndIsThenReleased) {
