@@ -99,6 +99,10 @@ def recover_node_on_full_disk(directory, fault):
                 )
                 cluster.start_node("page-1")
             else:
+                # A node whose disk has filled up has no spare file left.
+                for path in list(log_directory.glob("log-*")):
+                    if not any(path.read_bytes()):
+                        path.unlink()
                 fill_disk(free_bytes=256 << 10)
                 cluster.start_node("page-1")
                 for _ in range(20):
