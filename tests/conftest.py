@@ -13,6 +13,12 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture
+def administrator(cluster):
+    with cluster.connect_primary() as connection:
+        yield connection
+
+
+@pytest.fixture
 def create_cluster(tmp_path_factory):
     """create_cluster("--page-servers=4", settings=["loader.memory_bytes=1048576"]) starts a cluster for one test."""
     with contextlib.ExitStack() as stack:

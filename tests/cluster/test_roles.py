@@ -11,12 +11,6 @@ NUMBERS = itertools.count()
 
 
 @pytest.fixture
-def administrator(cluster):
-    with cluster.connect_primary() as connection:
-        yield connection
-
-
-@pytest.fixture
 def user(administrator):
     """The name of a new user whose password is that name, and of a table with one row that it has no privilege on."""
     name = f"user_{next(NUMBERS)}"

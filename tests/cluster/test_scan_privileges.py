@@ -11,12 +11,6 @@ NUMBERS = itertools.count()
 
 
 @pytest.fixture
-def administrator(cluster):
-    with cluster.connect_primary() as connection:
-        yield connection
-
-
-@pytest.fixture
 def analyst(cluster, administrator):
     """A session that has pinned a position at which only the role NAME_readers could read the schema NAME."""
     name = f"analyst_{next(NUMBERS)}"
