@@ -11,6 +11,7 @@ bool is_type_valid(SqlType type) {
   std::vector<int32_t> arguments;
   if (type.modifier >= 0) {
     const TypeId scalar = is_array_type(type.id) ? get_element_type(type.id) : type.id;
+    if (scalar == TypeId::kInterval) return true;  // CREATE TABLE AS keeps the fields of a literal
     arguments = {is_string_type(scalar) ? get_string_length(type) : type.modifier};
     if (scalar == TypeId::kNumeric) arguments = {get_numeric_precision(type), get_numeric_scale(type)};
   }

@@ -86,6 +86,10 @@ Result<Cell> parse_cell(SqlType type, std::string_view text, TimeZone time_zone,
     SIDEDB_ASSIGN(const bool boolean, parse_boolean(text));
     return Cell::make_integer(boolean ? 1 : 0);
   }
+  if (type.id == TypeId::kInterval && type.modifier >= 0) {
+    SIDEDB_ASSIGN(const Value value, parse_interval_with_fields(text, type.modifier));
+    return convert_value_to_cell(type, value, arena);
+  }
   if (is_float_type(type.id) || type.id == TypeId::kInterval) {
     SIDEDB_ASSIGN(const Value value, parse_text_value(type.id, text));
     return convert_value_to_cell(type, value, arena);

@@ -132,6 +132,25 @@ def test_a_link_without_a_target_fails_the_load(cluster, options):
         assert "second is a symbolic link whose target does not exist" in message
 
 
+def test_replace_table_fails_if_a_loader_lacks_its_import_directory(create_cluster):
+    cluster = create_cluster("--loaders=2", "--scan-workers=1")
+    cluster.stop()
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("[ 'import' ]", "[ 'volume' ]", 1))
+    cluster.import_directory.mkdir(exist_ok=True)
+    (cluster.import_directory / "parts.csv").write_text("id\n1\n")
+    cluster.start()
+    arguments = ["--table=parts", "--on-workers", "*.csv"]
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts VALUES (2)")
+        message = run_failing_load(cluster, "--mode=replace-table", *arguments)
+        assert "volume of import_directories does not exist on loader-1" in message
+        run_load(cluster, *arguments)
+        assert primary.execute("SELECT id FROM parts ORDER BY id").fetchall() == [(1,), (2,)]
+        (cluster.directory / "volume").mkdir()
+        run_load(cluster, "--mode=replace-table", *arguments)
+        assert primary.execute("SELECT id FROM parts").fetchall() == [(1,)]
+
+
 def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster):
     cluster = create_cluster("--loaders=2", "--scan-workers=1")
     cluster.stop()

@@ -74,6 +74,34 @@ def test_statement_timeout_ends_a_statement_that_has_left_its_loop(single_loop_c
             connection.execute(ENDLESS_STATEMENTS[kind])
 
 
+@pytest.fixture(scope="module")
+def long_numbers_connection(single_loop_cluster):
+    """Reading the array of long_numbers takes far less than the connection's timeout, and printing it far more."""
+    with single_loop_cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE long_numbers AS SELECT ARRAY[1e131000] AS a")
+        connection.execute("UPDATE long_numbers SET a = " + " || ".join(["a"] * 24))
+        connection.execute("SET statement_timeout = '300ms'")
+        yield connection
+
+
+@pytest.mark.parametrize(
+    "conversion",
+    [
+        "a::text",
+        "to_json(a)",
+        "array_to_string(a, ',')",
+        # Not strict: on a loaded machine the timeout can expire before the conversion starts.
+        pytest.param(
+            "concat(a)",
+            marks=pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="concat prints the whole array"),
+        ),
+    ],
+)
+def test_statement_timeout_ends_the_conversion_of_long_numbers(long_numbers_connection, conversion):
+    with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+        long_numbers_connection.execute(f"SELECT {conversion} IS NULL FROM long_numbers")
+
+
 def test_set_config_changes_a_timeout_while_the_loop_checks_it(single_loop_cluster):
     """ThreadSanitizer reports a race here unless the timeouts are thread-safe."""
     assignment = "set_config('idle_session_timeout', (3600000 + g)::text, false)"
@@ -150,6 +178,15 @@ def test_statement_beyond_the_memory_budget_fails_and_keeps_its_session(small_cl
         with pytest.raises(psycopg.errors.OutOfMemory, match="memory_bytes"):
             connection.execute(OVERSIZED_STATEMENTS[kind])
         assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_padding_of_a_copied_row_counts_as_session_memory(small_cluster):
+    with small_cluster.connect_primary() as connection:
+        connection.execute(f"CREATE TABLE padded ({', '.join(f'c{i} char(10000000)' for i in range(40))})")
+        with pytest.raises(psycopg.errors.OutOfMemory, match=r"line 1, column c\d:"):
+            with connection.cursor().copy("COPY padded FROM STDIN") as copy:
+                copy.write_row(["a"] * 40)
+        assert connection.execute("SELECT count(*) FROM padded").fetchone() == (0,)
 
 
 def test_rows_of_a_wide_insert_count_once(small_cluster):

@@ -63,3 +63,6 @@ SELECT 1 FROM sales WHERE rank() OVER () = 1; -- error 42P20
 SELECT sum(rank() OVER ()) FROM sales; -- error 42803
 SELECT rank() OVER (ORDER BY amount) FROM sales GROUP BY shop; -- error 42803
 SELECT rank() OVER w FROM sales; -- error 42704
+SELECT count(*) OVER (ROWS UNBOUNDED FOLLOWING) FROM sales; -- error 42P20
+SELECT count(*) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED PRECEDING) FROM sales; -- error 42P20
+SELECT count(*) OVER (ROWS BETWEEN 1 FOLLOWING AND CURRENT ROW) FROM sales; -- error 42P20

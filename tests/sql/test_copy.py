@@ -238,3 +238,16 @@ def test_pgbench_initializes_its_tables(cluster, primary):
     assert run_simple_query(primary, query).sqlstate == "54000"
     primary.execute("SET sidedb.statement_row_budget = 300000")
     assert primary.execute(query).fetchone() == (200_000, 200_000)
+
+
+@pytest.mark.parametrize("options", ["", "(FORMAT csv, FORCE_NULL (a), DELIMITER '\t', NULL '\\N')"])
+def test_fields_of_an_interval_column_apply_to_its_input(endpoint, primary, reference, options):
+    columns = "interval '1' minute AS a, interval '1' year AS b, interval '1' hour AS c"
+    data = b"5\t5\t1 2\n1:02:03\t1-11\t-1.5\nPT100S\t\\N\t1 day 2:03\n"
+    for connection in (primary, reference):
+        connection.execute(f"DROP TABLE IF EXISTS durations; CREATE TABLE durations AS SELECT {columns}")
+    for connection in (endpoint, reference):
+        with connection.cursor().copy(f"COPY durations FROM STDIN {options}") as copy:
+            copy.write(data)
+    query = "SELECT a::text, b::text, c::text FROM durations ORDER BY 1, 2, 3"
+    assert primary.execute(query).fetchall() == reference.execute(query).fetchall()

@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+from support.cluster import wait_until
 from support.sql_results import run_simple_query
 
 UNSUPPORTED_STATEMENTS = {
@@ -126,3 +127,43 @@ def test_outer_case_guards_an_overflow_in_a_subquery(cluster):
     with cluster.connect_primary() as connection:
         squares = "SELECT n, n * n AS square FROM generate_series(100000, 100000) n"
         assert connection.execute(f"SELECT CASE WHEN n < 10 THEN square END FROM ({squares}) s").fetchall() == [(None,)]
+
+
+def expect_sidedb_failure(reason):
+    """Parametrizes the connect fixture so that the test must pass on PostgreSQL and fail an assertion on SideDB."""
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.parametrize("connect", [pytest.param("sidedb", marks=mark), "postgres"], indirect=True)
+
+
+@expect_sidedb_failure("WHERE is evaluated for later rows before the first row is written")
+def test_locking_subquery_skips_a_row_that_its_statement_has_updated(connect):
+    subquery = "SELECT FROM cells other WHERE other.id = 1 AND cells.value > 0 FOR SHARE"
+    assert connect().execute(f"UPDATE cells SET value = value + 1 WHERE EXISTS ({subquery})").rowcount == 1
+
+
+@expect_sidedb_failure("the recheck evaluates NOT EXISTS for the new row version")
+def test_not_exists_keeps_its_result_after_a_lock_wait(connect, executor):
+    writer, reader, observer = connect(), connect(), connect()
+    writer.execute("BEGIN; UPDATE cells SET value = 1 WHERE id = 2")
+    query = "SELECT id FROM cells WHERE NOT EXISTS (SELECT FROM cells other WHERE other.id = cells.value)"
+    pending = executor.submit(reader.execute, f"{query} ORDER BY id FOR UPDATE")
+    probe = "SELECT 1 FROM cells WHERE id = 1 FOR UPDATE SKIP LOCKED"
+    wait_until(lambda: not observer.execute(probe).fetchall(), "the query has locked row 1")
+    writer.execute("COMMIT")
+    assert pending.result().fetchall() == [(1,), (2,)]
+
+
+@expect_sidedb_failure("a default records no dependency on a table")
+def test_regclass_literal_in_a_default_blocks_drop_table(connect):
+    connection = connect()
+    connection.execute("BEGIN; CREATE TABLE audit_entries (table_oid bigint DEFAULT 'cells'::regclass::oid)")
+    assert run_simple_query(connection, "DROP TABLE cells").sqlstate == "2BP01"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOCK on the scan endpoint takes the snapshot")
+def test_repeatable_read_scan_takes_its_snapshot_after_lock(cluster):
+    with cluster.connect_primary() as writer, cluster.connect_scan() as reader:
+        writer.execute("CREATE TABLE locked_rows (id int)")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK locked_rows IN ACCESS SHARE MODE")
+        writer.execute("INSERT INTO locked_rows VALUES (1)")
+        assert reader.execute("SELECT id FROM locked_rows").fetchall() == [(1,)]

@@ -87,8 +87,8 @@ Task<Status> add_imported_file(const ClusterConfig& cluster, std::vector<ListedF
   co_return Ok{};
 }
 
-Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string& table, const ListImportFiles& request,
-                                std::vector<ListedFile>& listed_files) {
+Task<Status> add_imported_files(const ClusterConfig& cluster, LoadMode mode, const std::string& table,
+                                const ListImportFiles& request, std::vector<ListedFile>& listed_files) {
   const std::vector<LoaderGroup> groups = group_loaders(cluster);
   if (groups.empty()) {
     co_return make_error(ErrorCode::kConfigFileError, "--on-workers needs a loader with import_directories");
@@ -101,6 +101,13 @@ Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string&
   // Equal paths keep their order, so the row ranges of a Parquet file stay together.
   std::multimap<std::filesystem::path, std::pair<std::shared_ptr<InputFile>, const LoaderGroup*>> files_by_path;
   for (size_t i = 0; i < groups.size(); ++i) {
+    if (results[i].has_error(ErrorCode::kConfigFileError)) {
+      // The machine may never have had the directory, or its volume may not be mounted.
+      if (mode != LoadMode::kReplaceTable) continue;
+      co_return make_error(ErrorCode::kConfigFileError,
+                           "{} on {}, so replace-table could delete the rows of its files; mount or create it",
+                           results[i].get_error().message, groups[i].front()->name);
+    }
     SIDEDB_CO_TRY(results[i]);
     for (InputFile& file : *results[i]) {
       const auto shared_file = std::make_shared<InputFile>(std::move(file));
@@ -158,7 +165,7 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
     for (const std::string& pattern : input.patterns) {
       const ListImportFiles request{pattern, options.read_options};
       Task<Status> listing = options.is_on_workers
-                                 ? add_imported_files(cluster, input.table, request, files)
+                                 ? add_imported_files(cluster, options.mode, input.table, request, files)
                                  : add_local_files(context.resources.file_pool, input.table, request, files);
       SIDEDB_CO_TRY(co_await listing);
     }

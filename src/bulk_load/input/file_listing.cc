@@ -126,6 +126,18 @@ Result<std::optional<ImportPath>> resolve_import_path(FileSystem& file_system, c
                     path.native());
 }
 
+// Fails if pattern applies to some of import_directories and none of those exists.
+Status check_import_directory_exists(FileSystem& file_system, const Path& pattern,
+                                     std::span<const std::string> import_directories) {
+  Status status = Ok{};
+  for (const std::string& directory : import_directories) {
+    if (pattern.is_absolute() && !get_path_below(pattern, directory)) continue;
+    if (!file_system.resolve_path(directory).has_error(ErrorCode::kUndefinedFile)) return Ok{};
+    status = make_error(ErrorCode::kConfigFileError, "{} of import_directories does not exist", directory);
+  }
+  return status;
+}
+
 Status check_file_is_unchanged(File& file, const InputFile& input) {
   SIDEDB_ASSIGN(const uint64_t size_bytes, file.get_size());
   if (size_bytes != input.size_bytes) {
@@ -209,6 +221,7 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
       }
     }
   }
+  if (files.empty()) SIDEDB_TRY(check_import_directory_exists(file_system, pattern, import_directories));
   return files;
 }
 

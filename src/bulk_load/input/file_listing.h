@@ -12,6 +12,7 @@ Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const s
 
 // Like list_local_files(), but nothing outside import_directories is listed or read, and a relative pattern applies to
 // each of them. A symbolic link that leads out of them is kInsufficientPrivilege.
+// kConfigFileError if none of the directories to which pattern applies exists.
 Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const std::string& pattern,
                                                  const ReadOptions& options,
                                                  std::span<const std::string> import_directories);

@@ -29,6 +29,13 @@ std::unique_ptr<Tokenizer> create_line_tokenizer(const CopyFormat& format) {
   return create_copy_text_tokenizer(syntax);
 }
 
+Result<Value> decode_field(SqlType type, const RawParameter& field, TimeZone time_zone) {
+  if (type.id == TypeId::kInterval && type.modifier >= 0 && field.bytes && field.format == WireFormat::kText)
+    return parse_interval_with_fields(*field.bytes, type.modifier);
+  SIDEDB_ASSIGN(Value value, decode_parameter(type.id, field, time_zone));
+  return apply_modifier(type, std::move(value), CastContext::kAssignment);
+}
+
 }  // namespace
 
 CopyReader::CopyReader(const CopyOptions& options, SessionContext& connection, ResultWriter& writer)
@@ -72,6 +79,7 @@ Result<std::optional<std::span<char>>> CopyReader::take_record() {
 Result<bool> CopyReader::take_row(std::span<Value> values) {
   SIDEDB_ASSIGN(const std::optional<std::span<char>> record, take_record());
   if (!record) return false;
+  expansion_bytes_ = 0;
   const bool is_binary = options_.format.kind == CopyFormat::kBinary;
   SIDEDB_TRY(is_binary ? parse_binary_row({record->data(), record->size()}, values) : parse_line(*record, values));
   return true;
@@ -119,7 +127,7 @@ Status CopyReader::parse_line(std::span<char> line, std::span<Value> values) {
 }
 
 // The framer has checked the lengths.
-Status CopyReader::parse_binary_row(std::string_view row, std::span<Value> values) const {
+Status CopyReader::parse_binary_row(std::string_view row, std::span<Value> values) {
   ByteReader reader(row.substr(sizeof(int16_t)));
   for (size_t i = 0; i < values.size(); ++i) {
     SIDEDB_ASSIGN(values[i], parse_field(i, {read_nullable_field(reader), WireFormat::kBinary}));
@@ -127,14 +135,25 @@ Status CopyReader::parse_binary_row(std::string_view row, std::span<Value> value
   return Ok{};
 }
 
-Result<Value> CopyReader::parse_field(size_t column_index, const RawParameter& field) const {
+Result<Value> CopyReader::parse_field(size_t column_index, const RawParameter& field) {
   const ResultColumn& column = options_.columns[column_index];
-  Result<Value> value = decode_parameter(column.type.id, field, time_zone_);
-  if (value && column.type.modifier >= 0)
-    value = apply_modifier(column.type, *std::move(value), CastContext::kAssignment);
+  Result<Value> value = decode_field(column.type, field, time_zone_);
+  if (value && field.bytes) {
+    if (const Status status = count_expansion(field.bytes->size(), value->get_memory_bytes()); !status)
+      value = status.get_error();
+  }
   if (value) return value;
   const std::string text = field.format == WireFormat::kText ? format_context_value(*field.bytes) : "";
   return add_line_context(value.get_error(), get_line_number(), fmt::format(", column {}{}", column.name, text));
+}
+
+// A field of one byte can become a value of megabytes, such as a padded char(n).
+Status CopyReader::count_expansion(size_t field_bytes, size_t value_bytes) {
+  constexpr size_t kMaximumUncountedBytes = 1024;
+  if (value_bytes <= field_bytes + kMaximumUncountedBytes) return Ok{};
+  expansion_bytes_ += value_bytes - field_bytes;
+  return memory_.set_bytes(connection_.get_computation_control().get_memory(),
+                           framer_.get_buffer_bytes() + expansion_bytes_);
 }
 
 }  // namespace sidedb

@@ -32,15 +32,17 @@ class CopyReader {
   Result<std::span<const TextField>> split_line(std::span<char> line);
   Status check_header(std::span<char> line);
   Status parse_line(std::span<char> line, std::span<Value> values);
-  Status parse_binary_row(std::string_view row, std::span<Value> values) const;
-  Result<Value> parse_field(size_t column_index, const RawParameter& field) const;
+  Status parse_binary_row(std::string_view row, std::span<Value> values);
+  Result<Value> parse_field(size_t column_index, const RawParameter& field);
+  Status count_expansion(size_t field_bytes, size_t value_bytes);
 
   const CopyOptions& options_;
   SessionContext& connection_;
   ResultWriter& writer_;
   const TimeZone time_zone_;
   RecordFramer framer_;
-  MemoryCharge memory_;  // of framer_
+  uint64_t expansion_bytes_ = 0;  // by which the values of the current row exceed their fields
+  MemoryCharge memory_;           // of framer_ and expansion_bytes_
   std::unique_ptr<Tokenizer> tokenizer_;
   bool has_requested_data_ = false;
   bool has_received_all_data_ = false;

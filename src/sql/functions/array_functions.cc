@@ -1,4 +1,5 @@
 // Functions that build arrays or read their shape and their parts.
+#include "common/interruption.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/functions/text_search.h"
 #include "types/array_format.h"
@@ -157,6 +158,7 @@ Result<Value> join_elements(const FunctionCall& call) {
   for (ArrayReader reader(call.get_string(0)); !reader.is_at_end();) {
     const Value element = reader.read_value(element_type);
     if (element.is_null() && !has_null_text) continue;
+    SIDEDB_TRY(check_interruption());
     result += std::exchange(separator, call.get_string(1));
     if (element.is_null()) {
       result += call.get_string(2);

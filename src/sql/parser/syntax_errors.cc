@@ -79,6 +79,8 @@ Error convert_lexer_error(const std::string& query, const PgQueryError& error) {
 }
 
 Error convert_parser_error(const std::string& query, const PgQueryError& error) {
+  // libpg_query reports no SQLSTATE.
+  if (absl::StartsWith(error.message, "frame ")) return {ErrorCode::kWindowingError, error.message};
   const Result<std::vector<Token>> tokens = scan_tokens(query);
   if (!tokens) return convert_lexer_error(query, error);
   const size_t error_index =
