@@ -420,9 +420,9 @@ Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
   if (!shared_.sequencer.has_log_space(0)) SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, 0));
   if (const Sequence* state = catalog_.find_private_sequence(sequence)) {
     SIDEDB_CO_ASSIGN(const int64_t value, get_first_unreserved_value(*state, 1));
-    if (Result<Sequence> committed = shared_.sequences.get_state(sequence)) {
-      SIDEDB_CO_TRY(
-          skip_sequence_values(shared_.sequences, *committed, count_values_to_skip(*committed, *state, value)));
+    if (Result<Sequence> committed = shared_.sequences.get_state(sequence);
+        committed && !catalog_.find_last_restart(sequence)) {
+      SIDEDB_CO_TRY(skip_sequence_values(shared_.sequences, *committed, count_values_to_skip(*committed, value)));
       transaction_.observe_lsn(shared_.sequencer.get_catalog_lsn());
     }
     catalog_.advance_private_sequence(sequence, value);
@@ -443,10 +443,8 @@ Result<Sequence> Session::get_sequence_state(SequenceId sequence) {
 
 Task<Status> Session::set_sequence_value(SequenceId sequence, int64_t value, bool is_called) {
   SIDEDB_CO_TRY(co_await lock_sequence(sequence));
-  if (Sequence* state = catalog_.find_private_sequence(sequence)) {
-    SIDEDB_CO_ASSIGN(*state, restart_sequence(*state, value, is_called));
-    co_return Ok{};
-  }
+  if (catalog_.find_private_sequence(sequence) != nullptr)
+    co_return catalog_.set_private_sequence_value(sequence, value, is_called);
   if (is_log_backlogged()) SIDEDB_CO_TRY(co_await wait_for_log_backlog());
   Status status = shared_.sequences.set_value(sequence, value, is_called);
   transaction_.observe_lsn(shared_.sequencer.get_catalog_lsn());

@@ -85,8 +85,9 @@ Status SessionCatalog::add_change(CatalogChange change) {
   if (const auto* put = std::get_if<PutSequence>(&change)) {
     const bool is_private = private_sequences_.contains(put->sequence.id);
     if (is_private) replaced_sequences_[changes_.size()] = private_sequences_.at(put->sequence.id);
-    if (put->part == SequencePart::kAll || is_private)
-      apply_sequence_change(private_sequences_[put->sequence.id], *put);
+    if (put->part != SequencePart::kAllButPosition || is_private)
+      apply_sequence_change(private_sequences_.try_emplace(put->sequence.id, put->sequence).first->second, *put);
+    if (put->part == SequencePart::kPosition) restart_indexes_[put->sequence.id].insert(changes_.size());
   }
   changes_.push_back(std::move(change));
   const CatalogPointer catalog = catalog_;
@@ -104,17 +105,36 @@ Status SessionCatalog::add_access_edit(const AccessEdit& edit) {
   return Ok{};
 }
 
-Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) {
+const Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) const {
   const auto found = private_sequences_.find(sequence);
   return found == private_sequences_.end() || !catalog_->sequences.contains(sequence) ? nullptr : &found->second;
 }
 
 void SessionCatalog::advance_private_sequence(SequenceId sequence, int64_t value) {
-  Sequence& current = private_sequences_.at(sequence);
+  const std::optional<size_t> restart_index = find_last_restart(sequence);
   for (auto& [change_index, replaced] : replaced_sequences_) {
-    if (replaced.id == sequence) replaced.reserved_count += count_values_to_skip(replaced, current, value);
+    if (replaced.id == sequence && (!restart_index || change_index > *restart_index))
+      replaced.reserved_count += count_values_to_skip(replaced, value);
   }
-  ++current.reserved_count;
+  ++private_sequences_.at(sequence).reserved_count;
+}
+
+Status SessionCatalog::set_private_sequence_value(SequenceId sequence, int64_t value, bool is_called) {
+  Sequence& state = private_sequences_.at(sequence);
+  SIDEDB_ASSIGN(state, restart_sequence(state, value, is_called));
+  for (size_t index = changes_.size(); index-- > 0;) {
+    const auto* put = std::get_if<PutSequence>(&changes_[index]);
+    if (put == nullptr || put->sequence.id != sequence || put->part == SequencePart::kAllButPosition) continue;
+    restart_indexes_[sequence].insert(index);
+    break;
+  }
+  return Ok{};
+}
+
+std::optional<size_t> SessionCatalog::find_last_restart(SequenceId sequence) const {
+  const auto found = restart_indexes_.find(sequence);
+  if (found == restart_indexes_.end() || found->second.empty()) return std::nullopt;
+  return *found->second.rbegin();
 }
 
 std::vector<CatalogChange> SessionCatalog::list_changes() {
@@ -145,6 +165,7 @@ void SessionCatalog::undo_changes(const Mark& mark) {
     change_bytes_ -= serialize(changes_.back()).size();
     const auto* put = std::get_if<PutSequence>(&changes_.back());
     if (put == nullptr) continue;
+    restart_indexes_[put->sequence.id].erase(changes_.size() - 1);
     const auto replaced = replaced_sequences_.extract(changes_.size() - 1);
     if (replaced) {
       apply_sequence_change(private_sequences_.at(put->sequence.id), {replaced.mapped(), put->part});
@@ -169,6 +190,7 @@ void SessionCatalog::end_transaction() {
   access_edits_.clear();
   private_sequences_.clear();
   replaced_sequences_.clear();
+  restart_indexes_.clear();
   catalog_ = committed_.catalog;
 }
 

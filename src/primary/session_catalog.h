@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "primary/page_server_health.h"
 #include "primary/sequencer.h"
 #include "sql/engine.h"
@@ -30,13 +32,18 @@ class SessionCatalog {
   void prefetch_maps() const { prefetch_small_table(maps_); }
 
   // kProgramLimitExceeded if the changes would make the transaction's log record too large.
+  // A PutSequence with SequencePart::kPosition is a RESTART.
   Status add_change(CatalogChange change);
   // As EngineSession::change_access().
   Status add_access_edit(const AccessEdit& edit);
-  // The state of a sequence that the transaction has created or replaced, which the caller may change; else null.
-  Sequence* find_private_sequence(SequenceId sequence);
+  // The state of a sequence that the transaction has created or replaced; else null.
+  const Sequence* find_private_sequence(SequenceId sequence) const;
   // Marks value, which is the next one of that state, as used.
   void advance_private_sequence(SequenceId sequence, int64_t value);
+  // setval() on that state. It is undone with the last change that replaced the position.
+  Status set_private_sequence_value(SequenceId sequence, int64_t value, bool is_called);
+  // The index of the last change whose rollback undoes a RESTART or setval() of sequence.
+  std::optional<size_t> find_last_restart(SequenceId sequence) const;
   bool has_changes() const { return !changes_.empty(); }
   // Otherwise only the commit needs it.
   bool needs_schema_lock() const { return changes_.size() > access_edits_.size(); }
@@ -64,6 +71,8 @@ class SessionCatalog {
   uint64_t change_bytes_ = 0;
   size_t marked_change_count_ = 0;  // a savepoint may need these first changes as they are
   std::map<SequenceId, Sequence> private_sequences_;
+  // The indexes in changes_ whose rollback undoes a RESTART or setval().
+  std::map<SequenceId, std::set<size_t>> restart_indexes_;
   std::map<size_t, Sequence> replaced_sequences_;     // by index in changes_, the private state before that change
   absl::flat_hash_map<MapId, MapStatePointer> maps_;  // those that the session has used
   bool may_have_dropped_maps_ = false;

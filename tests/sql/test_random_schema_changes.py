@@ -1,5 +1,6 @@
 """Random DDL, writes, savepoints and pipelines on three tables succeed and fail as they do in PostgreSQL."""
 
+import itertools
 import os
 import random
 
@@ -104,6 +105,10 @@ MAP_CHANGES = [
     "UPDATE items SET size = -{key} WHERE id = {key}",
     "DELETE FROM items WHERE id = {key}",
 ]
+TRUNCATIONS = [
+    "TRUNCATE items",
+    "TRUNCATE items RESTART IDENTITY; INSERT INTO items (code, size) SELECT i, i FROM generate_series(1, 50) i",
+]
 STATE_QUERIES = [
     "SELECT count(*), sum(id), sum(code), sum(size) FROM items",
     "SELECT * FROM items WHERE code < 10",
@@ -121,7 +126,8 @@ def draw_savepoint_block(generator):
     statements = ["BEGIN", draw_map_change(generator)]
     depth = generator.randint(1, 3)
     for level in range(depth):
-        statements += [f"SAVEPOINT level_{level}", generator.choice([draw_map_change(generator), "TRUNCATE items"])]
+        truncation = TRUNCATIONS[(depth + level) % len(TRUNCATIONS)]
+        statements += [f"SAVEPOINT level_{level}", generator.choice([draw_map_change(generator), truncation])]
     for level in reversed(range(1, depth)):
         statements += [f"{generator.choice(['ROLLBACK TO', 'RELEASE'])} level_{level}", draw_map_change(generator)]
     return [*statements, "ROLLBACK TO level_0", draw_map_change(generator), "COMMIT"]
@@ -151,3 +157,41 @@ def test_nested_savepoints_and_pipelines_match_postgres(cluster, postgres, row_c
             compare_request(run_pipeline, [draw_map_change(generator) for _ in range(3)])
             for statement in STATE_QUERIES:
                 compare_request(run_simple_query, statement)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_sequence_changes_repeat_no_value(cluster, sign, seed):
+    """PostgreSQL is no reference here, because its rollbacks repeat values."""
+    generator = random.Random(seed)
+    history = []
+    values = [0]
+    with cluster.connect_primary() as primary:
+
+        def execute_and_check_values(statement):
+            primary.execute(statement)
+            rows = primary.execute(f"SELECT nextval('numbers') FROM generate_series(1, {generator.randrange(4)})")
+            previous_value, new_values = values[-1], [sign * value for (value,) in rows]
+            history.append(f"{statement}: {new_values}")
+            assert all(a < b for a, b in itertools.pairwise([previous_value, *new_values])), "\n".join(history)
+            values.extend(new_values)
+
+        primary.execute(f"DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers INCREMENT {sign}")
+        for _ in range(40):
+            execute_and_check_values("BEGIN")
+            depth = 0
+            for _ in range(generator.randint(1, 12)):
+                alteration = f"ALTER SEQUENCE numbers INCREMENT {sign * generator.choice([1, 2, 3, 7, 5000])}"
+                undone_restart = "SAVEPOINT r; ALTER SEQUENCE numbers RESTART; SELECT nextval('numbers'); ROLLBACK TO r"
+                choices = [
+                    (alteration, depth),
+                    (f"SAVEPOINT level_{depth}; {alteration}", depth + 1),
+                    (f"SAVEPOINT level_{depth}; COMMENT ON SEQUENCE numbers IS 'x'", depth + 1),
+                    (undone_restart, depth),
+                ]
+                if depth > 0:
+                    level = generator.randrange(depth)
+                    choices += [(f"ROLLBACK TO level_{level}", level + 1), (f"RELEASE level_{level}", level)]
+                statement, depth = generator.choice(choices)
+                execute_and_check_values(statement)
+            execute_and_check_values(generator.choice(["COMMIT", "ROLLBACK", "ROLLBACK"]))

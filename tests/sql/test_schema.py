@@ -76,3 +76,13 @@ def test_retried_sequence_change_repeats_no_value(cluster, option):
             values.add(primary.execute("SELECT nextval('altered')").fetchone())
             primary.execute(ending)
         assert len(values) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback stops at the old increment's last value")
+def test_retried_increment_change_repeats_no_value_of_an_exhausted_sequence(cluster):
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE SEQUENCE exhausted INCREMENT 4 MAXVALUE 14; SELECT setval('exhausted', 13)")
+        primary.execute("BEGIN; ALTER SEQUENCE exhausted INCREMENT 1")
+        first_value = primary.execute("SELECT nextval('exhausted')").fetchone()
+        primary.execute("ROLLBACK; ALTER SEQUENCE exhausted INCREMENT 1 MAXVALUE 15")
+        assert primary.execute("SELECT nextval('exhausted')").fetchone() != first_value

@@ -22,7 +22,7 @@ Task<Status> truncate_table(DdlContext& context, ObjectId table, bool restarts_s
     SIDEDB_CO_TRY(co_await context.lock_sequence(sequence.id));
     sequence.start = sequence.declared_start;
     sequence.reserved_count = 0;
-    SIDEDB_CO_TRY(context.change_catalog(PutSequence{std::move(sequence)}));
+    SIDEDB_CO_TRY(context.change_catalog(PutSequence{std::move(sequence), SequencePart::kPosition}));
   }
   co_return Ok{};
 }

@@ -115,7 +115,11 @@ Result<SequenceId> add_sequence(DdlContext& context, Sequence sequence) {
 Task<Status> change_sequence(DdlContext& context, Sequence sequence, const SequenceOptions& options) {
   SIDEDB_CO_TRY(options.apply(sequence, false));
   SIDEDB_CO_TRY(co_await context.lock_sequence(sequence.id));
-  if (options.find_option("restart") != nullptr) co_return context.change_catalog(PutSequence{std::move(sequence)});
+  if (options.find_option("restart") != nullptr) {
+    SIDEDB_CO_TRY(context.change_catalog(PutSequence{sequence}));
+    // kPosition marks a RESTART, whose rollback also discards the values drawn after it.
+    co_return context.change_catalog(PutSequence{std::move(sequence), SequencePart::kPosition});
+  }
 
   SIDEDB_CO_ASSIGN(Sequence state, context.get_session().engine.get_sequence_state(sequence.id));
   const PutSequence change{std::move(sequence), SequencePart::kAllButPosition};
