@@ -31,9 +31,11 @@ def test_restart_after_the_last_shard_was_dropped_loses_no_row(create_cluster, s
             lambda: not list(cluster.directory.glob("data/*/segments/*.manifest")), "the publish is checkpointed"
         )
 
-        for name in ("page-1", "page-2"):
+        replica_servers = sorted(node["name"] for node in cluster.list_nodes("page_server") if node["replicas"])
+        assert replica_servers == ["page-1", "page-2"]
+        for name in replica_servers:
             cluster.kill_node(name)
-        for name in ("page-1", "page-2"):
+        for name in replica_servers:
             cluster.start_node(name)
         with cluster.connect_scan() as scan:
             assert scan.execute("SELECT count(*) FROM accounts").fetchone() == (7,)

@@ -30,10 +30,14 @@ def try_statement(connection, statement):
         timer.join()
 
 
+def begin_insert(connection, row_count):
+    rows = f"SELECT repeat('x', {ROW_BYTES}) FROM generate_series(1, {row_count})"
+    connection.execute(f"BEGIN; INSERT INTO documents {rows}")
+
+
 def try_insert(cluster, row_count):
     with cluster.connect_primary() as connection:
-        rows = f"SELECT repeat('x', {ROW_BYTES}) FROM generate_series(1, {row_count})"
-        connection.execute(f"BEGIN; INSERT INTO documents {rows}")
+        begin_insert(connection, row_count)
         return try_statement(connection, "COMMIT")
 
 
@@ -50,7 +54,9 @@ def fill_and_release_log(directory):
             connection.execute("CREATE TABLE counters (n int); CREATE SEQUENCE numbers")
             # A checkpoint with this view is larger than the fixed reserve.
             connection.execute(f"CREATE VIEW large AS SELECT /* {'x' * (18 << 20)} */ 1")
-        assert not try_insert(cluster, DISK_BYTES // ROW_BYTES)
+            begin_insert(connection, DISK_BYTES // ROW_BYTES)
+            with pytest.raises(psycopg.errors.DiskFull):
+                connection.execute("COMMIT")  # waits 30 s for space
         cluster.kill_node("page-1")
         row_count = 0
         while try_insert(cluster, 2):
