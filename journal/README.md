@@ -104,15 +104,19 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A load skipped a link without a target](bug-load-dangling-link.md)
 - [A load waited without end beside overlapping transactions](bug-publish-starvation.md)
 - [A log node that was reached under two names counted as a majority](bug-node-counted-twice.md)
+- [A long cast in a scan ignored cancel and timeout](bug-scan-cast-ignores-cancel.md)
 - [A long queue for one lock stalled the primary](bug-lock-queue-stalls-primary.md)
+- [A missing import directory made replace-table delete rows](bug-missing-import-directory.md)
 - [A page server that missed a restore served the abandoned history](bug-repeated-term-after-restore.md)
 - [A page server that was over half full could not be rebuilt](bug-old-files-block-rebuild.md)
 - [A page server whose writes failed counted as healthy](bug-unwritable-page-server.md)
 - [A pinned scan lost its privileges on a dropped table](bug-pinned-scan-dropped-grants.md)
 - [A pipeline lost all but its last index](bug-pipeline-discards-index.md)
 - [A prepared scan read its literals in the current time zone](bug-scan-literal-time-zone.md)
+- [A primary that reached no page server was never replaced](bug-primary-without-page-servers.md)
 - [A publish waited for unrelated inserts and loads](bug-publish-unrelated-waits.md)
 - [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
+- [A recovering log node never freed its full disk](bug-log-repair-on-full-disk.md)
 - [A recursive scan that met a NaN failed with an internal error](bug-scan-recursion-nan.md)
 - [A regular expression with an empty group did not match in scans](bug-scan-empty-regex-group.md)
 - [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
@@ -121,6 +125,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A role without privileges could block its own revocation](bug-unprivileged-schema-lock.md)
 - [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
 - [A rollback through nested savepoints hid committed rows](bug-nested-savepoint-hides-rows.md)
+- [A rolled back restart advanced its sequence](bug-rolled-back-sequence-restart.md)
 - [A rolled-back log directory lost acknowledged commits](bug-rolled-back-log-directory.md)
 - [A scan COPY changed values](bug-copy-changes-values.md)
 - [A scan COPY loaded another table than the one that it had checked](bug-copy-table-by-name.md)
@@ -142,6 +147,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [An update load evaluated CHECK constraints in UTC](bug-load-check-time-zone.md)
 - [Another segment's block or file passed the checksums](bug-foreign-block.md)
 - [Bind with Flush took no snapshot, and Execute refused a SCROLL cursor](bug-portal-snapshot-and-scroll.md)
+- [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
 - [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
 - [Commits that `accept-data-loss` gave up came back with their node](bug-accepted-loss-returns.md)
 - [Concurrent `node remove` commands removed a role's last node](bug-concurrent-node-removals.md)
@@ -162,17 +168,22 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [IN, BETWEEN and equal expressions differed from PostgreSQL](bug-operand-types-and-equal-expressions.md)
 - [Idle cursors took the memory of other scans, and exceeded every budget](bug-scan-idle-cursor-memory.md)
 - [Interrupting planning inside a noexcept function: not reproduced](bug-scan-planning-interrupt-in-noexcept.md)
+- [Invalid window frames had the wrong SQLSTATE](bug-window-frame-sqlstate.md)
 - [Loads refused valid input](bug-load-valid-input-refused.md)
 - [Loads repeated sequence values beside ALTER SEQUENCE](bug-load-repeats-sequence-values.md)
 - [Loads stored other values than their input had](bug-load-input-misread.md)
 - [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
+- [Nodes kept state from before an accepted loss](bug-log-checkpoint-after-accepted-loss.md)
 - [ON CONFLICT DO NOTHING failed beside an index that was being dropped](bug-on-conflict-ignores-pending-index.md)
+- [One COPY line exhausted memory](bug-copy-row-expansion.md)
+- [One far-future clock reading stopped tombstone collection](bug-far-future-clock.md)
 - [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
 - [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
 - [Page servers exceeded their memory budget in three ways](bug-page-server-memory.md)
 - [Parsing SET (a, b) = ... took exponential memory](bug-multiple-column-assignment-memory.md)
 - [Prepared statements kept the old types of their literals](bug-prepared-literal-types.md)
 - [Printed expressions changed their meaning](bug-deparsed-expressions.md)
+- [Printing arrays of long numbers ignored timeouts](bug-long-number-conversion-timeout.md)
 - [Removing a page server failed DDL, or was refused after its drain](bug-page-server-removal.md)
 - [Renames and catalog lookups skipped privilege checks](bug-rename-privileges.md)
 - [Reordered log nodes made an intact node declare its disk lost](bug-reordered-log-nodes.md)
@@ -188,10 +199,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Sessions followed the old name of a renamed role](bug-renamed-role-in-sessions.md)
 - [Settings were misread or wrongly refused](bug-misread-settings.md)
 - [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
+- [Several large DISTINCT aggregates fail instead of spilling (open)](bug-scan-several-distinct-aggregates.md)
 - [Slow log disks prevented elections and recovery](bug-slow-log-syncs.md)
 - [Stale index entries failed a one-row query](bug-stale-entries-exceed-row-budget.md)
 - [Statements that PostgreSQL runs failed with another SQLSTATE than 0A000](bug-regression-sqlstates.md)
 - [Test changes and fixes without a second review](bug-unreviewed-test-changes.md)
+- [The migration steps depended on the source's output formats](bug-migration-output-formats.md)
 - [The primary missed a commit that a scan had returned](bug-commit-visible-to-scans-first.md)
 - [The recheck after a lock wait skipped rows or kept old LATERAL values](bug-read-committed-recheck.md)
 - [The statement cache grew without a bound](bug-statement-cache-memory.md)
