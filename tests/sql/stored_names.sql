@@ -1,5 +1,6 @@
 -- Which objects the names in defaults and views denote after a rename.
-CREATE SCHEMA stored_names; SET search_path = stored_names, pg_catalog
+CREATE SCHEMA stored_names
+SET search_path = stored_names, pg_catalog
 CREATE SEQUENCE s; CREATE TABLE a (k int)
 CREATE TABLE t (early bigint DEFAULT nextval('s'::regclass) + 0, late bigint DEFAULT nextval('s'::text), source text DEFAULT 'a'::regclass::text)
 CREATE VIEW v AS SELECT '{a,NULL,pg_type}'::regclass[]::text
