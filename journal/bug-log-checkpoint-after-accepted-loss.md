@@ -11,5 +11,8 @@ restarts. Any node that had read the log restarts when the election number jumps
 notices that within about a second, not before its next answer.
 
 **Failed attempt.** Comparing the terms of the two checkpoints missed a peer that had never truncated its log.
+Requiring the full jump missed nodes that had started several elections after the term of the surviving log, as a model
+tester of failover found. Half of the jump now suffices.
 
-**Test.** `test_nodes_discard_the_checkpoint_and_the_catalogs_of_an_accepted_loss`.
+**Tests.** `test_nodes_discard_the_checkpoint_and_the_catalogs_of_an_accepted_loss` and
+`NodeOfALaterTermThanTheSurvivingLogRestarts`.

@@ -51,8 +51,9 @@ Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term fir
     const Result<LogNodeState>& state = response->result;
     if (!state || state->is_recovering) continue;
     if (state->cluster_id == own_id) {
+      // The skip starts at the term of the surviving log nodes, which may be several elections before first_term.
       if (!first_term ||
-          get_election_number(state->committed.term) < get_election_number(first_term) + kSkippedTermCount)
+          get_election_number(state->committed.term) < get_election_number(first_term) + kSkippedTermCount / 2)
         continue;
       co_return get_environment().restart_node(
           fmt::format("an operator has accepted a loss of commits since term {}", first_term));

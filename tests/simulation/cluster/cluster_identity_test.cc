@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/election_number.h"
+#include "log_client/cluster_identity.h"
 #include "protocol/page_server_messages.h"
 #include "runtime/rpc.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -107,6 +109,37 @@ TEST_P(ClusterIdentityTest, PageServerWithTheDirectoryOfAnotherClusterServesNoth
 
 INSTANTIATE_TEST_SUITE_P(Seed, ClusterIdentityTest, testing::ValuesIn(list_simulation_seeds(3)),
                          testing::PrintToStringParamName());
+
+struct MockLogNode : Node {
+  RpcServer server;
+};
+
+TEST(AcceptedLossTest, NodeOfALaterTermThanTheSurvivingLogRestarts) {
+  const ClusterConfig config = make_cluster_config({.node_counts = {{Role::kLogNode, 1}}});
+  LogNodeState state;
+  state.cluster_id = ClusterId(7);
+  state.is_recovering = false;
+  int start_count = 0;
+  Simulation simulation(1);
+  simulation.add_machine("log_node-1", [&]() -> Task<Result<std::unique_ptr<Node>>> {
+    auto node = std::make_unique<MockLogNode>();
+    node->server.add_handler<GetLogNodeState>([&](GetLogNodeState) -> Task<Result<LogNodeState>> { co_return state; });
+    SIDEDB_CO_TRY(node->server.listen(config.nodes.front().get_rpc_address()));
+    co_return std::move(node);
+  });
+  simulation.add_machine("reader", [&]() -> Task<Result<std::unique_ptr<Node>>> {
+    get_environment().log_identity.adopt_cluster_id(state.cluster_id);
+    LogNodeChannels channels = create_log_node_channels(config, &NodeConfig::get_rpc_address);
+    for (++start_count;; co_await sleep_for(1s))
+      co_await restart_if_cluster_was_replaced(channels, make_term(5, 0), 1s);
+  });
+  state.committed.term = make_term(1000, 0);
+  simulation.run_for(10s);
+  EXPECT_EQ(start_count, 1);
+  state.committed.term = make_term(2 + kSkippedTermCount, 0);
+  simulation.run_for(10s);
+  EXPECT_GT(start_count, 1);
+}
 
 }  // namespace
 }  // namespace sidedb
