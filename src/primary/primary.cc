@@ -20,10 +20,13 @@ constexpr Duration kProbeInterval = 2s;
 constexpr Duration kProbeTimeout = 1s;
 // After this many consecutive probes in which only a standby reaches a page server, the primary gives up its role.
 constexpr int kMaximumFailedProbes = 5;
-// A starting node that reaches no page server lets the standby win, by waiting for this many leases.
+// A standby restarts after fewer probes, so that it has left the election before the primary gives up its role.
+constexpr int kMaximumFailedStandbyProbes = 2;
+// A starting node that reaches no page server lets the standby win, by waiting this many leases per probe.
 constexpr int kElectionDelayLeases = 4;
 constexpr Duration kStartProbeTimeout = 250ms;
 constexpr auto kReachableServersMetric = "reachable_page_servers";
+constexpr auto kReachableLogNodesMetric = "reachable_log_nodes";
 
 // The loop that starts it serves the RPCs and is the engine's maintenance loop. SQL runs on loops of its own.
 class Primary final : public PrimaryNode {
@@ -68,9 +71,12 @@ class Primary final : public PrimaryNode {
     get_environment().dedicate_cores(sql_loops);
 
     spawn(hot_keys_.follow_primary(cluster_, config_.settings.standby_key_bytes));
-    if (co_await probe_isolation(kStartProbeTimeout)) {
+    Duration probe_timeout = kStartProbeTimeout;
+    while (co_await probe_isolation(probe_timeout)) {
+      probe_timeout = kProbeTimeout;
       co_await sleep_for(kElectionDelayLeases * config_.settings.primary_lease_ms * 1ms);
     }
+    has_entered_election_ = true;
     log_ = co_await LogWriter::win_election(cluster_, config_);
     engine_.emplace(config_.settings, *log_, cluster_, [this](RoutingCatalogSource source) {
       return PageClient::create(cluster_, std::move(source), &read_coalescer_);
@@ -102,23 +108,31 @@ class Primary final : public PrimaryNode {
     co_return statuses;
   }
 
-  // True if this node reaches no page server, but a standby does.
+  // True if this node reaches no page server, but a standby reaches one and also a majority of the log nodes.
   Task<bool> probe_isolation(Duration timeout) {
     reachable_server_count_ = (co_await poll_statuses(cluster_.list_nodes(Role::kPageServer), timeout)).size();
     if (reachable_server_count_ > 0) co_return false;
     const std::vector<NodeStatus> candidates = co_await poll_statuses(cluster_.list_primary_candidates(), timeout);
-    co_return std::ranges::any_of(
-        candidates, [](const NodeStatus& status) { return status.get_metric(kReachableServersMetric) > 0; });
+    const size_t majority = get_majority(cluster_.list_nodes(Role::kLogNode).size());
+    co_return std::ranges::any_of(candidates, [majority](const NodeStatus& status) {
+      return status.get_metric(kReachableServersMetric) > 0 && status.get_metric(kReachableLogNodesMetric) >= majority;
+    });
+  }
+
+  Task<> probe_log_nodes() {
+    const std::vector<NodeStatus> statuses = co_await poll_statuses(cluster_.list_nodes(Role::kLogNode), kProbeTimeout);
+    reachable_log_node_count_ = static_cast<uint64_t>(std::ranges::count(statuses, false, &NodeStatus::is_recovering));
   }
 
   // A primary that reaches the log nodes keeps its lease, although it can read no row without a page server.
   Task<> probe_page_servers() {
-    for (int failed_count = 0; failed_count < kMaximumFailedProbes;) {
+    for (int failed_count = 0; failed_count < (is_active_ ? kMaximumFailedProbes : kMaximumFailedStandbyProbes);) {
       co_await sleep_for(kProbeInterval);
+      if (!is_active_) co_await probe_log_nodes();
       const bool is_isolated = co_await probe_isolation(kProbeTimeout);
-      failed_count = is_isolated && is_active_ ? failed_count + 1 : 0;
+      failed_count = is_isolated && has_entered_election_ ? failed_count + 1 : 0;
     }
-    get_environment().restart_node("no page server responds to this primary, but a standby reaches one");
+    get_environment().restart_node("no page server responds to this node, but a standby reaches one");
   }
 
   Task<Result<std::unique_ptr<SessionHandler>>> create_handler(SessionContext& connection) {
@@ -149,8 +163,9 @@ class Primary final : public PrimaryNode {
 
   Task<Result<NodeStatus>> get_status() const {
     if (!is_active_) {
-      co_return NodeStatus{
-          .metrics = {{"hot_keys", hot_keys_.get_key_count()}, {kReachableServersMetric, reachable_server_count_}}};
+      co_return NodeStatus{.metrics = {{"hot_keys", hot_keys_.get_key_count()},
+                                       {kReachableServersMetric, reachable_server_count_},
+                                       {kReachableLogNodesMetric, reachable_log_node_count_}}};
     }
     NodeStatus status{.is_active = log_->has_lease(), .metrics = engine_->get_metrics()};
     status.metrics["connections"] = wire_server_.get_connection_count();
@@ -172,7 +187,9 @@ class Primary final : public PrimaryNode {
   Lsn governed_membership_;  // the version of the members that governor_ knows
   HotKeyCopy hot_keys_;
   RpcChannelPool probe_channels_;
-  uint64_t reachable_server_count_ = 0;  // in the last probe
+  uint64_t reachable_server_count_ = 0;    // in the last probe
+  uint64_t reachable_log_node_count_ = 0;  // in the last probe, without recovering nodes
+  bool has_entered_election_ = false;
   BulkDdlClient bulk_ddl_client_{cluster_};
   std::unique_ptr<LogWriter> log_;
   std::optional<TransactionEngine> engine_;
