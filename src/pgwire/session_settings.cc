@@ -73,6 +73,12 @@ void SessionSettings::set_login(Login login) {
   update_parsed_values();
 }
 
+void SessionSettings::copy_values(const SessionSettings& source) {
+  entries_ = source.entries_;
+  authorization_ = source.authorization_;
+  update_parsed_values();
+}
+
 void SessionSettings::update_access(const AccessPointer& access) {
   if (access.get() == &authorization_.get_access()) return;
   const std::string user_name = authorization_.get_current_user_name();

@@ -60,6 +60,8 @@ class SessionSettings {
 
   // Before any other change. Without it, the session is the administrator's.
   void set_login(Login login);
+  // Replaces all parameters and roles by those of source. They count as memory even if that revokes the account.
+  void copy_values(const SessionSettings& source);
   // Sets the value that RESET restores. Not provisional.
   Status set_startup_value(std::string_view name, std::string_view value);
   Status set_value(std::string_view name, std::string_view value, SettingScope scope = SettingScope::kSession);

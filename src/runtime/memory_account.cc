@@ -36,6 +36,17 @@ uint64_t MemoryPool::get_size_bytes() const {
   return total_bytes_;
 }
 
+bool MemoryPool::reclaim_bytes(uint64_t size_bytes, uint64_t minimum_account_bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (size_bytes > total_bytes_) return false;
+  while (revoked_bytes_ < size_bytes) {
+    MemoryAccount& account = find_largest_unrevoked_account();
+    if (account.reported_bytes_ < std::max(minimum_account_bytes, kSmallAccountBytes)) return false;
+    revoke_account(account, total_bytes_ - size_bytes);
+  }
+  return true;
+}
+
 void MemoryPool::set_account_size(MemoryAccount& account, uint64_t size_bytes) {
   const std::scoped_lock lock(mutex_);
   const uint64_t previous_bytes = std::exchange(account.reported_bytes_, size_bytes);
@@ -44,16 +55,21 @@ void MemoryPool::set_account_size(MemoryAccount& account, uint64_t size_bytes) {
   if (previous_bytes == 0) accounts_.push_back(account);
   if (size_bytes == 0) accounts_.erase(accounts_.iterator_to(account));
   if (size_bytes < previous_bytes) return end_revocation_if_resolved(account);
-  while (total_bytes_ - revoked_bytes_ > capacity_bytes_) {
-    revoke_account(*std::ranges::max_element(
-        accounts_, {}, [](const MemoryAccount& other) { return other.is_revoked() ? 0 : other.reported_bytes_; }));
-  }
+  while (total_bytes_ - revoked_bytes_ > capacity_bytes_)
+    revoke_account(find_largest_unrevoked_account(), capacity_bytes_);
   const bool exceeds_overdraft =
       total_bytes_ - std::min(total_bytes_, capacity_bytes_) > capacity_bytes_ / kOverdraftDivisor;
-  if (exceeds_overdraft && size_bytes > kSmallAccountBytes && !account.is_revoked()) revoke_account(account);
+  if (exceeds_overdraft && size_bytes > kSmallAccountBytes && !account.is_revoked())
+    revoke_account(account, capacity_bytes_);
 }
 
-void MemoryPool::revoke_account(MemoryAccount& account) {
+MemoryAccount& MemoryPool::find_largest_unrevoked_account() {
+  return *std::ranges::max_element(
+      accounts_, {}, [](const MemoryAccount& account) { return account.is_revoked() ? 0 : account.reported_bytes_; });
+}
+
+void MemoryPool::revoke_account(MemoryAccount& account, uint64_t capacity_bytes) {
+  account.capacity_at_revocation_ = capacity_bytes;
   account.is_revoked_ = true;
   account.bytes_at_revocation_ = account.reported_bytes_;
   revoked_bytes_ += account.reported_bytes_;
@@ -61,7 +77,8 @@ void MemoryPool::revoke_account(MemoryAccount& account) {
 
 void MemoryPool::end_revocation_if_resolved(MemoryAccount& account) {
   if (!account.is_revoked()) return;
-  if (total_bytes_ > capacity_bytes_ && account.reported_bytes_ > account.bytes_at_revocation_ / 2) return;
+  if (total_bytes_ > account.capacity_at_revocation_ && account.reported_bytes_ > account.bytes_at_revocation_ / 2)
+    return;
   account.is_revoked_ = false;
   revoked_bytes_ -= account.reported_bytes_;
 }

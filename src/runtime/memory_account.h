@@ -55,6 +55,7 @@ class MemoryAccount : public boost::intrusive::list_base_hook<> {
   // Written under the pool's mutex.
   uint64_t reported_bytes_ = 0;
   uint64_t bytes_at_revocation_ = 0;
+  uint64_t capacity_at_revocation_ = 0;  // the size of the pool at which the revocation ends
   std::atomic<bool> is_revoked_ = false;
 };
 
@@ -64,13 +65,17 @@ class MemoryPool {
   explicit MemoryPool(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   uint64_t get_size_bytes() const;
+  // For memory outside the pool. Revokes the largest accounts until the revoked ones hold size_bytes, but none with
+  // less than minimum_account_bytes. Returns whether they hold that much.
+  bool reclaim_bytes(uint64_t size_bytes, uint64_t minimum_account_bytes);
 
  private:
   friend MemoryAccount;
 
   void set_account_size(MemoryAccount& account, uint64_t size_bytes);
   // These require mutex_.
-  void revoke_account(MemoryAccount& account);
+  MemoryAccount& find_largest_unrevoked_account();
+  void revoke_account(MemoryAccount& account, uint64_t capacity_bytes);
   void end_revocation_if_resolved(MemoryAccount& account);
 
   const uint64_t capacity_bytes_;
