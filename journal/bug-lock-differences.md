@@ -4,11 +4,16 @@ Found by a model tester of transactions.
 
 `FOR UPDATE` returned a row as its own statement had written it, and now skips it. With a transaction snapshot, `FOR KEY
 SHARE` noticed only a changed primary key, and now compares all unique keys. A sorted cursor on a view locked all rows
-at once; a sort by the view's plain columns now runs below the locks. A snapshot older than `DROP NOT NULL` used the
+at once; the binder now moves the sort into the view, below the locks. A first fix did so
+only for plain columns. A snapshot older than `DROP NOT NULL` used the
 rebuilt index and got `40001`, and is now planned without it.
 
 A check for children locked their table for writing, which now only referential actions do. A child that only changed
 its primary key locked its parent, because a concurrent search for children could otherwise miss it. That search now
 repeats if a row has left its key. This costs one more read for each stale index entry that it meets.
+
+`UPDATE` and `DELETE` evaluated `WHERE` for all rows before the first write, so a correlated `FOR SHARE` subquery on
+their own table found rows that PostgreSQL skips as already changed. Such a statement now writes each row before it
+tests the next, and its scans read the original rows.
 
 **Tests.** `tests/sql/test_session_schedules.py`.

@@ -5,7 +5,9 @@ s despite `statement_timeout`.
 
 Cause: The printing functions cannot fail, so they checked for no interrupt.
 
-Fix: Casts to text, the JSON functions and `array_to_string` check between elements. A cast of `numeric[]` to text makes
-one more copy. Other printing, as in `concat` or a result row, still finishes its array.
+Fix: A first version checked between the elements in casts and JSON functions, and missed `concat`, `format`, records and
+result rows. Now the one function that prints a long number checks, and prints a placeholder after an interrupt. It does so
+only inside an `InterruptiblePrinting`, whose owner discards the output: an expression, an aggregate, a routine of a scan or
+the encoder of a row.
 
 Test: `test_statement_timeout_ends_the_conversion_of_long_numbers`.

@@ -12,4 +12,7 @@ would merge into the query, on the table rows that they had joined.
 **Test.** `test_read_committed_rechecks_row_lists_and_lateral_subqueries` compares with PostgreSQL.
 
 **A first attempt** filled a `LATERAL` column of a join that had found no row, which a model tester of the fix found.
-`NOT EXISTS` is evaluated again for the new version, whereas PostgreSQL's anti join keeps its earlier answer.
+
+**`NOT EXISTS`** was evaluated again for the new version, whereas PostgreSQL's anti join sees only the rows that it had
+joined, which are none. The planner now marks the conditions that PostgreSQL would turn into such a join, and the recheck
+omits them. Test: `test_anti_join_keeps_its_result_after_a_lock_wait`.

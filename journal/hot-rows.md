@@ -24,8 +24,8 @@ may skip it. A plain `INSERT` is the second one, because many transactions end w
 
 A satisfied `CHECK` says something about the old value, and so can a volatile function, so both keep the wait. So does
 an assignment to the primary key, which the first version overlooked: the count of a later update showed the new key.
-The absence of an overflow also says something. Excluding that would have meant evaluating each update twice, so
-`docs/transactions.md` states it as a limit. The transaction can commit only if the commit before it does.
+The absence of an overflow also says something. That was first stated as a limit, and
+[fixed later](bug-update-succeeds-on-lost-commit.md).
 
 ## Measurements
 

@@ -137,7 +137,7 @@ class ResultEncoder::Slice {
       for (size_t i = 0; i < row_count; ++i) {
         const std::span<const Value> row = std::span(values).subspan(i * column_count, column_count);
         SIDEDB_TRY(check_result_row_size(row));
-        format_->encoder.append_row(messages_, row);
+        SIDEDB_TRY(format_->encoder.append_row(messages_, row));
       }
     }
     return Ok{};

@@ -14,6 +14,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/functions/set_returning_functions.h"
 #include "types/input_error.h"
+#include "types/interruptible_printing.h"
 #include "types/sort_key.h"
 
 namespace sidedb {
@@ -72,6 +73,13 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
   void evaluate_rows(duckdb::DataChunk& input, size_t row_count, duckdb::Vector& result) {
     current_interrupt_flag = &is_interrupted_;
     const absl::Cleanup reset_flag = [] { current_interrupt_flag = nullptr; };
+    InterruptiblePrinting printing;
+    write_results(input, row_count, result);
+    get_or_throw(printing.get_status());
+  }
+
+ private:
+  void write_results(duckdb::DataChunk& input, size_t row_count, duckdb::Vector& result) {
     if (expression_.function != nullptr && expression_.function->aggregate)
       return collect_lists(input.data[1], row_count, result);
     readers_.clear();
@@ -86,7 +94,6 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
     }
   }
 
- private:
   // DuckDB checks only between vectors, and one vector of long values can take minutes.
   void check_interrupt() const {
     if (is_interrupted_.load(std::memory_order_relaxed)) throw duckdb::InterruptException();

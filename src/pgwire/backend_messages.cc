@@ -3,6 +3,7 @@
 #include "pgwire/copy_messages.h"
 #include "pgwire/message_io.h"
 #include "types/binary_format.h"
+#include "types/interruptible_printing.h"
 #include "types/record.h"
 
 namespace sidedb {
@@ -37,11 +38,19 @@ void append_error_message(std::string& output, Severity severity, const Error& e
   message.add_integer('\0');
 }
 
-void DataRowEncoder::append_row(std::string& output, std::span<const Value> values) const {
+Status DataRowEncoder::append_row(std::string& output, std::span<const Value> values) const {
   SIDEDB_CHECK(values.size() == columns.size());
-  if (copy_format != nullptr) return append_copy_row(output, *this, values);
-  const MessageBuilder message(output, 'D');
-  append_fields(output, values);
+  const size_t row_offset = output.size();
+  InterruptiblePrinting printing;
+  if (copy_format != nullptr) {
+    append_copy_row(output, *this, values);
+  } else {
+    const MessageBuilder message(output, 'D');
+    append_fields(output, values);
+  }
+  Status status = printing.get_status();
+  if (!status) output.resize(row_offset);
+  return status;
 }
 
 void DataRowEncoder::append_fields(std::string& output, std::span<const Value> values) const {

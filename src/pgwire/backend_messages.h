@@ -33,8 +33,8 @@ struct DataRowEncoder {
   TextOptions text_options;
   const CopyFormat* copy_format = nullptr;  // if set, the messages are CopyData instead of DataRow
 
-  // One value per column.
-  void append_row(std::string& output, std::span<const Value> values) const;
+  // One value per column. It may fail, leaving output as it was, if check_interruption() does.
+  Status append_row(std::string& output, std::span<const Value> values) const;
   // The body of a DataRow.
   void append_fields(std::string& output, std::span<const Value> values) const;
 };

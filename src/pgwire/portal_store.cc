@@ -165,6 +165,18 @@ void PortalStore::close_portals_after(uint64_t number) {
                 [&](const auto& entry) { return entry.second.number > number && !entry.second.is_executing; });
 }
 
+Task<Status> PortalStore::prepare_for_commit() {
+  for (auto& [name, bound] : named_portals_) {
+    if (bound.lifetime != PortalLifetime::kSessionIfCommitted) continue;
+    if (!bound.is_runnable && !bound.completed_command) {
+      bound.lifetime = PortalLifetime::kTransaction;
+    } else if (bound.portal.state) {
+      SIDEDB_CO_TRY(co_await bound.portal.state->prepare_for_commit());
+    }
+  }
+  co_return Ok{};
+}
+
 void PortalStore::end_transaction(bool is_committed) {
   for (auto& [name, bound] : named_portals_) {
     if (bound.lifetime != PortalLifetime::kSessionIfCommitted) continue;

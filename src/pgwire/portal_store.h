@@ -55,6 +55,9 @@ class PortalStore {
   uint64_t get_last_portal_number() const { return last_portal_number_; }
   // Closes the named portals with greater numbers, except for one that is executing.
   void close_portals_after(uint64_t number);
+  // Calls PortalState::prepare_for_commit() for the cursors that the transaction declared WITH HOLD. Those that have
+  // failed end with the transaction instead.
+  Task<Status> prepare_for_commit();
   // Decides the lifetime of the cursors that the ending transaction declared WITH HOLD.
   void end_transaction(bool is_committed);
   // Closes the portals whose lifetime is not kSession, except for one that is executing.

@@ -55,10 +55,10 @@ class QueryProcessor::PortalWriter final : public ResultWriter {
   ComputationControl& get_computation_control() const override { return processor_.control_; }
   bool should_flush() const override { return processor_.channel_.is_output_full(); }
 
-  void write_row(std::span<const Value> values) override {
+  Status write_row(std::span<const Value> values) override {
     count_rows(1);
     const Computation computation(processor_.control_);
-    encoder_.append_row(processor_.channel_.get_output(), values);
+    return encoder_.append_row(processor_.channel_.get_output(), values);
   }
 
   void write_encoded_rows(std::string_view messages, uint64_t row_count) override {

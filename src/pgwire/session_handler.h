@@ -42,6 +42,9 @@ using WireStatementPointer = std::shared_ptr<WireStatement>;
 // Handlers derive from it to keep the position of a suspended portal.
 struct PortalState {
   virtual ~PortalState() = default;
+
+  // Called for a cursor WITH HOLD before its transaction commits, possibly twice. An error fails the transaction.
+  virtual Task<Status> prepare_for_commit() { co_return Ok{}; }
 };
 
 // It is closed at the end of its transaction, unless it is a held cursor, and always before the handler is destroyed.
@@ -77,7 +80,8 @@ class ResultWriter {
 
   // The number of rows that this call may still write; kNoRowLimit if the client set no limit.
   virtual uint64_t get_remaining_row_count() const = 0;
-  virtual void write_row(std::span<const Value> values) = 0;
+  // After an error, such as that of a canceled statement, the row is not written.
+  virtual Status write_row(std::span<const Value> values) = 0;
   // For encoding rows elsewhere, and writing them with write_encoded_rows().
   virtual const DataRowEncoder& get_encoder() const = 0;
   // Of the connection that the rows are for.

@@ -64,6 +64,12 @@ struct RowExecutorPortal : PortalState {
     session.yield_statement = [this] { return pacer.yield_statement(); };
   }
 
+  // Without its own settings, the cursor computes its remaining rows now.
+  Task<Status> prepare_for_commit() override {
+    if (!held_cursor_context) SIDEDB_CO_TRY(co_await plan_portal.state->prepare_for_commit());
+    co_return Ok{};
+  }
+
   const std::unique_ptr<SessionContext> held_cursor_context;  // null if the statement uses the session's settings
   StatementPacer pacer;
   SnapshotRowReader reader;
@@ -225,8 +231,6 @@ class ScanSession final : public BaseSession {
         std::make_unique<RowExecutorPortal>(services_, get_connection(), snapshot, attach_newest_access(snapshot),
                                             get_transaction(), std::move(cursor_context));
     state->plan_portal = {portal.statement, std::move(portal.parameters)};
-    // Without its own settings, the cursor computes all its rows now.
-    state->plan_portal.is_holdable = portal.is_holdable && !state->held_cursor_context;
     portal.state = std::move(state);
     return static_cast<RowExecutorPortal&>(*portal.state);
   }

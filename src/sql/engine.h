@@ -181,6 +181,11 @@ class EngineSession {
   // Whether the open transaction has a write to map, or to one of its keys.
   virtual bool has_written(MapId map) const = 0;
   virtual bool has_written_key(MapId map, std::string_view /*key*/) const { return has_written(map); }
+  // For a key that is locked for writing: the earlier rows that a failover may restore, back to the newest durable one.
+  // nullopt if they are not known, or if the key may then have no row.
+  virtual std::optional<std::vector<RowPointer>> list_restorable_rows(MapId /*map*/, std::string_view /*key*/) {
+    return std::nullopt;
+  }
   // Starts fetching rows that later calls will probably need. Callable outside a transaction too.
   virtual void prefetch_rows(std::span<const RowKey> keys) = 0;
 

@@ -162,12 +162,6 @@ Result<Value> convert_value(TypeId source, TypeId target, Value value, const Tex
     const std::string text = format_value(source, value, options);
     return parse_text_value(target, source == TypeId::kChar ? strip_trailing_spaces(text) : text);
   }
-  if (is_string_type(target) && get_element_type(source) == TypeId::kNumeric) {
-    // Long numbers print slowly, and only the conversion to text[] can be interrupted.
-    const TypeId text_array = get_array_type(TypeId::kText);
-    SIDEDB_ASSIGN(Value texts, convert_value(source, text_array, std::move(value), options));
-    return convert_to_string(text_array, std::move(texts), options);
-  }
   if (is_string_type(target)) return convert_to_string(source, std::move(value), options);
   if (is_string_type(source)) return parse_text_value(target, value.get_string(), time_zone);
   if (is_number_type(source) && is_number_type(target)) return convert_number(source, target, value);

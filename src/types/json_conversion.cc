@@ -1,6 +1,5 @@
 #include "types/json_conversion.h"
 
-#include "common/interruption.h"
 #include "types/array_format.h"
 #include "types/json_text.h"
 #include "types/record.h"
@@ -38,10 +37,8 @@ void append_json_value(std::string& output, TypeId type, const Value& value, con
     output += '}';
   } else if (const TypeId element_type = get_element_type(type); element_type != TypeId::kUnspecified) {
     ArrayReader reader(value.get_string());
-    append_nested_elements(output, reader.get_dimensions(), "[]", [&] {
-      if (element_type == TypeId::kNumeric && check_interruption().has_error(ErrorCode::kQueryCanceled)) return;
-      append_json_value(output, element_type, reader.read_value(element_type), options);
-    });
+    append_nested_elements(output, reader.get_dimensions(), "[]",
+                           [&] { append_json_value(output, element_type, reader.read_value(element_type), options); });
   } else {
     std::string text = format_value(type, value, options);
     if (is_timestamp_type(type)) convert_to_iso_8601(text);

@@ -1,5 +1,6 @@
 // The text form of Numeric.
 #include "types/input_error.h"
+#include "types/interruptible_printing.h"
 #include "types/numeric_access.h"
 #include "types/text_cursor.h"
 
@@ -88,6 +89,8 @@ void append_absolute_coefficient(std::string& output, const Numeric& number) {
     } else {
       fmt::format_to(std::back_inserter(output), "{}", magnitude);
     }
+  } else if (InterruptiblePrinting::should_skip_number()) {
+    output += '1';
   } else {
     output += abs(Access::get_large_coefficient(number, number.get_scale())).str();
   }

@@ -90,16 +90,20 @@ def long_numbers_connection(single_loop_cluster):
         "a::text",
         "to_json(a)",
         "array_to_string(a, ',')",
-        # Not strict: on a loaded machine the timeout can expire before the conversion starts.
-        pytest.param(
-            "concat(a)",
-            marks=pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="concat prints the whole array"),
-        ),
+        "concat(a)",
+        "format('%s', a)",
+        "ROW(a)::text",
+        "json_agg(a)",
     ],
 )
 def test_statement_timeout_ends_the_conversion_of_long_numbers(long_numbers_connection, conversion):
     with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
         long_numbers_connection.execute(f"SELECT {conversion} IS NULL FROM long_numbers")
+
+
+def test_statement_timeout_ends_the_encoding_of_a_row_with_long_numbers(long_numbers_connection):
+    with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+        long_numbers_connection.execute("SELECT a FROM long_numbers", binary=True)
 
 
 def test_set_config_changes_a_timeout_while_the_loop_checks_it(single_loop_cluster):

@@ -45,10 +45,10 @@ def cluster_with_stall_file(create_cluster, tmp_path):
             "UPDATE children SET value = 1 WHERE id = 1; SET CONSTRAINTS ALL IMMEDIATE",
             id="deferred_foreign_key",
         ),
+        pytest.param("UPDATE children SET value = 1 / (parent_id - 1) WHERE id = 1", id="absent_error"),
         pytest.param(
-            "UPDATE children SET value = 1 / (parent_id - 1) WHERE id = 1",
-            id="absent_error",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="the success of an UPDATE shows a nonzero divisor"),
+            "UPDATE children SET value = parent_id - 1 WHERE id = 1;UPDATE children SET value = 1 / value WHERE id = 1",
+            id="absent_error_in_second_update",
         ),
     ],
 )

@@ -30,3 +30,9 @@ INSERT INTO voucher_triples (c, b) VALUES (nextval('voucher_ids'), nextval('vouc
 INSERT INTO voucher_triples (c, b) VALUES (nextval('voucher_ids'), nextval('voucher_ids')), (currval('voucher_ids'), 0) RETURNING *
 INSERT INTO voucher_triples (c, a, b) VALUES (nextval('voucher_ids'), DEFAULT, 1), (2, DEFAULT, nextval('voucher_ids')) RETURNING *
 INSERT INTO voucher_triples (c, b) VALUES (0, 0), (nextval('voucher_ids'), (SELECT nextval('voucher_ids'))) RETURNING *
+
+-- A locking subquery alternates with the writes, whose new keys the scan must not find.
+CREATE TABLE coupons (id int PRIMARY KEY, rank int); CREATE INDEX ON coupons (rank); INSERT INTO coupons SELECT g, g FROM generate_series(1, 700) g
+UPDATE coupons SET rank = rank + 1000 WHERE rank > 0 AND EXISTS (SELECT FROM coupons other WHERE other.id = coupons.id FOR SHARE)
+UPDATE coupons SET id = id + 1000 WHERE EXISTS (SELECT FROM coupons other WHERE other.rank = coupons.rank FOR UPDATE)
+SELECT count(*), sum(id), sum(rank) FROM coupons

@@ -111,21 +111,40 @@ def test_deletion_of_parent_finds_child_that_changes_its_key(sessions, executor,
         assert isinstance(deletion.exception(), errors.ForeignKeyViolation)
 
 
-@pytest.mark.parametrize(
-    "connect",
-    [
-        "postgres",
-        pytest.param(
-            "sidedb",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sort is above the view's locks"),
-        ),
-    ],
-    indirect=True,
-)
-def test_cursor_on_view_sorted_by_expression_locks_only_fetched_rows(sessions):
-    sessions[0].execute("CREATE VIEW all_cells AS SELECT * FROM cells")
-    sessions[0].execute("BEGIN; DECLARE c CURSOR FOR SELECT id FROM all_cells ORDER BY -value FOR UPDATE; FETCH c")
+@pytest.mark.parametrize("view", ["all_cells", "nested_cells"])
+@pytest.mark.parametrize("key", ["-value", "negated", "label DESC", "random() - value", "id / 9, abs(negated) DESC"])
+def test_cursor_on_view_sorted_by_expression_locks_only_fetched_rows(sessions, view, key):
+    sessions[0].execute("""CREATE VIEW all_cells AS SELECT *, -value AS negated, 'cell ' || id AS label FROM cells;
+                           CREATE VIEW nested_cells AS TABLE all_cells""")
+    sessions[0].execute(f"BEGIN; DECLARE c CURSOR FOR SELECT id FROM {view} ORDER BY {key} FOR UPDATE; FETCH c")
     assert sessions[1].execute("SELECT id FROM cells FOR UPDATE SKIP LOCKED").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("command", ["UPDATE cells SET value = value + 1", "DELETE FROM cells"])
+def test_locking_subquery_skips_a_row_that_its_statement_has_written(connect, command):
+    subquery = "SELECT FROM cells other WHERE other.id = 1 AND cells.value > 0 FOR SHARE"
+    assert connect().execute(f"{command} WHERE EXISTS ({subquery})").rowcount == 1
+
+
+@pytest.mark.parametrize(
+    ("clause", "expected_ids"),
+    [
+        ("WHERE NOT EXISTS ({})", [1, 2]),
+        ("WHERE NOT EXISTS ({} LIMIT 1)", [1, 2]),
+        ("JOIN children ON NOT EXISTS ({})", [1, 2]),
+        ("WHERE NOT EXISTS ({} OFFSET 0)", [1]),
+        ("WHERE value < 0 OR NOT EXISTS ({})", [1]),
+    ],
+)
+def test_anti_join_keeps_its_result_after_a_lock_wait(sessions, executor, clause, expected_ids):
+    writer, reader, observer = sessions
+    writer.execute("BEGIN; UPDATE cells SET value = 1 WHERE id = 2")
+    clause = clause.format("SELECT FROM cells other WHERE other.id = cells.value")
+    pending = executor.submit(reader.execute, f"SELECT cells.id FROM cells {clause} ORDER BY 1 FOR UPDATE OF cells")
+    probe = "SELECT 1 FROM cells WHERE id = 1 FOR UPDATE SKIP LOCKED"
+    wait_until(lambda: not observer.execute(probe).fetchall(), "the query has locked row 1")
+    writer.execute("COMMIT")
+    assert [row[0] for row in pending.result()] == expected_ids
 
 
 def test_validation_finds_orphan_that_changes_its_key(sessions, executor):

@@ -2,7 +2,6 @@
 
 import psycopg
 import pytest
-from support.cluster import wait_until
 from support.sql_results import run_simple_query
 
 UNSUPPORTED_STATEMENTS = {
@@ -113,44 +112,10 @@ def test_row_budget_names_the_scan_endpoint(create_cluster):
         assert primary.execute("SELECT a FROM t WHERE b = 0 ORDER BY c DESC LIMIT 2").fetchall() == [(998,), (996,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.DivisionByZero, reason="the query reads rows that it does not need"
-)
-def test_having_without_aggregates_or_groups_does_not_evaluate_where(cluster):
-    with cluster.connect_primary() as connection:
-        query = "SELECT 1 FROM generate_series(0, 1) a WHERE 1 / a = 1 HAVING 1 < 2"
-        assert connection.execute(query).fetchall() == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="the subquery computes all rows")
-def test_outer_case_guards_an_overflow_in_a_subquery(cluster):
-    with cluster.connect_primary() as connection:
-        squares = "SELECT n, n * n AS square FROM generate_series(100000, 100000) n"
-        assert connection.execute(f"SELECT CASE WHEN n < 10 THEN square END FROM ({squares}) s").fetchall() == [(None,)]
-
-
 def expect_sidedb_failure(reason):
     """Parametrizes the connect fixture so that the test must pass on PostgreSQL and fail an assertion on SideDB."""
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
     return pytest.mark.parametrize("connect", [pytest.param("sidedb", marks=mark), "postgres"], indirect=True)
-
-
-@expect_sidedb_failure("WHERE is evaluated for later rows before the first row is written")
-def test_locking_subquery_skips_a_row_that_its_statement_has_updated(connect):
-    subquery = "SELECT FROM cells other WHERE other.id = 1 AND cells.value > 0 FOR SHARE"
-    assert connect().execute(f"UPDATE cells SET value = value + 1 WHERE EXISTS ({subquery})").rowcount == 1
-
-
-@expect_sidedb_failure("the recheck evaluates NOT EXISTS for the new row version")
-def test_not_exists_keeps_its_result_after_a_lock_wait(connect, executor):
-    writer, reader, observer = connect(), connect(), connect()
-    writer.execute("BEGIN; UPDATE cells SET value = 1 WHERE id = 2")
-    query = "SELECT id FROM cells WHERE NOT EXISTS (SELECT FROM cells other WHERE other.id = cells.value)"
-    pending = executor.submit(reader.execute, f"{query} ORDER BY id FOR UPDATE")
-    probe = "SELECT 1 FROM cells WHERE id = 1 FOR UPDATE SKIP LOCKED"
-    wait_until(lambda: not observer.execute(probe).fetchall(), "the query has locked row 1")
-    writer.execute("COMMIT")
-    assert pending.result().fetchall() == [(1,), (2,)]
 
 
 @expect_sidedb_failure("a default records no dependency on a table")

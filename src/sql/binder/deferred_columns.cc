@@ -10,6 +10,37 @@ namespace {
 // Each use of a column repeats its expression, so nested subqueries could otherwise grow it exponentially.
 constexpr size_t kMaximumDeferredNodes = 200;
 
+// Besides partial operations, these fail for some arguments.
+constexpr std::string_view kFallibleFunctions[] = {"+",
+                                                   "-",
+                                                   "*",
+                                                   "/",
+                                                   "@",
+                                                   "abs",
+                                                   "exp",
+                                                   "asin",
+                                                   "acos",
+                                                   "chr",
+                                                   "decode",
+                                                   "make_date",
+                                                   "make_time",
+                                                   "make_timestamp",
+                                                   "to_date",
+                                                   "to_timestamp",
+                                                   "json_array_length",
+                                                   "jsonb_array_length"};
+
+// The range of numeric is so wide that no query guards against its overflow.
+bool contains_fallible_operation(const Expression& expression) {
+  return is_partial_operation(expression) ||
+         (expression.kind == ExpressionKind::kCast && expression.type.id == TypeId::kBigint &&
+          !is_integer_type(expression.arguments[0]->type.id)) ||
+         (expression.kind == ExpressionKind::kCall && expression.type.id != TypeId::kNumeric &&
+          std::ranges::count(kFallibleFunctions, expression.function->name) > 0) ||
+         std::ranges::any_of(expression.arguments,
+                             [](const auto& argument) { return contains_fallible_operation(*argument); });
+}
+
 QueryBlock* find_mergeable_query(const RowSource& source) {
   QueryBlock* query = nullptr;
   if (const auto* subquery = std::get_if<SubquerySource>(&source.definition)) query = subquery->query.get();
@@ -52,7 +83,7 @@ void defer_partial_columns(BindContext& context, FromItem& item, Nullability nul
   for (size_t i = 0, column_count = columns.size(); i < column_count; ++i) {
     const ExpressionPointer target = query->targets[i];
     if (!target->reads_slots || target->is_asynchronous || target->node_count > kMaximumDeferredNodes ||
-        !contains_partial_operation(*target) ||
+        !contains_fallible_operation(*target) ||
         (nullability == Nullability::kNullable && !is_strict_expression(*target)))
       continue;
     // The columns do not share operands, so grouping by some columns never determines another.

@@ -9,7 +9,7 @@ namespace sidedb {
 // Whether an outer join can replace the item's row with NULLs.
 enum class Nullability : uint8_t { kNotNullable, kNullable };
 
-// If item is such a subquery, view or WITH query, replaces each of its columns that has a partial operation with that
+// If item is such a subquery, view or WITH query, replaces each of its columns that has a fallible operation with that
 // expression, over further columns which the subquery now produces. Call it before any column of item is referenced.
 void defer_partial_columns(BindContext& context, FromItem& item, Nullability nullability);
 

@@ -2,10 +2,15 @@
 #include <algorithm>
 
 #include "catalog/relation_privileges.h"
+#include "sql/binder/clause_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/planner/predicate_analysis.h"
 
 namespace sidedb {
 namespace {
+
+// Each level of views could otherwise multiply the size of a sort key.
+constexpr size_t kMaximumMovedKeyNodes = 500;
 
 class LockingBinder {
  public:
@@ -45,14 +50,13 @@ class LockingBinder {
       return make_unsupported_error("FOR UPDATE of a function, a set operation or a WITH query");
     }
     if (subquery != nullptr) {
-      RowLockRequest inherited = request_;
-      inherited.is_inherited = true;
+      if (&source == query_.source.get() && !query_.limit) move_sort_into_subquery(*subquery->query);
       const ObjectId inner_view = subquery->view != nullptr ? subquery->view->id : view_;
       if (subquery->view != nullptr) {
         context_.get_plan().add_privilege_requirement(
             {describe_object(find_relation(context_.get_catalog(), inner_view)), kUpdatePrivilege, view_});
       }
-      SIDEDB_TRY(LockingBinder(context_, *subquery->query, inherited, {}, inner_view).lock_query());
+      SIDEDB_TRY(LockingBinder(context_, *subquery->query, request_, {}, inner_view).lock_query());
       if (!subquery->query->is_volatile) return Ok{};  // it has no table
     }
     if (is_nullable) return make_unsupported_error("FOR UPDATE of the nullable side of an outer join");
@@ -65,6 +69,42 @@ class LockingBinder {
     return Ok{};
   }
 
+  // subquery is the only source of query_, and will lock each row that it produces. If it also sorts them, a cursor
+  // locks only the fetched rows, as in PostgreSQL, which merges the two queries.
+  void move_sort_into_subquery(QueryBlock& subquery) {
+    if (!subquery.sort_keys.empty() || subquery.limit || subquery.offset || subquery.is_volatile) return;
+    ExpressionList& columns = query_.source->columns;
+    std::vector<Projection> outputs;
+    for (size_t i = 0; i < columns.size(); ++i) outputs.push_back({subquery.targets[i], columns[i]->index});
+    // A condition that stays above the sort could not guard a key against an error.
+    for (const ExpressionPointer& conjunct : split_conjuncts(query_.predicate)) {
+      if (!push_into_query(conjunct, subquery, outputs)) return;
+    }
+    ExpressionList values;
+    const SlotSet column_slots = list_slots(columns);
+    for (const SortKey& key : query_.sort_keys) {
+      const ExpressionPointer value =
+          inline_projections(make_slot_reference({key.type}, key.slot), query_.key_projections);
+      values.push_back(inline_projections(value, outputs));
+      if (!reads_only_slots(value, column_slots) || values.back()->node_count > kMaximumMovedKeyNodes) return;
+    }
+    for (size_t i = 0; i < values.size(); ++i) {
+      SortKey key = query_.sort_keys[i];
+      if (std::ranges::find(query_.sort_keys, key.slot, &SortKey::slot) != query_.sort_keys.begin() + i) continue;
+      const ExpressionPointer value = add_projection(context_, subquery.key_projections, values[i]);
+      const auto projection = std::ranges::find(query_.key_projections, key.slot, &Projection::slot);
+      key.slot = value->index;
+      subquery.sort_keys.push_back(key);
+      if (values[i]->volatility != Volatility::kVolatile) continue;
+      // The result must show the value that was sorted.
+      subquery.targets.push_back(value);
+      subquery.target_names.emplace_back();
+      projection->expression = columns.emplace_back(make_slot_reference(value->type, context_.allocate_slots()));
+      context_.get_query_state().planner.mark_referenced(columns.back());
+    }
+    query_.sort_keys.clear();
+  }
+
   Status lock_table(TableReference& reference) {
     reference.lock_mode = TableLockMode::kRowShare;
     context_.get_plan().add_privilege_requirement({describe_object(*reference.table), kUpdatePrivilege, view_});
@@ -72,9 +112,7 @@ class LockingBinder {
     std::string_view& writing_command = context_.get_plan().writing_command;
     if (writing_command.empty()) writing_command = "SELECT FOR UPDATE";
     auto lock = std::ranges::find(query_.locks, &reference, &RowLockRequest::reference);
-    if (lock == query_.locks.end())
-      lock = query_.locks.insert(
-          lock, {.reference = &reference, .mode = request_.mode, .is_inherited = request_.is_inherited});
+    if (lock == query_.locks.end()) lock = query_.locks.insert(lock, {.reference = &reference, .mode = request_.mode});
     lock->mode = std::max(lock->mode, request_.mode);
     // NOWAIT takes precedence over SKIP LOCKED.
     if (lock->conflict_action != LockConflictAction::kFail && request_.conflict_action != LockConflictAction::kWait) {

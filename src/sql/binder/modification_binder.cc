@@ -6,6 +6,7 @@
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/constraints/table_constraints.h"
+#include "sql/executor/failover_check_node.h"
 #include "sql/executor/modification_nodes.h"
 #include "sql/executor/original_rows.h"
 
@@ -65,9 +66,10 @@ class ModificationBinder {
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
     require_privileges(kUpdatePrivilege);
     SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kNoKeyUpdate));
-    if (is_selected_by_key && is_target_only_table() && context_.get_plan().key_prefetches.size() == 1 &&
-        !may_reveal_old_values(*target_->table, assignments)) {
+    if (is_selected_by_key && returned_targets_.empty() && is_target_only_table() &&
+        context_.get_plan().key_prefetches.size() == 1 && !may_reveal_old_values(*target_->table, assignments)) {
       context_.get_plan().result_dependency = ResultDependency::kRowExistence;
+      input = make_failover_check_node(std::move(input), *target_, assignments);
     }
     return finish_statement(make_update_node(std::move(input), *target_, std::move(assignments)), "Update");
   }
@@ -117,7 +119,16 @@ class ModificationBinder {
     return Ok{};
   }
 
+  // A correlated subquery with a locking clause skips the rows that the statement has written by then.
+  bool may_lock_target_for_each_row() const {
+    return predicate_ && predicate_->volatility == Volatility::kVolatile &&
+           std::ranges::any_of(context_.get_plan().table_references, [&](const TableReference& reference) {
+             return reference.table == target_->table && reference.lock_mode == TableLockMode::kRowShare;
+           });
+  }
+
   // Locks all matching rows before it produces the first, so that no row that the statement writes is found again.
+  // If the predicate must instead alternate with the writes, OriginalRows hides them from the scans.
   Result<PlanNodePointer> plan_locked_rows(RowLockMode mode) {
     QueryBlock query{.source = input_.source, .predicate = predicate_, .locks = {{target_, mode}}};
     planner_.convert_to_semi_joins(query);
@@ -125,7 +136,7 @@ class ModificationBinder {
     if (query.source->relation_count > 1 || !context_.get_query_state().modifying_queries.empty()) {
       rows.root = make_unmodified_row_node(std::move(rows.root), *target_);
     }
-    if (rows.is_single_row) return std::move(rows.root);
+    if (rows.is_single_row || may_lock_target_for_each_row()) return std::move(rows.root);
     return make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source));
   }
 

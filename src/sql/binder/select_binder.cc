@@ -227,6 +227,7 @@ class SelectBinder {
     if (!query_.aggregate_calls.empty() && query_.source && reads_working_table(*query_.source)) {
       return Error{ErrorCode::kInvalidRecursion, "aggregate functions are not allowed in a recursive term"};
     }
+    if (query_.has_single_group() && query_.aggregate_calls.empty()) skip_input_rows();
     if (query_.execution_count_slot) query_.outer_slots.erase(*query_.execution_count_slot);
     query_.is_volatile |=
         (query_.source && query_.source->is_volatile) ||
@@ -236,6 +237,13 @@ class SelectBinder {
       SIDEDB_TRY(bind_locking_clause(context_, query_, input_.names, *node->locking_clause));
     }
     return Ok{};
+  }
+
+  // For a query whose result does not depend on them. Like PostgreSQL, it still reports the errors of constants.
+  void skip_input_rows() {
+    ExpressionList conjuncts = split_conjuncts(query_.predicate);
+    conjuncts.push_back(make_constant({TypeId::kBoolean}, Value::make_boolean(false)));
+    query_.predicate = make_conjunction(std::move(conjuncts));
   }
 
   static bool reads_working_table(const RowSource& source) {

@@ -3,6 +3,7 @@
 #include <absl/container/fixed_array.h>
 
 #include "sql/expression/evaluator.h"
+#include "types/interruptible_printing.h"
 
 namespace sidedb {
 namespace {
@@ -166,7 +167,7 @@ Task<Result<Value>> Accumulator::compute_result(ExecutionContext& context) const
   const Computation computation(context.session->control);
   if (collect == nullptr) co_return finalize_state(state);
   const std::vector<Value> collected = std::move(arguments);  // destroyed within the computation
-  co_return collect({collected, *call_.call, context});
+  co_return compute_interruptibly([&] { return collect({collected, *call_.call, context}); });
 }
 
 PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<GroupingSet> sets,

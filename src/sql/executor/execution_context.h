@@ -81,6 +81,8 @@ struct ExecutionContext {
   TextOptions sessionless_text_options;  // used if session is null
   uint64_t memory_row_count = 0;
   OriginalRows* original_rows = nullptr;  // null unless the statement reads a table that it writes
+  // The statement might have failed without a commit that is not durable, so Plan::result_dependency does not apply.
+  bool depends_on_undurable_row = false;
   absl::flat_hash_map<const void*, std::shared_ptr<void>> node_states;
 
   // The state that a part of the plan keeps between its executions. It is created on first use.

@@ -4,6 +4,7 @@
 
 #include "sql/expression/array_comparison.h"
 #include "sql/functions/function.h"
+#include "types/interruptible_printing.h"
 
 namespace sidedb {
 namespace {
@@ -159,10 +160,10 @@ Result<Value> evaluate_node(const Expression& expression, ExecutionContext& cont
 // the value until the next one, so a large one counts as the statement's memory.
 template <typename Compute>
 Result<Value> compute_for_session(const Expression& expression, ExecutionContext& context, Compute compute) {
-  if (context.session == nullptr) return compute();
+  if (context.session == nullptr) return compute_interruptibly(compute);
   Result<Value> value = [&] {
     const Computation computation(context.session->control);
-    return compute();
+    return compute_interruptibly(compute);
   }();
   if (value && value->get_memory_bytes() >= DetachableSection::kMinimumBytes) [[unlikely]]
     SIDEDB_TRY(context.count_result_bytes(&expression, value->get_memory_bytes()));

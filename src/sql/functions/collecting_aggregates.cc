@@ -1,5 +1,4 @@
 // The aggregates whose result contains every input: array_agg, string_agg and those for JSON.
-#include "common/interruption.h"
 #include "sql/functions/function.h"
 #include "types/array.h"
 #include "types/json_conversion.h"
@@ -27,7 +26,6 @@ Result<Value> collect_strings(const FunctionCall& call) {
 }
 
 Result<Value> make_json_result(const FunctionCall& call, std::string text) {
-  SIDEDB_TRY(check_interruption());
   if (call.get_result_type() == kJsonb && text.size() <= kMaximumValueBytes) return parse_text_value(kJsonb, text);
   return make_checked_string(std::move(text));
 }

@@ -1,7 +1,6 @@
 // Functions and operators that read or build json and jsonb.
 #include <absl/container/flat_hash_set.h>
 
-#include "common/interruption.h"
 #include "sql/functions/call_budget.h"
 #include "sql/functions/function.h"
 #include "types/array.h"
@@ -166,7 +165,6 @@ Result<Value> test_keys(const FunctionCall& call) {
 
 // The depth of json is not checked, because only validation and jsonb's functions are recursive.
 Result<Value> make_document(const FunctionCall& call, std::string text) {
-  SIDEDB_TRY(check_interruption());
   return call.get_result_type() == kJsonb ? parse_text_value(kJsonb, text) : make_checked_string(std::move(text));
 }
 

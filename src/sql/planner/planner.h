@@ -97,6 +97,8 @@ class Planner {
   RowEstimate estimate_query(const QueryBlock& query, RowRequest request);
   RowEstimate estimate_subquery(const QueryBlock& query, const ExpressionList& columns, const RowRequest& request);
 
+  // Sets SubqueryFunction::is_anti_join for the conjuncts of predicate, and of the inner joins of source.
+  void mark_anti_joins(const RowSource& source, const ExpressionPointer& predicate) const;
   // Rows, and equalities between expressions of those rows and of the enclosing query.
   struct SemiJoin;
   std::optional<SemiJoin> match_subquery_semi_join(const Expression& conjunct);

@@ -103,4 +103,9 @@ ExpressionPointer push_into_query(const ExpressionPointer& conjunct, const Query
   return pushed->node_count <= std::max(conjunct->node_count, kMaximumInlinedNodes) ? pushed : nullptr;
 }
 
+const SubqueryFunction* find_negated_subquery(const Expression& conjunct) {
+  if (conjunct.kind != ExpressionKind::kCall || conjunct.function->name != kNotFunction) return nullptr;
+  return find_subquery_function(*conjunct.arguments[0]);
+}
+
 }  // namespace sidedb

@@ -29,4 +29,7 @@ double estimate_selectivity(std::span<const ExpressionPointer> conjuncts);
 ExpressionPointer push_into_query(const ExpressionPointer& conjunct, const QueryBlock& query,
                                   std::span<const Projection> outputs);
 
+// Null unless conjunct is NOT of a subquery.
+const SubqueryFunction* find_negated_subquery(const Expression& conjunct);
+
 }  // namespace sidedb

@@ -95,7 +95,6 @@ struct RowLockRequest {
   TableReference* reference = nullptr;
   RowLockMode mode = RowLockMode::kUpdate;
   LockConflictAction conflict_action = LockConflictAction::kWait;
-  bool is_inherited = false;  // only an outer query has the locking clause, so that query's sort precedes the locks
 };
 
 // Calls of set-returning functions in a select list. Those of one level run together, and read the earlier levels.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/planner/predicate_analysis.h"
+
 namespace sidedb {
 namespace {
 
@@ -14,6 +16,15 @@ ExpressionPointer replace_null_by_false(ExpressionPointer condition) {
   return make_expression({.kind = ExpressionKind::kCoalesce,
                           .type = kBooleanType,
                           .arguments = {std::move(condition), make_boolean_constant(false)}});
+}
+
+// PostgreSQL's recheck sees only the rows that were joined with the old version, and an anti join has joined none.
+ExpressionList remove_anti_joins(ExpressionList conjuncts) {
+  std::erase_if(conjuncts, [](const ExpressionPointer& conjunct) {
+    const SubqueryFunction* function = find_negated_subquery(*conjunct);
+    return function != nullptr && function->is_anti_join;
+  });
+  return conjuncts;
 }
 
 bool has_volatile_expression(const ExpressionList& expressions) {
@@ -99,7 +110,8 @@ class RecheckBuilder {
     const ExpressionPointer& condition = join.row_list_condition ? join.row_list_condition : join.condition;
     if (join.kind != JoinKind::kLeft) {
       append_rechecks(*join.right, presence, rechecks);
-      std::ranges::transform(split_conjuncts(condition), std::back_inserter(rechecks), replace_null_by_false);
+      std::ranges::transform(remove_anti_joins(split_conjuncts(condition)), std::back_inserter(rechecks),
+                             replace_null_by_false);
       return;
     }
     ExpressionList match_rechecks;
@@ -121,7 +133,8 @@ class RecheckBuilder {
   void append_subquery_rechecks(RowSource& source, const QueryBlock& query, RowPresence presence,
                                 ExpressionList& rechecks) {
     if (query.source) append_rechecks(*query.source, presence, rechecks);
-    std::ranges::transform(split_conjuncts(query.predicate), std::back_inserter(rechecks), replace_null_by_false);
+    std::ranges::transform(remove_anti_joins(split_conjuncts(query.predicate)), std::back_inserter(rechecks),
+                           replace_null_by_false);
     append_assignments(source, query.targets, rechecks);
     // As columns, the subquery's own slots pass through the buffers between it and the locks.
     const SlotSet inner_slots = query.source ? list_output_slots(*query.source) : SlotSet();
@@ -164,7 +177,7 @@ ExpressionPointer make_recheck_predicate(const QueryBlock& query, const Expressi
   ExpressionList rechecks;
   RecheckBuilder(query.locks, referenced_slots, slot_count)
       .append_rechecks(*query.source, RowPresence::kCertain, rechecks);
-  rechecks.insert(rechecks.end(), conjuncts.begin(), conjuncts.end());
+  std::ranges::move(remove_anti_joins(conjuncts), std::back_inserter(rechecks));
   return make_conjunction(std::move(rechecks));
 }
 

@@ -85,8 +85,8 @@ Planner::SubqueryRequest Planner::translate_request(const QueryBlock& query, con
       result.residual_conjuncts.push_back(conjunct);
     }
   }
-  result.has_order = query.is_row_by_row() && query.sort_keys.empty() && !query.limit && !query.offset &&
-                     std::ranges::all_of(query.locks, &RowLockRequest::is_inherited);
+  result.has_order =
+      query.is_row_by_row() && query.sort_keys.empty() && !query.limit && !query.offset && query.locks.empty();
   for (SortKey key : request.order) {
     const auto output = std::ranges::find(result.outputs, key.slot, &Projection::slot);
     result.has_order &= output != result.outputs.end() && output->expression->kind == ExpressionKind::kSlot;
@@ -158,12 +158,9 @@ Result<PlannedRows> Planner::plan_subquery(const QueryBlock& query, const Expres
   std::erase_if(inner.outputs, [&](const Projection& output) {
     return !referenced_slots_.contains(output.slot) && output.expression->volatility != Volatility::kVolatile;
   });
-  std::optional<QueryBlock> sorted_query;
-  if (!query.locks.empty() && !inner.request.order.empty()) sorted_query.emplace(query).sort_keys = inner.request.order;
-  SIDEDB_ASSIGN(PlannedRows rows,
-                plan_query(sorted_query ? *sorted_query : query, std::move(inner.outputs), std::move(inner.request)));
+  SIDEDB_ASSIGN(PlannedRows rows, plan_query(query, std::move(inner.outputs), std::move(inner.request)));
   rows.root = filter_rows(std::move(rows.root), std::move(inner.residual_conjuncts));
-  rows.provides_order = rows.is_single_row || sorted_query || (rows.provides_order && inner.has_order);
+  rows.provides_order = rows.is_single_row || (rows.provides_order && inner.has_order);
   return rows;
 }
 

@@ -19,6 +19,12 @@ std::optional<std::vector<HashEquality>> match_hash_equalities(const ExpressionL
   return equalities;
 }
 
+// For the query of an EXISTS, apart from its LIMIT.
+bool can_become_join(const QueryBlock& query) {
+  return query.source && query.source->outer_slots.empty() && query.is_row_by_row() && !query.offset &&
+         !query.is_volatile && !query.execution_count_slot;
+}
+
 }  // namespace
 
 const BoundSubquery& Planner::get_subquery(const SubqueryFunction& function) const {
@@ -47,9 +53,7 @@ std::optional<Planner::SemiJoin> Planner::match_subquery_semi_join(const Express
   if (function->kind == SubqueryKind::kAny && !function->is_correlated) {
     join.source = make_row_source(SubquerySource{subquery.query}, subquery.columns);
     conditions = split_conjuncts(function->results[0]);
-  } else if (function->kind == SubqueryKind::kExists && query.source && query.source->outer_slots.empty() &&
-             query.is_row_by_row() && !query.limit && !query.offset && !query.is_volatile &&
-             !query.execution_count_slot) {
+  } else if (function->kind == SubqueryKind::kExists && can_become_join(query) && !query.limit) {
     join.source = query.source;
     for (const ExpressionPointer& condition : split_conjuncts(query.predicate)) {
       (reads_any_slot(condition, query.outer_slots) ? conditions : join.conjuncts).push_back(condition);
@@ -110,8 +114,24 @@ RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
                                     make_conjunction(std::move(conditions)), std::move(join.row_list_condition)});
 }
 
+void Planner::mark_anti_joins(const RowSource& source, const ExpressionPointer& predicate) const {
+  for (const ExpressionPointer& conjunct : split_conjuncts(predicate)) {
+    const SubqueryFunction* function = find_negated_subquery(*conjunct);
+    if (function == nullptr || function->kind != SubqueryKind::kExists) continue;
+    const BoundSubquery& subquery = get_subquery(*function);
+    const QueryBlock& query = *subquery.query;
+    subquery.function->is_anti_join = can_become_join(query) && query.with_queries.empty() &&
+                                      (!query.limit || (!query.limit->reads_slots && !query.limit->is_asynchronous));
+  }
+  const auto* join = std::get_if<JoinSource>(&source.definition);
+  if (join == nullptr) return;
+  mark_anti_joins(*join->left, join->kind == JoinKind::kInner ? join->condition : nullptr);
+  mark_anti_joins(*join->right, nullptr);
+}
+
 void Planner::convert_to_semi_joins(QueryBlock& query) {
   if (!query.source) return;
+  mark_anti_joins(*query.source, query.predicate);
   ExpressionList conjuncts = split_conjuncts(query.predicate);
   const auto convert_conjunct = [&](const ExpressionPointer& conjunct) {
     if (query.source->relation_count == kMaximumJoinedRelations) return false;

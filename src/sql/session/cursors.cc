@@ -16,8 +16,10 @@ constexpr int64_t kMaximumRowCount = int64_t{1} << 60;
 struct CursorState : PortalState {
   int32_t options = kNoScrollOption;
   int64_t position = 0;  // the number of the current row; 0 before the first
-  ValueRows rows;        // all rows, under kScrollOption
-  MemoryCharge memory;   // of rows
+  // Under kScrollOption.
+  std::optional<Portal> query;  // nullopt after its last row
+  ValueRows rows;               // those that query has produced
+  MemoryCharge memory;          // of rows
 
   ~CursorState() override {
     const DetachableSection section(memory.get_size_bytes());
@@ -47,10 +49,14 @@ Result<BoundPortal*> find_cursor(PortalStore& portals, std::string_view name) {
   return cursor;
 }
 
+bool is_relative_to_end(const PgQuery__FetchStmt& fetch) {
+  return fetch.direction == PG_QUERY__FETCH_DIRECTION__FETCH_ABSOLUTE && fetch.how_many < 0;
+}
+
 Result<std::unique_ptr<Movement>> plan_movement(const PgQuery__FetchStmt& fetch, const CursorState& cursor) {
   const int64_t count = std::clamp(fetch.how_many, -kMaximumRowCount, kMaximumRowCount);
   const bool is_absolute = fetch.direction == PG_QUERY__FETCH_DIRECTION__FETCH_ABSOLUTE;
-  const bool counts_from_end = is_absolute && count < 0;
+  const bool counts_from_end = is_relative_to_end(fetch);
   auto movement = std::make_unique<Movement>();
   if (is_absolute || fetch.direction == PG_QUERY__FETCH_DIRECTION__FETCH_RELATIVE || count == 0) {
     const int64_t origin = counts_from_end ? std::ssize(cursor.rows) + 1 : is_absolute ? 0 : cursor.position;
@@ -68,13 +74,29 @@ Result<std::unique_ptr<Movement>> plan_movement(const PgQuery__FetchStmt& fetch,
                "cursor can only scan forward", "", "Declare it with SCROLL option to enable backward scan."};
 }
 
-Task<Status> move_in_buffered_rows(CursorState& cursor, const Movement& movement, NestedWriter& writer) {
+// Continues the query of a SCROLL cursor until it has produced row_count rows in total, or has ended.
+Task<Status> extend_buffered_rows(SessionHandler& session, CursorState& cursor, uint64_t row_count,
+                                  ResultWriter& writer) {
+  if (!cursor.query || row_count <= cursor.rows.size()) co_return Ok{};
+  SIDEDB_CO_ASSIGN(const ExecutionResult result,
+                   co_await collect_rows(session, *cursor.query, writer, row_count - cursor.rows.size(), cursor.rows,
+                                         cursor.memory));
+  if (!result.is_suspended) cursor.query.reset();
+  co_return Ok{};
+}
+
+Task<Status> move_in_buffered_rows(SessionHandler& session, CursorState& cursor, const Movement& movement,
+                                   NestedWriter& writer) {
+  if (movement.step > 0) {
+    const uint64_t step_count = std::min<uint64_t>(writer.get_remaining_row_count(), kMaximumRowCount);
+    SIDEDB_CO_TRY(co_await extend_buffered_rows(session, cursor, movement.start_position + step_count, writer));
+  }
   const int64_t end_position = std::ssize(cursor.rows) + 1;
   cursor.position = std::min(movement.start_position, end_position);
   while (writer.get_remaining_row_count() > 0) {
     cursor.position = std::clamp<int64_t>(cursor.position + movement.step, 0, end_position);
     if (cursor.position == 0 || cursor.position == end_position) break;
-    writer.write_row(cursor.rows[cursor.position - 1]);
+    SIDEDB_CO_TRY(writer.write_row(cursor.rows[cursor.position - 1]));
     if (writer.should_flush() || is_time_slice_expired()) SIDEDB_CO_TRY(co_await writer.flush());
   }
   co_return Ok{};
@@ -83,18 +105,24 @@ Task<Status> move_in_buffered_rows(CursorState& cursor, const Movement& movement
 // Serves an Execute message that names a SCROLL cursor, as FETCH FORWARD.
 class ScrollResult final : public PendingResult {
  public:
-  explicit ScrollResult(CursorState& cursor) : cursor_(cursor) {}
+  ScrollResult(SessionHandler& session, CursorState& cursor) : session_(session), cursor_(cursor) {}
+
+  Task<Status> prepare_for_commit() override {
+    if (cursor_.query) SIDEDB_CO_TRY(co_await cursor_.query->state->prepare_for_commit());
+    co_return Ok{};
+  }
 
   Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) override {
     NestedWriter rows(writer, writer.get_encoder(), writer.get_remaining_row_count(),
                       [&](std::string_view messages) { writer.write_encoded_rows(messages, 0); });
     Movement movement;
     movement.start_position = cursor_.position;
-    SIDEDB_CO_TRY(co_await move_in_buffered_rows(cursor_, movement, rows));
+    SIDEDB_CO_TRY(co_await move_in_buffered_rows(session_, cursor_, movement, rows));
     co_return ExecutionResult{"SELECT", rows.get_written_row_count(), rows.get_remaining_row_count() == 0};
   }
 
  private:
+  SessionHandler& session_;
   CursorState& cursor_;
 };
 
@@ -128,11 +156,13 @@ DataRowEncoder make_cursor_encoder(const BoundPortal& cursor, const ResultWriter
 Task<Status> start_query(SessionHandler& session, BoundPortal& cursor, int32_t options, ResultWriter& writer) {
   auto state = std::make_unique<CursorState>();
   state->options = options;
+  NestedWriter starter(writer, make_cursor_encoder(cursor, writer), 0, discard_messages);
   if ((options & kScrollOption) != 0) {
-    SIDEDB_CO_ASSIGN(state->rows, co_await collect_rows(session, cursor.portal, writer, state->memory));
-    cursor.portal.state = std::make_unique<ScrollResult>(*state);
+    state->query =
+        std::exchange(cursor.portal, {cursor.portal.statement, {}, std::make_unique<ScrollResult>(session, *state)});
+    SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await session.execute_portal(*state->query, starter));
+    if (!result.is_suspended) state->query.reset();
   } else {
-    NestedWriter starter(writer, make_cursor_encoder(cursor, writer), 0, discard_messages);
     SIDEDB_CO_TRY(co_await resume_query(session, cursor, starter));
   }
   cursor.cursor_state = std::move(state);
@@ -195,8 +225,13 @@ Task<Result<ExecutionResult>> fetch_from_cursor(SessionHandler& session, PortalS
   if (!cursor->cursor_state) cursor->cursor_state = std::make_unique<CursorState>();
   auto& state = static_cast<CursorState&>(*cursor->cursor_state);
   const bool is_buffered = (state.options & kScrollOption) != 0;
-  if (!is_buffered && !cursor->is_runnable && !cursor->completed_command) {
+  if (!cursor->is_runnable && !cursor->completed_command) {
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", fetch.portalname);
+  }
+  if (is_buffered) {
+    cursor->is_runnable = false;  // and it stays so after an error
+    if (is_relative_to_end(fetch))
+      SIDEDB_CO_TRY(co_await extend_buffered_rows(session, state, kMaximumRowCount, writer));
   }
   if (!portal.state) {
     SIDEDB_CO_ASSIGN(portal.state, plan_movement(fetch, state));
@@ -211,7 +246,7 @@ Task<Result<ExecutionResult>> fetch_from_cursor(SessionHandler& session, PortalS
                       if (!is_move) writer.write_encoded_rows(messages, 0);
                     });
   if (is_buffered) {
-    SIDEDB_CO_TRY(co_await move_in_buffered_rows(state, movement, rows));
+    SIDEDB_CO_TRY(co_await move_in_buffered_rows(session, state, movement, rows));
     cursor->is_runnable = true;  // an Execute message may have read it to its end before
   } else {
     SIDEDB_CO_TRY(co_await move_in_query(session, *cursor, movement, rows));

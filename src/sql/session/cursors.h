@@ -1,5 +1,5 @@
 // DECLARE, FETCH, MOVE and CLOSE, for any endpoint. A cursor is a named portal of the protocol whose execution has
-// started, so it has the snapshot of its DECLARE. A SCROLL cursor buffers all of its rows.
+// started, so it has the snapshot of its DECLARE. A SCROLL cursor buffers the rows that it has computed.
 #pragma once
 
 #include "pgwire/portal_store.h"

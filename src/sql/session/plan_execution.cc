@@ -78,7 +78,16 @@ std::span<const Value> get_output_values(const Plan& plan, const ExecutionContex
 
 Status write_checked_row(std::span<const Value> values, ResultWriter& writer) {
   SIDEDB_TRY(check_result_row_size(values));
-  writer.write_row(values);
+  return writer.write_row(values);
+}
+
+Status buffer_current_row(const Plan& plan, const ExecutionContext& context, BufferedResult& result) {
+  const std::span<const Value> values = get_output_values(plan, context);
+  const DetachableSection section;
+  uint64_t byte_count = sizeof(std::vector<Value>);
+  for (const Value& value : values) byte_count += value.get_memory_bytes();
+  SIDEDB_TRY(result.memory.add_bytes(context.session->control.get_memory(), byte_count));
+  result.rows.emplace_back(values.begin(), values.end());
   return Ok{};
 }
 
@@ -87,12 +96,7 @@ Task<Status> buffer_rows(const Plan& plan, ExecutionContext& context, Portal& po
   result->command_tag = plan.command_tag;
   result->has_row_count = !plan.description;
   const auto buffer_row = [&]() -> Task<Result<Flow>> {
-    const std::span<const Value> values = get_output_values(plan, context);
-    const DetachableSection section;
-    uint64_t byte_count = sizeof(std::vector<Value>);
-    for (const Value& value : values) byte_count += value.get_memory_bytes();
-    SIDEDB_CO_TRY(result->memory.add_bytes(context.session->control.get_memory(), byte_count));
-    result->rows.emplace_back(values.begin(), values.end());
+    SIDEDB_CO_TRY(buffer_current_row(plan, context, *result));
     co_return Flow::kContinue;
   };
   SIDEDB_CO_TRY(co_await plan.root->produce_rows(context, kAllRows, buffer_row));
@@ -108,19 +112,31 @@ class SuspendedQuery final : public PendingResult {
         parameters_(context.parameters.begin(), context.parameters.end()),
         context_(std::move(context)),
         view_(std::move(view)) {
-    context_.parameters = parameters_;
+    context_->parameters = parameters_;
+  }
+
+  // Computes the remaining rows, because the view ends with the transaction.
+  Task<Status> prepare_for_commit() override {
+    if (!context_) co_return Ok{};
+    SIDEDB_CO_TRY(co_await buffer_remaining_rows());
+    rows_.reset();
+    view_.reset();
+    const DetachableSection section;
+    context_.reset();
+    co_return Ok{};
   }
 
   Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) override {
-    EngineSession& engine = context_.get_engine();
+    if (!context_) co_return co_await remaining_rows_.write_rows(writer);
+    EngineSession& engine = context_->get_engine();
     SIDEDB_CO_TRY(engine.enter_statement_view(*view_));
     const absl::Cleanup leave_view = [&] { engine.leave_statement_view(); };
     ExecutionResult result{plan_->command_tag, 0};
     for (; writer.get_remaining_row_count() > 0; ++*result.row_count) {
-      if (!rows_) rows_.emplace(*plan_->root, context_, writer.get_remaining_row_count());
+      if (!rows_) rows_.emplace(*plan_->root, *context_, writer.get_remaining_row_count());
       SIDEDB_CO_ASSIGN(const bool has_row, co_await rows_->advance());
       if (!has_row) co_return result;
-      SIDEDB_CO_TRY(write_checked_row(get_output_values(*plan_, context_), writer));
+      SIDEDB_CO_TRY(write_checked_row(get_output_values(*plan_, *context_), writer));
       if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
     }
     result.is_suspended = true;
@@ -128,20 +144,32 @@ class SuspendedQuery final : public PendingResult {
   }
 
  private:
+  Task<Status> buffer_remaining_rows() {
+    EngineSession& engine = context_->get_engine();
+    SIDEDB_CO_TRY(engine.enter_statement_view(*view_));
+    const absl::Cleanup leave_view = [&] { engine.leave_statement_view(); };
+    remaining_rows_.command_tag = plan_->command_tag;
+    if (!rows_) rows_.emplace(*plan_->root, *context_, kAllRows);
+    while (true) {
+      SIDEDB_CO_ASSIGN(const bool has_row, co_await rows_->advance());
+      if (!has_row) co_return Ok{};
+      SIDEDB_CO_TRY(buffer_current_row(*plan_, *context_, remaining_rows_));
+    }
+  }
+
   PlanPointer plan_;
   std::vector<Value> parameters_;
-  ExecutionContext context_;
+  std::optional<ExecutionContext> context_;  // nullopt once remaining_rows_ is complete
   std::shared_ptr<StatementView> view_;
   std::optional<PlanIterator> rows_;
+  BufferedResult remaining_rows_;
 };
 
-bool can_suspend(const Plan& plan, const Portal& portal) {
-  return plan.returns_rows && !plan.must_run_to_completion && !plan.description && !portal.is_holdable;
-}
+bool can_suspend(const Plan& plan) { return plan.returns_rows && !plan.must_run_to_completion && !plan.description; }
 
 // Returns false, and leaves context as it is, if the query must run to its end now.
 bool try_suspend_query(const PlanPointer& plan, ExecutionContext& context, Portal& portal) {
-  if (!can_suspend(*plan, portal)) return false;
+  if (!can_suspend(*plan)) return false;
   std::shared_ptr<StatementView> view = context.get_engine().retain_statement_view();
   if (view) portal.state = std::make_unique<SuspendedQuery>(plan, std::move(context), std::move(view));
   return portal.state != nullptr;
@@ -174,7 +202,7 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
 
 Task<Status> start_plan(SessionState& session, Portal& portal) {
   auto& statement = static_cast<SqlStatement&>(*portal.statement);
-  if (!statement.plan || !can_suspend(*statement.plan, portal)) co_return Ok{};
+  if (!statement.plan || !can_suspend(*statement.plan)) co_return Ok{};
   ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, statement));
   SIDEDB_CO_TRY(begin_execution(portal, plan, context));
@@ -204,7 +232,8 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     co_return Flow::kContinue;
   };
   SIDEDB_CO_TRY(co_await plan->root->produce_rows(context, kAllRows, write_row));
-  if (!plan->returns_rows && row_count > 0) session.engine.set_result_dependency(plan->result_dependency);
+  if (!plan->returns_rows && row_count > 0 && !context.depends_on_undurable_row)
+    session.engine.set_result_dependency(plan->result_dependency);
   co_return ExecutionResult{plan->command_tag, plan->description ? std::nullopt : std::optional(row_count)};
 }
 

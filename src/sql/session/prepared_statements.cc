@@ -51,7 +51,8 @@ Task<Result<TypedValue>> evaluate_argument(SessionHandler& session, const ParseN
   SIDEDB_CO_ASSIGN(portal.statement, co_await session.prepare_statement(query, {}));
   if (!portal.statement->parameter_types.empty()) co_return make_unsupported_error("a parameter in EXECUTE");
   MemoryCharge memory;
-  SIDEDB_CO_ASSIGN(ValueRows rows, co_await collect_rows(session, portal, writer, memory));
+  ValueRows rows;
+  SIDEDB_CO_TRY(co_await collect_rows(session, portal, writer, kNoRowLimit, rows, memory));
   if (rows.size() != 1 || rows[0].size() != 1) co_return make_unsupported_error("a set as an argument of EXECUTE");
   co_return TypedValue{portal.statement->columns[0].type.id, std::move(rows[0][0])};
 }

@@ -27,25 +27,25 @@ Status decode_rows(std::string_view messages, const DataRowEncoder& encoder, Val
 // It decodes only the rows that arrive encoded, because no wire format has all of a regclass or a record.
 class RowCollector final : public NestedWriter {
  public:
-  RowCollector(ResultWriter& client_writer, const DataRowEncoder& encoder, MemoryCharge& memory)
-      : NestedWriter(client_writer, encoder, kNoRowLimit, nullptr), memory_(memory) {}
+  RowCollector(ResultWriter& client_writer, const DataRowEncoder& encoder, uint64_t row_limit, ValueRows& rows,
+               MemoryCharge& memory)
+      : NestedWriter(client_writer, encoder, row_limit, nullptr), memory_(memory), rows_(rows) {}
 
-  void write_row(std::span<const Value> values) override {
-    if (!status_) return;
+  Status write_row(std::span<const Value> values) override {
+    NestedWriter::write_encoded_rows({}, 1);
     const DetachableSection section;
     rows_.emplace_back(values.begin(), values.end());
     count_new_rows();
+    return status_;
   }
 
-  void write_encoded_rows(std::string_view messages, uint64_t /*row_count*/) override {
+  void write_encoded_rows(std::string_view messages, uint64_t row_count) override {
+    NestedWriter::write_encoded_rows({}, row_count);
     if (status_) status_ = decode_rows(messages, get_encoder(), rows_);
     count_new_rows();
   }
 
-  Result<ValueRows> take_rows() {
-    SIDEDB_TRY(status_);
-    return std::move(rows_);
-  }
+  const Status& get_status() const { return status_; }
 
  private:
   void count_new_rows() {
@@ -60,9 +60,9 @@ class RowCollector final : public NestedWriter {
   }
 
   MemoryCharge& memory_;
-  ValueRows rows_;
-  size_t counted_row_count_ = 0;
-  size_t size_bytes_ = 0;
+  ValueRows& rows_;
+  size_t counted_row_count_ = rows_.size();
+  size_t size_bytes_ = memory_.get_size_bytes();
   Status status_ = Ok{};
 };
 
@@ -100,11 +100,12 @@ Status check_is_nestable(const WireStatement& statement, std::string_view comman
   return make_unsupported_error(fmt::format("{} of a utility statement", command));
 }
 
-void NestedWriter::write_row(std::span<const Value> values) {
+Status NestedWriter::write_row(std::span<const Value> values) {
   const Computation computation(get_computation_control());
   row_buffer_.clear();
-  encoder_.append_row(row_buffer_, values);
+  SIDEDB_TRY(encoder_.append_row(row_buffer_, values));
   write_encoded_rows(row_buffer_, 1);
+  return Ok{};
 }
 
 void NestedWriter::write_encoded_rows(std::string_view messages, uint64_t row_count) {
@@ -117,17 +118,19 @@ Task<Status> NestedWriter::flush() {
   co_return co_await client_writer_.flush();
 }
 
-Task<Result<ValueRows>> collect_rows(SessionHandler& session, Portal& portal, ResultWriter& client_writer,
-                                     MemoryCharge& memory) {
+Task<Result<ExecutionResult>> collect_rows(SessionHandler& session, Portal& portal, ResultWriter& client_writer,
+                                           uint64_t row_limit, ValueRows& rows, MemoryCharge& memory) {
   const std::vector<ResultColumn>& columns = portal.statement->columns;
   std::vector<WireFormat> formats;
   formats.reserve(columns.size());
   for (const ResultColumn& column : columns) {
     formats.push_back(check_binary_format_support(column.type.id) ? WireFormat::kBinary : WireFormat::kText);
   }
-  RowCollector collector(client_writer, {columns, formats, client_writer.get_encoder().text_options}, memory);
-  SIDEDB_CO_TRY(co_await session.execute_portal(portal, collector));
-  co_return collector.take_rows();
+  RowCollector collector(client_writer, {columns, formats, client_writer.get_encoder().text_options}, row_limit, rows,
+                         memory);
+  SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await session.execute_portal(portal, collector));
+  SIDEDB_CO_TRY(collector.get_status());
+  co_return result;
 }
 
 }  // namespace sidedb

@@ -47,7 +47,7 @@ class NestedWriter : public ResultWriter {
   }
   const DataRowEncoder& get_encoder() const override { return encoder_; }
   ComputationControl& get_computation_control() const override { return client_writer_.get_computation_control(); }
-  void write_row(std::span<const Value> values) override;
+  Status write_row(std::span<const Value> values) override;
   void write_encoded_rows(std::string_view messages, uint64_t row_count) override;
   bool should_flush() const override { return failure_ || client_writer_.should_flush(); }
   Task<Status> flush() override;
@@ -66,8 +66,9 @@ class NestedWriter : public ResultWriter {
 
 using ValueRows = std::vector<std::vector<Value>>;
 
-// Executes portal to its end and returns its rows. Their bytes are added to memory. kOutOfMemory beyond a fixed size.
-Task<Result<ValueRows>> collect_rows(SessionHandler& session, Portal& portal, ResultWriter& client_writer,
-                                     MemoryCharge& memory);
+// Executes portal, or continues it, and appends up to row_limit of its rows to rows. Their bytes are added to memory,
+// which counts rows. kOutOfMemory beyond a fixed size.
+Task<Result<ExecutionResult>> collect_rows(SessionHandler& session, Portal& portal, ResultWriter& client_writer,
+                                           uint64_t row_limit, ValueRows& rows, MemoryCharge& memory);
 
 }  // namespace sidedb

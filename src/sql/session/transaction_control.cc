@@ -179,6 +179,11 @@ Status TransactionControl::apply_options(const TransactionOptions& options) {
 }
 
 Task<Status> TransactionControl::commit_transaction() {
+  if (portals_.may_have_runnable_portal()) {
+    const Status cursor_status = co_await portals_.prepare_for_commit();
+    if (!cursor_status) roll_back_transaction();
+    SIDEDB_CO_TRY(cursor_status);
+  }
   state_ = State::kIdle;
   savepoints_ = std::vector<Savepoint>();
   const Status status = co_await backend_.commit_transaction();

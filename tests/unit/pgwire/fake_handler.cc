@@ -51,7 +51,7 @@ class FakeHandler final : public SessionHandler {
     if (status_ == TransactionStatus::kFailed) co_return Error{ErrorCode::kInFailedSqlTransaction, "aborted"};
     if (command == "begin") status_ = TransactionStatus::kInTransaction;
     if (command == "rows") co_return co_await write_numbers(portal, statement.row_count, writer);
-    if (command == "echo" && statement.returns_rows) writer.write_row(portal.parameters);
+    if (command == "echo" && statement.returns_rows) SIDEDB_CO_TRY(writer.write_row(portal.parameters));
     if (command == "wait") co_return co_await interrupt_;
     if (command == "set") SIDEDB_CO_TRY(context_.get_settings().set_value(statement.words[1], statement.words[2]));
     if (command == "notice") context_.send_notice(Severity::kNotice, {ErrorCode::kSuccessfulCompletion, "text"});
@@ -94,7 +94,7 @@ class FakeHandler final : public SessionHandler {
     int64_t& next_row = static_cast<RowPosition&>(*portal.state).next_row;
     const int64_t first_row = next_row;
     while (next_row < row_count && writer.get_remaining_row_count() > 0) {
-      writer.write_row(std::array{Value::make_integer(next_row++)});
+      SIDEDB_CO_TRY(writer.write_row(std::array{Value::make_integer(next_row++)}));
       if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
     }
     co_return ExecutionResult{"SELECT", next_row - first_row, next_row < row_count};

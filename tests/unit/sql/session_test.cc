@@ -46,10 +46,11 @@ class RowCollector final : public ResultWriter {
     return row_limit_ == kNoLimit ? kNoLimit : row_limit_ - rows_.size();
   }
   ComputationControl& get_computation_control() const override { return control_; }
-  void write_row(std::span<const Value> values) override {
+  Status write_row(std::span<const Value> values) override {
     Rows texts;
     for (size_t i = 0; i < values.size(); ++i) texts.push_back(format_value(encoder_.columns[i].type.id, values[i]));
     rows_.push_back(absl::StrJoin(texts, ","));
+    return Ok{};
   }
   const DataRowEncoder& get_encoder() const override { return encoder_; }
   void write_encoded_rows(std::string_view /*messages*/, uint64_t /*row_count*/) override { FAIL(); }

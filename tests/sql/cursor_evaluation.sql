@@ -1,0 +1,34 @@
+-- When SCROLL and WITH HOLD cursors compute their rows.
+CREATE TABLE fetched_rows (id int PRIMARY KEY); INSERT INTO fetched_rows SELECT generate_series(1, 6); CREATE ROLE row_fetcher
+
+BEGIN; SET LOCAL app.step = 'declare'
+DECLARE s SCROLL CURSOR FOR SELECT id, current_user = 'row_fetcher', current_setting('app.step') FROM fetched_rows
+DECLARE h NO SCROLL CURSOR WITH HOLD FOR SELECT id, current_user = 'row_fetcher', current_setting('app.step') FROM fetched_rows
+DECLARE sh SCROLL CURSOR WITH HOLD FOR SELECT id, current_setting('app.step') FROM fetched_rows
+FETCH s
+FETCH h
+DELETE FROM fetched_rows WHERE id > 4; SET LOCAL app.step = 'fetch'; SET ROLE row_fetcher
+FETCH s
+FETCH h
+RESET ROLE; SET LOCAL app.step = 'commit'
+FETCH LAST s
+COMMIT; SET app.step = 'later'
+FETCH ALL h
+FETCH ABSOLUTE -2 sh
+FETCH BACKWARD ALL sh
+CLOSE ALL
+
+-- The error of a row is raised by its FETCH, or by the COMMIT.
+BEGIN; DECLARE s SCROLL CURSOR WITH HOLD FOR SELECT 6 / (3 - id) FROM fetched_rows; FETCH 2 s
+SAVEPOINT a; FETCH s -- error 22012
+ROLLBACK TO a; FETCH FIRST s -- error 55000
+ROLLBACK TO a; COMMIT
+FETCH s -- error 34000
+BEGIN; INSERT INTO fetched_rows VALUES (9); DECLARE h CURSOR WITH HOLD FOR SELECT 6 / (3 - id) FROM fetched_rows; FETCH h
+COMMIT -- error 22012
+FETCH h -- error 34000
+SELECT count(*) FROM fetched_rows
+DECLARE h CURSOR WITH HOLD FOR SELECT 6 / (3 - id) FROM fetched_rows -- error 22012
+DECLARE h CURSOR WITH HOLD FOR SELECT 6 / (3 - id) FROM fetched_rows; FETCH h -- error 22012
+DECLARE h CURSOR WITH HOLD FOR SELECT 6 / (3 - id) FROM fetched_rows; CLOSE h
+DROP ROLE row_fetcher
