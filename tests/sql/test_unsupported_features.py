@@ -1,6 +1,5 @@
 """What the primary does not implement is refused by name, and its limits give errors instead of crashes."""
 
-import psycopg
 import pytest
 from support.sql_results import run_simple_query
 
