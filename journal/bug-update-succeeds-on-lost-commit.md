@@ -11,7 +11,10 @@ waits if one of them fails, if there are more than 16, if one is no longer in me
 row before. Waiting whenever an assignment can fail was rejected: `n = n + 1` can, so every counter would be limited to one
 update per log sync.
 
-**Cost.** None for a row whose newest version is durable. Otherwise up to 16 more rows are built, and the second of a burst
-of updates may wait for a sync, because the durable version has left the primary's memory.
+**A first attempt** took the earlier versions only from the recent commits. The durable one has usually been dropped from
+those, so the simulator's `EarlyReplyTest` failed. Each such update now retains the row that it replaces.
+
+**Cost.** A recent commit holds up to 32 KiB of replaced rows. An update of a row whose newest version is not durable builds up to
+16 more rows, so interactive clients can update one row about 17 times for each log sync.
 
 **Test.** `test_reply_waits_for_the_commit_that_an_update_has_read[absent_error]`.

@@ -65,6 +65,9 @@ class Session final : public EngineSession {
     return transaction_.find_write(map, key) != nullptr;
   }
   std::optional<std::vector<RowPointer>> list_restorable_rows(MapId map, std::string_view key) override;
+  void retain_replaced_row(MapId map, std::string_view key, const RowPointer& row) override {
+    transaction_.writes->retain_replaced_row(map, key, row);
+  }
   void prefetch_rows(std::span<const RowKey> keys) override;
   size_t get_row_lock_count() const override { return transaction_.row_locks.size(); }
   void release_row_locks_after(size_t kept_count) override;

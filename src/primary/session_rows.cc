@@ -84,18 +84,10 @@ Task<Result<RowBatch>> Session::read_range_at(MapId map, KeyRange range, Directi
 std::optional<std::vector<RowPointer>> Session::list_restorable_rows(MapId map, std::string_view key) {
   constexpr size_t kMaximumRowCount = 16;
   const Lsn durable_lsn = shared_.log.get_commit_watermark().get_lsn();
-  std::vector<RowPointer> rows;
-  if (std::max(transaction_.observed_lsn, hidden_lsn_) <= durable_lsn) return rows;
+  if (std::max(transaction_.observed_lsn, hidden_lsn_) <= durable_lsn) return std::vector<RowPointer>();
   const Result<MapState*> state = catalog_.find_map(map);
   if (!state || has_written_key(map, key)) return std::nullopt;
-  const RecentVersions& versions = (*state)->get_recent_versions();
-  std::optional<VisibleVersion> version = versions.find_version(key, shared_.sequencer.get_visible_lsn()).version;
-  while (version && version->row && rows.size() <= kMaximumRowCount) {
-    if (version->stamp.visibility <= durable_lsn) return rows;
-    version = versions.find_version(key, Lsn(version->stamp.visibility.value - 1)).version;
-    if (version) rows.push_back(version->row);
-  }
-  return std::nullopt;
+  return (*state)->get_recent_versions().list_replaced_rows(key, durable_lsn, kMaximumRowCount);
 }
 
 void Session::prefetch_rows(std::span<const RowKey> keys) {

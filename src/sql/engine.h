@@ -186,6 +186,8 @@ class EngineSession {
   virtual std::optional<std::vector<RowPointer>> list_restorable_rows(MapId /*map*/, std::string_view /*key*/) {
     return std::nullopt;
   }
+  // For list_restorable_rows() of later transactions: row is the committed row that the write of key has replaced.
+  virtual void retain_replaced_row(MapId /*map*/, std::string_view /*key*/, const RowPointer& /*row*/) {}
   // Starts fetching rows that later calls will probably need. Callable outside a transaction too.
   virtual void prefetch_rows(std::span<const RowKey> keys) = 0;
 

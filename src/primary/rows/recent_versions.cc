@@ -118,6 +118,23 @@ RecentLookup RecentVersions::find_version(std::string_view key, Lsn snapshot) co
   return lookup;
 }
 
+std::optional<std::vector<RowPointer>> RecentVersions::list_replaced_rows(std::string_view key, Lsn durable_lsn,
+                                                                          size_t maximum_count) const {
+  const Partition& partition = partitions_[get_partition_index(key)];
+  const std::scoped_lock lock(partition.mutex);
+  if (partition.publish_lsn > durable_lsn) return std::nullopt;
+  std::vector<RowPointer> rows;
+  for (const RecentVersion* version = partition.find_newest(key);
+       version != nullptr && version->commit_lsn->load() > durable_lsn; version = version->older) {
+    // A load may have superseded the older version.
+    const bool follows_older = version->older != nullptr && version->older->commit_lsn->load() > partition.publish_lsn;
+    const RowPointer& row = follows_older ? version->older->row : version->replaced_row;
+    if (!row || rows.size() == maximum_count) return std::nullopt;
+    rows.push_back(row);
+  }
+  return rows;
+}
+
 Lsn RecentVersions::collect_versions(KeyRange& range, Direction direction, size_t limit, Lsn snapshot,
                                      VersionsByKey& output) {
   Lsn base_lsn;

@@ -28,6 +28,7 @@ struct RecentVersion {
   const std::atomic<Lsn>* commit_lsn = nullptr;
   RecentVersion* older = nullptr;
   RecentVersion* newer = nullptr;
+  RowPointer replaced_row;  // of the preceding version, which may have been dropped; null if it is not retained
 };
 
 struct RecentLookup {
@@ -57,6 +58,10 @@ class RecentVersions {
   void order_keys();
 
   RecentLookup find_version(std::string_view key, Lsn snapshot) const;
+  // The rows that precede those of key's versions that committed after durable_lsn. nullopt if one of them is unknown
+  // or a tombstone, or if there are more than maximum_count. The caller has the lock that covers key.
+  std::optional<std::vector<RowPointer>> list_replaced_rows(std::string_view key, Lsn durable_lsn,
+                                                            size_t maximum_count) const;
   // Adds the versions that are visible at snapshot to output, and returns the base LSN for the other keys of range. To
   // bound its work by limit it may truncate range; output may then hold keys beyond it.
   Lsn collect_versions(KeyRange& range, Direction direction, size_t limit, Lsn snapshot, VersionsByKey& output);

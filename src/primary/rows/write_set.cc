@@ -10,6 +10,7 @@ constexpr uint64_t kMaximumMutationHeaderBytes = 15;
 // Leaves room for the record's catalog changes.
 constexpr uint64_t kMaximumMutationBytes = kMaximumLogRecordBytes / 8 * 7;
 constexpr uint64_t kVersionOverheadBytes = 192;
+constexpr uint64_t kMaximumReplacedRowBytes = uint64_t{32} << 10;
 constexpr size_t kWritesPerStep = 256;
 // With more keys, a rehash or the sort for the first range read would block the loop for milliseconds.
 constexpr size_t kMaximumHashedWrites = 32768;
@@ -41,7 +42,8 @@ Status WriteSet::add_write(MapState& map, std::string_view key, RowPointer row) 
     payload_bytes_ += key.size();
   }
   payload_bytes_ = payload_bytes_ - get_row_size(write->second.row) + get_row_size(row);
-  write->second = {std::move(row), &commit_lsn_};
+  write->second.row = std::move(row);
+  write->second.commit_lsn = &commit_lsn_;
   return Ok{};
 }
 
@@ -59,6 +61,13 @@ void WriteSet::restore_write(MapId map, std::string_view key, std::optional<RowP
   writes->versions.erase(writes->versions.find(key));
   // If the creation of the map is undone too, another map may get its id.
   if (writes->versions.empty()) maps_.erase(writes);
+}
+
+void WriteSet::retain_replaced_row(MapId map, std::string_view key, const RowPointer& row) {
+  // A large transaction must not need more memory for it.
+  if (replaced_row_bytes_ + get_row_size(row) > kMaximumReplacedRowBytes) return;
+  find_write(map, key)->replaced_row = row;
+  replaced_row_bytes_ += get_row_size(row);
 }
 
 void WriteSet::remove_dropped_maps(const Catalog& catalog) {
@@ -81,7 +90,7 @@ RecentVersion* WriteSet::find_write(MapId map, std::string_view key) {
 }
 
 uint64_t WriteSet::estimate_memory_bytes() const {
-  return sizeof(WriteSet) + payload_bytes_ + write_count_ * kVersionOverheadBytes;
+  return sizeof(WriteSet) + payload_bytes_ + replaced_row_bytes_ + write_count_ * kVersionOverheadBytes;
 }
 
 void WriteSet::prepare_commit(std::string& record) {

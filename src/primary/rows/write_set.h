@@ -23,6 +23,8 @@ class WriteSet {
   Status add_write(MapState& map, std::string_view key, RowPointer row);
   // Replaces the write of key, if there is one, by previous_write, or removes it if that is nullopt.
   void restore_write(MapId map, std::string_view key, std::optional<RowPointer> previous_write);
+  // Sets RecentVersion::replaced_row of the write of key, which exists.
+  void retain_replaced_row(MapId map, std::string_view key, const RowPointer& row);
   // Discards the writes to maps that catalog does not have.
   void remove_dropped_maps(const Catalog& catalog);
 
@@ -47,11 +49,12 @@ class WriteSet {
  private:
   std::atomic<Lsn> commit_lsn_;
   // Holds the nodes of the first four writes, which another thread would otherwise free one by one.
-  std::array<std::byte, 416> initial_buffer_;
+  std::array<std::byte, 448> initial_buffer_;
   std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
   absl::InlinedVector<MapWrites, 4> maps_;
   uint64_t write_count_ = 0;  // includes removed writes, whose nodes stay in arena_
   uint64_t payload_bytes_ = 0;
+  uint64_t replaced_row_bytes_ = 0;
 };
 
 inline Mutation make_mutation(const MapState& map, std::string_view key, const RecentVersion& version) {

@@ -12,8 +12,12 @@ class FailoverCheckNode : public PlanNode {
                             RowConsumer consume_row) const override {
     const auto consume_and_check_row = [&]() -> Task<Result<Flow>> {
       const KeyedRow& current = context.frame.rows[target_.row_index];
-      const auto rows = context.get_engine().list_restorable_rows(target_.table->id, current.key);
+      EngineSession& engine = context.get_engine();
+      const MapId map = target_.table->id;
+      const bool is_committed_row = !engine.has_written_key(map, current.key);
+      const auto rows = engine.list_restorable_rows(map, current.key);
       SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
+      if (is_committed_row) engine.retain_replaced_row(map, current.key, current.row);
       bool is_independent = rows.has_value();
       for (size_t i = 0; is_independent && i < rows->size(); ++i) {
         const Status status = co_await check_assignments(context, current.key, (*rows)[i]);

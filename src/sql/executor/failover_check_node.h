@@ -9,7 +9,7 @@ namespace sidedb {
 
 // input produces at most one row of target, which is locked. Once the consumer has applied assignments to it, the node
 // tries them on each row that a failover may restore, and sets ExecutionContext::depends_on_undurable_row unless all
-// succeed. assignments are not volatile, and the table has no CHECK constraint.
+// succeed. assignments are not volatile, the table has no CHECK constraint, and the statement has no RETURNING.
 PlanNodePointer make_failover_check_node(PlanNodePointer input, const TableReference& target,
                                          RowAssignments assignments);
 
