@@ -3,6 +3,7 @@
 #include "types/array_format.h"
 #include "types/big_endian.h"
 #include "types/input_error.h"
+#include "types/interruptible_printing.h"
 #include "types/object_reference.h"
 #include "types/record.h"
 #include "types/text_format.h"
@@ -51,7 +52,8 @@ Result<Value> parse_binary_numeric(ByteReader reader) {
 }
 
 void append_binary_numeric(std::string& output, const Numeric& number) {
-  auto [digits, exponent] = number.get_significant_digits();
+  auto [digits, exponent] =
+      InterruptiblePrinting::should_skip_number() ? DecimalDigits() : number.get_significant_digits();
   const int32_t leading_zero_count = -exponent & (kGroupDigits - 1);
   digits.insert(0, leading_zero_count, '0');
   const size_t group_count = (digits.size() + kGroupDigits - 1) / kGroupDigits;

@@ -89,8 +89,6 @@ void append_absolute_coefficient(std::string& output, const Numeric& number) {
     } else {
       fmt::format_to(std::back_inserter(output), "{}", magnitude);
     }
-  } else if (InterruptiblePrinting::should_skip_number()) {
-    output += '1';
   } else {
     output += abs(Access::get_large_coefficient(number, number.get_scale())).str();
   }
@@ -126,6 +124,7 @@ void Numeric::append_text(std::string& output) const {
     output += "NaN";
     return;
   }
+  if (large_coefficient_ && InterruptiblePrinting::should_skip_number()) return output.push_back('0');
   if (get_sign() < 0) output += '-';
   const size_t digits_offset = output.size();
   append_absolute_coefficient(output, *this);

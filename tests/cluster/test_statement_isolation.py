@@ -106,6 +106,21 @@ def test_statement_timeout_ends_the_encoding_of_a_row_with_long_numbers(long_num
         long_numbers_connection.execute("SELECT a FROM long_numbers", binary=True)
 
 
+@pytest.mark.parametrize(
+    "call",
+    [
+        "repeat('a', 1000000) LIKE ANY (array_fill('%b%'::text, '{10000}'))",
+        "1e-16000 = ANY (array_fill(1.0, '{100000}'))",
+        "array_position(array_fill(1.0, '{10000}'), 1e30000)",
+        "array_fill(1.0, '{10000}') @> ARRAY[1e30000]",
+        "format(repeat('%2$*1$s', 5000), repeat(' ', 4000000) || '0', '')",
+    ],
+)
+def test_statement_timeout_ends_a_call_with_quadratic_cost(long_numbers_connection, call):
+    with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+        long_numbers_connection.execute(f"SELECT {call}")
+
+
 def test_set_config_changes_a_timeout_while_the_loop_checks_it(single_loop_cluster):
     """ThreadSanitizer reports a race here unless the timeouts are thread-safe."""
     assignment = "set_config('idle_session_timeout', (3600000 + g)::text, false)"

@@ -1,6 +1,7 @@
 #include "sql/expression/array_comparison.h"
 
 #include <absl/container/flat_hash_set.h>
+#include "common/interruption.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/function.h"
 #include "types/array.h"
@@ -74,6 +75,7 @@ Result<Value> compare_with_elements(const Expression& comparison, const Value& o
   Value result = Value::make_boolean(!is_any);
   std::array<Value, 2> operands = {operand};
   while (!reader.is_at_end()) {
+    SIDEDB_TRY(check_interruption());  // each comparison may read all of a long operand
     operands[1] = reader.read_value(type);
     if (operands[1].is_null()) {
       result = Value();

@@ -1,36 +1,53 @@
 // Functions and operators that compare the elements of arrays.
-#include <algorithm>
+#include <absl/container/flat_hash_set.h>
 
+#include "common/interruption.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/parser/parse_nodes.h"
 #include "types/array.h"
+#include "types/sort_key.h"
 
 namespace sidedb {
 namespace {
 
 using enum TypeId;
 
+// Each comparison may read all of a long key, so a search can take quadratic time.
+Result<bool> are_elements_equal(TypeId type, const Cell& element, const Cell& key) {
+  if (!has_integer_values(type)) SIDEDB_TRY(check_interruption());
+  return compare_array_elements(type, element, key) == 0;
+}
+
+Result<bool> has_element(TypeId type, std::string_view array, const Cell& key) {
+  for (ArrayReader reader(array); !reader.is_at_end();) {
+    SIDEDB_ASSIGN(const bool is_equal, are_elements_equal(type, reader.read_cell(), key));
+    if (is_equal) return true;
+  }
+  return false;
+}
+
 // Tests whether the array at kSearchedIndex has every element of the other array, or some element.
 template <size_t kSearchedIndex, bool kRequiresEveryElement>
 Result<Value> test_containment(const FunctionCall& call) {
-  // Sorting costs more than this many linear searches.
+  // Hashing costs more than this many linear searches.
   constexpr int64_t kMaximumLinearSearchCount = 8;
   const TypeId type = get_element_type(call.get_argument_type(0));
   SIDEDB_TRY(check_comparable_type(type));
-  absl::InlinedVector<Cell, 16> searched;
-  for (ArrayReader reader(call.get_string(kSearchedIndex)); !reader.is_at_end();)
-    searched.push_back(reader.read_cell());
+  const std::string_view searched = call.get_string(kSearchedIndex);
   ArrayReader keys(call.get_string(1 - kSearchedIndex));
-  const auto is_less = [type](const Cell& left, const Cell& right) {
-    return compare_array_elements(type, left, right) < 0;
-  };
-  const bool is_sorted = keys.get_element_count() > kMaximumLinearSearchCount;
-  if (is_sorted) std::ranges::sort(searched, is_less);
+  absl::flat_hash_set<std::string> sort_keys;
+  if (keys.get_element_count() > kMaximumLinearSearchCount) {
+    for (ArrayReader reader(searched); !reader.is_at_end();)
+      sort_keys.insert(build_sort_key(type, reader.read_value(type)));
+  }
   while (!keys.is_at_end()) {
     const Cell key = keys.read_cell();
-    const auto is_equal = [&](const Cell& cell) { return compare_array_elements(type, cell, key) == 0; };
-    const bool is_found = !is_null_cell(key) && (is_sorted ? std::ranges::binary_search(searched, key, is_less)
-                                                           : std::ranges::any_of(searched, is_equal));
+    bool is_found = !is_null_cell(key);
+    if (is_found && !sort_keys.empty()) {
+      is_found = sort_keys.contains(build_sort_key(type, convert_cell_to_value({type}, key)));
+    } else if (is_found) {
+      SIDEDB_ASSIGN(is_found, has_element(type, searched, key));
+    }
     if (is_found != kRequiresEveryElement) return Value::make_boolean(is_found);
   }
   return Value::make_boolean(kRequiresEveryElement);
@@ -44,7 +61,8 @@ Status visit_matches(const FunctionCall& call, ArrayReader& reader, absl::Functi
   const Cell key = convert_value_to_cell({type}, call.arguments[1], arena);
   while (!reader.is_at_end()) {
     const Cell cell = reader.read_cell();
-    visit(cell, compare_array_elements(type, cell, key) == 0);
+    SIDEDB_ASSIGN(const bool is_equal, are_elements_equal(type, cell, key));
+    visit(cell, is_equal);
   }
   return Ok{};
 }

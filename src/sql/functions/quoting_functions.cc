@@ -1,4 +1,5 @@
 // quote_ident, quote_literal, quote_nullable and format.
+#include "common/interruption.h"
 #include "sql/functions/function.h"
 #include "sql/parser/quoting.h"
 #include "types/input_error.h"
@@ -32,6 +33,7 @@ class Formatter {
       if (cursor_.consume_character('%')) {
         output_ += '%';
       } else {
+        SIDEDB_TRY(check_interruption());  // each specifier may read a long argument and print nothing
         SIDEDB_TRY(format_specifier());
       }
     }
