@@ -71,11 +71,22 @@ Result<ProposalResult> SequenceAllocator::reserve_values(const ReserveSequenceVa
 }
 
 Status SequenceAllocator::set_value(SequenceId sequence, int64_t value, bool is_called) {
-  Stripe& stripe = get_stripe(sequence);
-  const std::scoped_lock lock(stripe.mutex);
   SIDEDB_ASSIGN(Sequence state, get_sequence(sequence));
   SIDEDB_ASSIGN(state, restart_sequence(std::move(state), value, is_called));
-  stripe.sequences.erase(sequence);
+  return store_position(std::move(state));
+}
+
+Status SequenceAllocator::set_last_value(SequenceId sequence, int64_t value) {
+  SIDEDB_ASSIGN(Sequence state, get_sequence(sequence));
+  state.start = value;
+  state.reserved_count = 1;
+  return store_position(std::move(state));
+}
+
+Status SequenceAllocator::store_position(Sequence state) {
+  Stripe& stripe = get_stripe(state.id);
+  const std::scoped_lock lock(stripe.mutex);
+  stripe.sequences.erase(state.id);
   SIDEDB_TRY(sequencer_.append_changes({PutSequence{std::move(state), SequencePart::kPosition}}));
   return Ok{};
 }

@@ -32,6 +32,8 @@ class SequenceAllocator {
   // For a caller outside the primary.
   Result<ProposalResult> reserve_values(const ReserveSequenceValues& request);
   Status set_value(SequenceId sequence, int64_t value, bool is_called);
+  // As set_value() with is_called, but value may be outside the sequence's limits.
+  Status set_last_value(SequenceId sequence, int64_t value);
   // Gives the reserved values back that were not handed out, so that a change of the definition leaves no gap.
   Status release_unused_values(SequenceId sequence);
   // Called after a transaction has committed changes, which may have replaced or dropped sequences.
@@ -56,6 +58,7 @@ class SequenceAllocator {
 
   Stripe& get_stripe(SequenceId sequence) { return stripes_[sequence.value % stripes_.size()]; }
   Result<Sequence> get_sequence(SequenceId id) const;
+  Status store_position(Sequence state);
   // These need the stripe's mutex.
   // The stored state without the values at its end that ranges still has.
   Result<Sequence> get_used_state(SequenceId id, const Ranges& ranges) const;

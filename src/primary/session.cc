@@ -38,20 +38,6 @@ TableLockMode get_lock_mode(const AdvisoryLock& lock) {
   return lock.is_shared ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
 }
 
-// state is the allocator's current one, and has at least count more values.
-Status skip_sequence_values(SequenceAllocator& allocator, Sequence state, uint64_t count) {
-  constexpr uint64_t kMaximumDrawCount = 1024;  // unlike set_value(), a draw rarely needs a log record
-  if (count == 0) return Ok{};
-  state.reserved_count += count;
-  const int64_t last_value = *get_last_reserved_value(state);
-  if (count > kMaximumDrawCount) return allocator.set_value(state.id, last_value, true);
-  // The allocator may first return older values, which it reserved before a load did.
-  while (true) {
-    SIDEDB_ASSIGN(const SequenceValue next, allocator.take_next_value(state.id));
-    if (state.increment > 0 ? next.value >= last_value : next.value <= last_value) return Ok{};
-  }
-}
-
 }  // namespace
 
 Session::Session(SharedState& shared, LoopState& loop)
@@ -420,9 +406,8 @@ Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
   if (!shared_.sequencer.has_log_space(0)) SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, 0));
   if (const Sequence* state = catalog_.find_private_sequence(sequence)) {
     SIDEDB_CO_ASSIGN(const int64_t value, get_first_unreserved_value(*state, 1));
-    if (Result<Sequence> committed = shared_.sequences.get_state(sequence);
-        committed && !catalog_.find_last_restart(sequence)) {
-      SIDEDB_CO_TRY(skip_sequence_values(shared_.sequences, *committed, count_values_to_skip(*committed, value)));
+    if (!catalog_.find_last_restart(sequence)) {
+      SIDEDB_CO_TRY(advance_committed_sequence(shared_.sequences, *state, value));
       transaction_.observe_lsn(shared_.sequencer.get_catalog_lsn());
     }
     catalog_.advance_private_sequence(sequence, value);

@@ -114,7 +114,7 @@ void SessionCatalog::advance_private_sequence(SequenceId sequence, int64_t value
   const std::optional<size_t> restart_index = find_last_restart(sequence);
   for (auto& [change_index, replaced] : replaced_sequences_) {
     if (replaced.id == sequence && (!restart_index || change_index > *restart_index))
-      replaced.reserved_count += count_values_to_skip(replaced, value);
+      advance_past_value(replaced, value);
   }
   ++private_sequences_.at(sequence).reserved_count;
 }

@@ -34,6 +34,18 @@ def test_statement_that_would_corrupt_rows_is_refused(cluster, statement, sqlsta
         assert run_simple_query(primary, statement).sqlstate == sqlstate
 
 
+@pytest.mark.parametrize(
+    "definition",
+    ["TABLE refused (x text DEFAULT {})", "TABLE refused (x text CHECK (x = {}))", "VIEW refused AS SELECT {}"],
+)
+@pytest.mark.parametrize(
+    ("expression", "sqlstate"), [("'1.5 weeks0'::interval", "22007"), ("json_build_object(ROW(1), 1)", "0A000")]
+)
+def test_new_definition_cannot_use_what_only_the_first_release_accepted(cluster, definition, expression, sqlstate):
+    with cluster.connect_primary() as primary:
+        assert run_simple_query(primary, "CREATE " + definition.format(f"{expression}::text")).sqlstate == sqlstate
+
+
 @pytest.mark.parametrize("sign", [1, -1])
 @pytest.mark.parametrize("increment", [1, 3, 7, 100_000])
 def test_rollback_of_sequence_change_repeats_no_value(cluster, sign, increment):
@@ -54,18 +66,7 @@ def test_rollback_of_sequence_change_repeats_no_value(cluster, sign, increment):
         assert primary.execute("SELECT nextval('altered')").fetchone() == (sign * (values[-1] + 3),)
 
 
-@pytest.mark.parametrize(
-    "option",
-    [
-        "INCREMENT 3",
-        pytest.param(
-            "INCREMENT 20 MAXVALUE 99",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a rollback cannot keep a position beyond the old MAXVALUE"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("option", ["INCREMENT 3", "INCREMENT 20 MAXVALUE 99"])
 def test_retried_sequence_change_repeats_no_value(cluster, option):
     with cluster.connect_primary() as primary:
         primary.execute("DROP SEQUENCE IF EXISTS altered; CREATE SEQUENCE altered INCREMENT 4 MAXVALUE 13")
@@ -78,7 +79,6 @@ def test_retried_sequence_change_repeats_no_value(cluster, option):
         assert len(values) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback stops at the old increment's last value")
 def test_retried_increment_change_repeats_no_value_of_an_exhausted_sequence(cluster):
     with cluster.connect_primary() as primary:
         primary.execute("CREATE SEQUENCE exhausted INCREMENT 4 MAXVALUE 14; SELECT setval('exhausted', 13)")
@@ -86,3 +86,20 @@ def test_retried_increment_change_repeats_no_value_of_an_exhausted_sequence(clus
         first_value = primary.execute("SELECT nextval('exhausted')").fetchone()
         primary.execute("ROLLBACK; ALTER SEQUENCE exhausted INCREMENT 1 MAXVALUE 15")
         assert primary.execute("SELECT nextval('exhausted')").fetchone() != first_value
+
+
+@pytest.mark.parametrize(("sign", "limit"), [(1, "MAXVALUE"), (-1, "MINVALUE")])
+@pytest.mark.parametrize(
+    ("beginning", "ending"),
+    [("BEGIN", "ROLLBACK"), ("BEGIN; ALTER SEQUENCE altered CACHE 2; SAVEPOINT a", "ROLLBACK TO a; COMMIT")],
+)
+def test_values_beyond_a_rolled_back_limit_stay_used(cluster, sign, limit, beginning, ending):
+    with cluster.connect_primary() as primary:
+        primary.execute(f"DROP SEQUENCE IF EXISTS altered; CREATE SEQUENCE altered INCREMENT {sign} {limit} {sign * 5}")
+        primary.execute(f"{beginning}; ALTER SEQUENCE altered NO {limit}")
+        primary.execute(f"SELECT nextval('altered') FROM generate_series(1, 1000); {ending}")
+        for option in ("CACHE 3", f"{limit} {sign * 900}"):
+            primary.execute(f"ALTER SEQUENCE altered {option}")
+            assert run_simple_query(primary, "SELECT nextval('altered')").sqlstate == "2200H"
+        primary.execute(f"ALTER SEQUENCE altered NO {limit}")
+        assert 1000 < sign * primary.execute("SELECT nextval('altered')").fetchone()[0] < 1100

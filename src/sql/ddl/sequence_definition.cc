@@ -124,8 +124,13 @@ Task<Status> change_sequence(DdlContext& context, Sequence sequence, const Seque
   SIDEDB_CO_ASSIGN(Sequence state, context.get_session().engine.get_sequence_state(sequence.id));
   const PutSequence change{std::move(sequence), SequencePart::kAllButPosition};
   if (!options.has_value_option() && state.type == change.sequence.type) co_return context.change_catalog(change);
+  const int64_t position = get_last_reserved_value(state).value_or(state.start);
+  // A rolled back ALTER SEQUENCE can leave the position beyond the limit. The sequence may stay exhausted like that.
+  const bool is_beyond_limit = change.sequence.increment > 0
+                                   ? position > std::max(state.maximum, change.sequence.maximum)
+                                   : position < std::min(state.minimum, change.sequence.minimum);
   apply_sequence_change(state, change);
-  SIDEDB_CO_TRY(check_within_limits(state, "RESTART", get_last_reserved_value(state).value_or(state.start)));
+  if (!is_beyond_limit) SIDEDB_CO_TRY(check_within_limits(state, "RESTART", position));
   co_return context.change_catalog(PutSequence{std::move(state)});
 }
 
