@@ -3,22 +3,25 @@
 Found by a model tester of clients. `BEGIN; DROP TABLE IF EXISTS missing` kept the schema lock, which every `REVOKE` and
 all DDL need.
 
-**Fix.** A statement that changes nothing releases the lock. So do the changes that every role may make: its own
-password and its default privileges. These are kept as functions of the newest roles and grants, so they neither hide
-nor overwrite a concurrent revocation, and the commit applies them under the lock.
+**First fix.** A statement that changes nothing releases the lock. But a role that may create, alter or truncate a
+relation could still hold it for any time.
 
-Releasing the lock and failing the commit after any concurrent grant was rejected, because concurrent password changes
-would fail each other.
+**Cause.** `ChangeAccess` replaces whole entries. Without the lock, the holder's earlier `GRANT` would undo a `REVOKE` at
+its commit.
 
-A role that may create, alter or truncate a relation still holds the lock until its transaction ends. Two small
-changes were traced through the code, and not built:
+**Fix.** Every change of an existing role or grant is kept as a function of the newest ones. It runs again whenever another
+transaction has changed them, for the last time under a lock that only commits hold. Statements that cannot leave a
+reference to a dropped role therefore need no schema lock: `REVOKE`, `DROP OWNED` and `ALTER ROLE`. Nor does
+`ALTER DEFAULT PRIVILEGES`, because `DROP ROLE` removes the entries that were committed beside it.
 
-- A superuser's role and grant changes skip the lock. But `ChangeAccess` replaces whole entries, so the holder's earlier
-  `GRANT` would undo the `REVOKE` at its commit, and its new table could belong to a dropped role.
-- Roles and grants get their own lock. That helps against `TRUNCATE` only: an owner takes it with one `GRANT`, and
-  `CREATE TABLE` needs it for the owner and the default privileges.
+An owner can grant itself its privileges again, and `REASSIGN OWNED` needs the lock. So the session of a role that cannot
+log in is terminated if it holds the lock and another has waited for a second.
 
-A fix needs object ids that are allocated outside the transaction instead of from `Catalog::last_object_id`, a lock for
-each name, role and object's grants, and a check in `Catalog::apply()` that the referenced roles still exist.
+**Rejected.** Failing a commit after any concurrent grant: password changes would fail each other. A separate lock for
+grants, held until the end of the transaction: an owner takes it with one `GRANT`. Terminating every holder that blocks a
+superuser: an unrelated `GRANT` would end a long migration.
 
-**Test.** `test_unprivileged_statement_neither_blocks_nor_undoes_revocation`.
+**Still open.** DDL and `GRANT` wait for any open schema change. Concurrent DDL needs object ids that are allocated outside
+the transaction, and a lock for each name and dependency.
+
+**Tests.** `tests/sql/test_concurrent_revocation.py` and `test_unprivileged_statement_neither_blocks_nor_undoes_revocation`.

@@ -32,20 +32,23 @@ const AccessPointer& get_initial_access() {
   return access;
 }
 
-AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count) {
-  auto access = std::make_shared<AccessControl>(*catalog.access);
+void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
   for (const auto& [id, role] : change.roles) {
-    access->last_role = std::max(access->last_role, id);
-    if (role) access->roles[id] = *role;
+    access.last_role = std::max(access.last_role, id);
+    if (role) access.roles[id] = *role;
   }
   for (const auto& [id, role] : change.roles) {
     if (role) continue;
-    access->roles.erase(id);
-    for (auto& [member_id, member] : access->roles) member.memberships.erase(id);
+    access.roles.erase(id);
+    for (auto& [member_id, member] : access.roles) member.memberships.erase(id);
   }
-  for (const auto& [id, object] : change.objects) access->objects[id] = object;
-  for (const auto& [key, grants] : change.default_privileges) access->default_privileges[key] = grants;
+  for (const auto& [id, object] : change.objects) access.objects[id] = object;
+  for (const auto& [key, grants] : change.default_privileges) access.default_privileges[key] = grants;
+}
 
+AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count) {
+  auto access = std::make_shared<AccessControl>(*catalog.access);
+  replace_access_entries(*access, change);
   const absl::flat_hash_set<ObjectId> ids = list_object_ids(catalog);
   const auto is_dropped = [&](const auto& entry) { return !ids.contains(entry.first); };
   if (std::cmp_greater(std::ranges::count_if(access->objects, is_dropped), maximum_dropped_count))

@@ -49,6 +49,7 @@ class SessionAuthorization {
 
   const AccessControl& get_access() const { return *access_; }
   const EffectiveRoles& get_current_roles() const { return current_roles_; }
+  RoleId get_login_role() const { return login_role_; }
   RoleId get_session_role() const { return session_role_; }
   // True if the administrator has logged in and selected no other role, which no change of the catalog affects.
   bool is_administrator() const {

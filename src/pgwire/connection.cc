@@ -74,6 +74,7 @@ void Connection::check_client() {
   }
   if (processor_->get_monitor().is_running()) channel_.start_background_read();
   if (const Status status = check_timeouts(); !status) terminate(status.get_error());
+  if (const Status status = handler_->check_may_continue(); !status) terminate(status.get_error());
   enforce_memory_revocation();
 }
 

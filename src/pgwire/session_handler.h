@@ -147,6 +147,8 @@ class SessionHandler {
   virtual TransactionStatus get_transaction_status() const = 0;
   // The start of the open transaction as a timestamptz, or nullopt if there is none.
   virtual std::optional<int64_t> get_transaction_start() const { return std::nullopt; }
+  // Called periodically, also while a call is pending. An error terminates the connection.
+  virtual Status check_may_continue() const { return Ok{}; }
 
   // Makes the pending call fail soon with error: a cancel request, statement_timeout or a lost connection. It is called
   // only while a call is suspended or in a DetachableSection. clear_interrupt() follows once that call has returned.

@@ -114,9 +114,9 @@ Task<Status> Session::commit() {
   if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
     owner_.get_trace().set_cause(DelayCause::kExecution, start_time);
-    if (catalog_.has_changes() && !catalog_.needs_schema_lock()) status = co_await lock_schema();
+    if (is_log_backlogged()) status = co_await wait_for_log_backlog();
+    if (status && catalog_.has_changes()) status = co_await lock_catalog_commit();
     if (status && catalog_.has_changes()) status = check_catalog_size();
-    if (status && is_log_backlogged()) status = co_await wait_for_log_backlog();
     if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes || needs_parts())) {
       status = co_await append_commit_record_in_steps();
     } else if (status) {

@@ -47,7 +47,10 @@ class Session final : public EngineSession {
   Task<Status> lock_table_and_schema(MapId table, TableLockMode mode) override;
   void unlock_unchanged_schema() override;
   Status change_catalog(CatalogChange change) override;
-  Status change_access(const AccessEdit& edit) override { return catalog_.add_access_edit(edit); }
+  Status change_access(const AccessEdit& edit, SchemaLockUse lock_use) override {
+    return catalog_.add_access_edit(edit, lock_use);
+  }
+  Status check_may_keep_schema_lock(RoleId login_role) const override;
   bool is_index_abandoned(MapId index) override;
   bool is_map_in_snapshot(MapId map) override;
   BulkDdlService* get_bulk_ddl_service() override;
@@ -119,6 +122,8 @@ class Session final : public EngineSession {
   // kOutOfMemory if the writes and row locks of the transaction do not fit beside those of the others.
   Status reserve_transaction_memory();
   Task<Status> lock_sequence(SequenceId sequence);
+  // Keeps the roles and grants unchanged from the last run of the transaction's AccessEdits until its end.
+  Task<Status> lock_catalog_commit();
   // kProgramLimitExceeded if the transaction's changes make the catalog too large.
   Status check_catalog_size();
   uint64_t estimate_commit_bytes() const;

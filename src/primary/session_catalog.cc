@@ -23,24 +23,27 @@ bool can_merge_definitions(const Table& earlier, const Table& later) {
 const CatalogPointer& SessionCatalog::get_catalog() {
   if (catalog_ && committed_.catalog->lsn == sequencer_.get_catalog_lsn()) return catalog_;
   const Lsn previous_schema_lsn = committed_.schema_lsn;
-  committed_ = sequencer_.get_catalog();
+  const CatalogPointer previous = std::exchange(committed_, sequencer_.get_catalog()).catalog;
+  if (!access_edits_.empty() && committed_.catalog->access != previous->access) rerun_access_edits();
   may_have_dropped_maps_ = may_have_dropped_maps_ || committed_.schema_lsn != previous_schema_lsn;
   rebase_changes();
   return catalog_;
 }
 
-void SessionCatalog::rebase_changes() {
-  page_servers_.replace_removed_servers(*committed_.catalog, changes_);
-  if (!access_edits_.empty()) {
-    Catalog edited = *committed_.catalog;
-    for (size_t i = 0; i < access_edits_.size(); ++i) {
-      ChangeAccess change = access_edits_[i](*edited.access);
-      edited.access = apply_access_change(edited, change);
+void SessionCatalog::rerun_access_edits() {
+  AccessControl access = *committed_.catalog->access;
+  for (size_t i = 0; i < changes_.size(); ++i) {
+    if (const auto edit = access_edits_.find(i); edit != access_edits_.end()) {
       change_bytes_ -= serialize(changes_[i]).size();
-      changes_[i] = std::move(change);
+      changes_[i] = edit->second(access);
       change_bytes_ += serialize(changes_[i]).size();
     }
+    if (const auto* change = std::get_if<ChangeAccess>(&changes_[i])) replace_access_entries(access, *change);
   }
+}
+
+void SessionCatalog::rebase_changes() {
+  page_servers_.replace_removed_servers(*committed_.catalog, changes_);
   if (changes_.empty()) {
     catalog_ = committed_.catalog;
   } else if (Result<CatalogPointer> rebased = apply_privately(*committed_.catalog, changes_)) {
@@ -62,6 +65,17 @@ Result<MapState*> SessionCatalog::find_map(MapId map) {
 }
 
 Status SessionCatalog::add_change(CatalogChange change) {
+  get_catalog();
+  SIDEDB_TRY(append_change(std::move(change)));
+  const CatalogPointer catalog = catalog_;
+  for (auto map = catalog->maps.lower_bound(MapId(committed_.catalog->last_object_id + 1));
+       map != catalog->maps.end() && map->first.value <= catalog->last_object_id; ++map) {
+    SIDEDB_TRY(find_map(map->first));
+  }
+  return Ok{};
+}
+
+Status SessionCatalog::append_change(CatalogChange change) {
   // Each PutTable has a whole definition, so a series of them for one table would take quadratic space.
   auto* const put_table = std::get_if<PutTable>(&change);
   const auto* const previous =
@@ -79,7 +93,7 @@ Status SessionCatalog::add_change(CatalogChange change) {
     error.hint = "Use several transactions.";
     return error;
   }
-  SIDEDB_ASSIGN(catalog_, apply_privately(*get_catalog(), std::span(&change, 1)));
+  SIDEDB_ASSIGN(catalog_, apply_privately(*catalog_, std::span(&change, 1)));
   change_bytes_ = change_bytes;
   if (replaces_previous) changes_.pop_back();
   if (const auto* put = std::get_if<PutSequence>(&change)) {
@@ -90,18 +104,14 @@ Status SessionCatalog::add_change(CatalogChange change) {
     if (put->part == SequencePart::kPosition) restart_indexes_[put->sequence.id].insert(changes_.size());
   }
   changes_.push_back(std::move(change));
-  const CatalogPointer catalog = catalog_;
-  for (auto map = catalog->maps.lower_bound(MapId(committed_.catalog->last_object_id + 1));
-       map != catalog->maps.end() && map->first.value <= catalog->last_object_id; ++map) {
-    SIDEDB_TRY(find_map(map->first));
-  }
   return Ok{};
 }
 
-Status SessionCatalog::add_access_edit(const AccessEdit& edit) {
-  const bool is_locked = needs_schema_lock();
-  SIDEDB_TRY(add_change(edit(*get_catalog()->access)));
-  if (!is_locked) access_edits_.push_back(edit);
+Status SessionCatalog::add_access_edit(const AccessEdit& edit, SchemaLockUse lock_use) {
+  const bool is_locked = needs_schema_lock() || lock_use == SchemaLockUse::kHeld;
+  SIDEDB_TRY(append_change(edit(*get_catalog()->access)));
+  access_edits_[changes_.size() - 1] = edit;
+  if (!is_locked) unlocked_change_count_ = changes_.size();
   return Ok{};
 }
 
@@ -173,7 +183,8 @@ void SessionCatalog::undo_changes(const Mark& mark) {
       private_sequences_.erase(put->sequence.id);
     }
   }
-  access_edits_.resize(std::min(access_edits_.size(), changes_.size()));
+  access_edits_.erase(access_edits_.lower_bound(changes_.size()), access_edits_.end());
+  unlocked_change_count_ = std::min(unlocked_change_count_, changes_.size());
   catalog_ = mark.catalog;
   rebase_changes();
   // An older map keeps its state even if it was dropped before the mark: an earlier savepoint may restore it.
@@ -188,6 +199,7 @@ void SessionCatalog::end_transaction() {
   changes_.clear();
   change_bytes_ = 0;
   access_edits_.clear();
+  unlocked_change_count_ = 0;
   private_sequences_.clear();
   replaced_sequences_.clear();
   restart_indexes_.clear();

@@ -12,7 +12,7 @@
 namespace sidedb {
 
 // Belongs to the session's event loop. While needs_schema_lock(), the session holds that lock, so the changes of
-// others are not DDL and its own still apply after them.
+// others are not DDL and its own still apply after them. Roles and grants can change at any time.
 class SessionCatalog {
  public:
   // The state at a savepoint.
@@ -35,7 +35,7 @@ class SessionCatalog {
   // A PutSequence with SequencePart::kPosition is a RESTART.
   Status add_change(CatalogChange change);
   // As EngineSession::change_access().
-  Status add_access_edit(const AccessEdit& edit);
+  Status add_access_edit(const AccessEdit& edit, SchemaLockUse lock_use);
   // The state of a sequence that the transaction has created or replaced; else null.
   const Sequence* find_private_sequence(SequenceId sequence) const;
   // Marks value, which is the next one of that state, as used.
@@ -45,8 +45,7 @@ class SessionCatalog {
   // The index of the last change whose rollback undoes a RESTART or setval() of sequence.
   std::optional<size_t> find_last_restart(SequenceId sequence) const;
   bool has_changes() const { return !changes_.empty(); }
-  // Otherwise only the commit needs it.
-  bool needs_schema_lock() const { return changes_.size() > access_edits_.size(); }
+  bool needs_schema_lock() const { return changes_.size() > unlocked_change_count_; }
   // The serialized size of the changes.
   uint64_t get_change_bytes() const { return change_bytes_; }
   // The changes to log, with the final state of the private sequences.
@@ -58,6 +57,10 @@ class SessionCatalog {
   void end_transaction();
 
  private:
+  // Applies change to catalog_, without refreshing committed_.
+  Status append_change(CatalogChange change);
+  // Replaces the results of access_edits_ by those for the roles and grants of committed_.
+  void rerun_access_edits();
   // Applies changes_ to committed_.
   void rebase_changes();
   Result<CatalogPointer> apply_privately(const Catalog& catalog, std::span<const CatalogChange> changes) const;
@@ -67,7 +70,8 @@ class SessionCatalog {
   CatalogSnapshot committed_;
   CatalogPointer catalog_;
   std::vector<CatalogChange> changes_;
-  std::vector<AccessEdit> access_edits_;  // they compute the first elements of changes_
+  std::map<size_t, AccessEdit> access_edits_;  // by the index of their result in changes_
+  size_t unlocked_change_count_ = 0;           // these first changes do not need the schema lock
   uint64_t change_bytes_ = 0;
   size_t marked_change_count_ = 0;  // a savepoint may need these first changes as they are
   std::map<SequenceId, Sequence> private_sequences_;

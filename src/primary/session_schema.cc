@@ -6,6 +6,8 @@ namespace {
 
 // It doubles with each attempt, so that a statement eventually gets both locks although each always has a holder.
 constexpr Duration kFirstSchemaLockTimeout = 20ms;
+// How long the session of a role that cannot log in may make others wait for the schema lock.
+constexpr Duration kDisabledRoleLockTimeout = 1s;
 
 }  // namespace
 
@@ -33,6 +35,22 @@ Task<Status> Session::lock_table_and_schema(MapId table, TableLockMode mode) {
 
 void Session::unlock_unchanged_schema() {
   if (!catalog_.needs_schema_lock()) locks_.release_transaction_lock(kSchemaLockTable, TableLockMode::kAccessExclusive);
+}
+
+Task<Status> Session::lock_catalog_commit() {
+  SIDEDB_CO_TRY(co_await locks_.acquire_lock(kCatalogCommitLockTable, TableLockMode::kAccessExclusive,
+                                             LockScope::kTransaction, LockWaitPolicy::kWait));
+  co_return Ok{};
+}
+
+Status Session::check_may_keep_schema_lock(RoleId login_role) const {
+  if (!shared_.table_locks.may_have_strong_request(kSchemaLockTable)) return Ok{};
+  const AccessPointer access = shared_.sequencer.get_catalog().catalog->access;
+  const auto role = access->roles.find(login_role);
+  if (role != access->roles.end() && role->second.can_login) return Ok{};
+  if (!shared_.table_locks.blocks_old_request(owner_, kSchemaLockTable, kDisabledRoleLockTimeout)) return Ok{};
+  return Error{ErrorCode::kAdminShutdown,
+               "terminating connection because its role cannot log in and its transaction blocks schema changes"};
 }
 
 bool Session::is_index_abandoned(MapId index) {

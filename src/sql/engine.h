@@ -71,6 +71,9 @@ struct RowRelocation {
 
 // Computes a change from the roles and grants that it will apply to.
 using AccessEdit = std::function<ChangeAccess(const AccessControl&)>;
+// Whether a transaction with an AccessEdit holds the schema lock. Without it, the edit must expect that its roles and
+// objects have been dropped.
+enum class SchemaLockUse : uint8_t { kHeld, kNone };
 
 // What a statement sees: its snapshot, and the writes that its transaction had made before it.
 struct StatementView {
@@ -142,13 +145,17 @@ class EngineSession {
     SIDEDB_CO_TRY(co_await lock_table(table, mode));
     co_return co_await lock_schema();
   }
-  // Undoes the current statement's lock_schema(), unless the transaction has a change from change_catalog().
+  // Undoes the current statement's lock_schema(), unless one of the transaction's changes needs it.
   virtual void unlock_unchanged_schema() {}
   // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
   virtual Status change_catalog(CatalogChange change) = 0;
-  // The same for a change that needs no privilege, and so must not keep the schema locked. Until the commit, edit runs
-  // again after the changes of other transactions.
-  virtual Status change_access(const AccessEdit& edit) { return change_catalog(edit(*get_catalog()->access)); }
+  // The same for existing roles and grants. Revocations commit without the schema lock, so until the commit, edit runs
+  // again after each change by another transaction.
+  virtual Status change_access(const AccessEdit& edit, SchemaLockUse /*lock_use*/) {
+    return change_catalog(edit(*get_catalog()->access));
+  }
+  // Thread-safe. kAdminShutdown if login_role can no longer log in, and this session keeps others from lock_schema().
+  virtual Status check_may_keep_schema_lock(RoleId /*login_role*/) const { return Ok{}; }
   // Whether a pending index needs no more entries. The catalog has such an index until the schema can be locked.
   virtual bool is_index_abandoned(MapId /*index*/) { return false; }
   // False if DDL has filled map after the snapshot, which therefore cannot read it.

@@ -63,6 +63,11 @@ class SqlSession final : public BaseSession {
     }
   }
 
+  Status check_may_continue() const override {
+    if (!get_transaction_start()) return Ok{};
+    return engine_->check_may_keep_schema_lock(get_connection().get_settings().get_authorization().get_login_role());
+  }
+
   void interrupt(const Error& error) override {
     state_.interruption = error;
     engine_->interrupt(error);

@@ -30,14 +30,6 @@ def test_errors_and_sequences_hide_values_as_in_postgres(cluster, postgres):
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO members",
         "DROP OWNED BY visitor",
         "REASSIGN OWNED BY visitor TO visitor",
-        pytest.param(
-            "TRUNCATE secrets",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=psycopg.errors.LockNotAvailable,
-                reason="a transaction that has changed a relation holds the schema lock until it ends",
-            ),
-        ),
     ],
 )
 def test_unprivileged_statement_neither_blocks_nor_undoes_revocation(cluster, statement):

@@ -36,6 +36,7 @@ Task<Status> TableLocks::acquire(LockOwner& owner, LockTarget target, TableLockM
   {
     const std::scoped_lock lock(mutex_);
     request = add_request(owner, target, mode);
+    request->wait_start_time = get_monotonic_time();
     check_interval = kCheckIntervalPerRequest * std::ssize(queues_.at(target));
   }
   const absl::Cleanup leave_queue = [&] {
@@ -89,6 +90,18 @@ Task<Status> TableLocks::wait_for_holders(LockOwner& owner, MapId table, TableLo
                          [&](TransactionId holder) { return earlier_holders.contains(holder); });
     return remaining;
   });
+}
+
+bool TableLocks::blocks_old_request(const LockOwner& owner, const LockTarget& target, Duration minimum_age) {
+  const TimePoint latest_start_time = get_monotonic_time() - minimum_age;
+  const auto is_held = [&](const Request& request) { return request.is_granted && request.owner == &owner; };
+  const auto is_old = [&](const Request& request) {
+    return !request.is_granted && request.wait_start_time <= latest_start_time;
+  };
+  const std::scoped_lock lock(mutex_);
+  const auto queue = queues_.find(target);
+  return queue != queues_.end() && std::ranges::any_of(queue->second, is_held) &&
+         std::ranges::any_of(queue->second, is_old);
 }
 
 void TableLocks::release_weak_locks(LockOwner& owner, size_t kept_count) {

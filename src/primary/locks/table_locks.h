@@ -14,6 +14,8 @@ namespace sidedb {
 
 // The pseudo-table whose exclusive lock serializes DDL.
 constexpr MapId kSchemaLockTable(0);
+// The pseudo-table whose exclusive lock serializes the commits that change the catalog. Its holder waits for no client.
+constexpr MapId kCatalogCommitLockTable = MapId::get_maximum();
 
 // An advisory key is locked only in strong modes.
 using LockTarget = std::variant<MapId, AdvisoryKey>;
@@ -39,6 +41,8 @@ class TableLocks {
   // Fails as acquire() does.
   Task<Status> wait_for_holders(LockOwner& owner, MapId table, TableLockMode mode);
   bool may_have_strong_request(MapId table) { return get_strong_count(table) != 0; }
+  // Whether owner holds a strong lock on target, for which another has waited for minimum_age. Callable on any thread.
+  bool blocks_old_request(const LockOwner& owner, const LockTarget& target, Duration minimum_age);
 
   // Releases owner's weak locks, except for the first kept_count.
   void release_weak_locks(LockOwner& owner, size_t kept_count = 0);
@@ -53,6 +57,7 @@ class TableLocks {
     uint8_t held_modes = 0;  // a bit for each mode in which owner holds the target already
     bool is_granted = false;
     bool has_low_priority = false;
+    TimePoint wait_start_time = TimePoint::max();
   };
   using Queue = std::list<Request>;
 

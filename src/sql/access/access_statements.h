@@ -34,4 +34,7 @@ std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, c
                                                        RoleId creator);
 ObjectAccess define_new_object_access(const AccessControl& access, const DefaultPrivilegeKey& key);
 
+// Those that roles have defined or get.
+ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles);
+
 }  // namespace sidedb

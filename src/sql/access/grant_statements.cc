@@ -195,31 +195,41 @@ ChangeAccess edit_default_privileges(const AccessControl& access, std::span<cons
 }  // namespace
 
 Task<Status> change_privileges(DdlContext& context, const PgQuery__GrantStmt& statement) {
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  const SchemaLockUse lock_use = statement.is_grant != 0 ? SchemaLockUse::kHeld : SchemaLockUse::kNone;
+  SIDEDB_CO_TRY(co_await context.begin_access_change(lock_use));
   SIDEDB_CO_ASSIGN(const std::vector<NamedObject> objects, list_objects(context, statement));
   SIDEDB_CO_ASSIGN(const GrantEditor editor, GrantEditor::create(context, statement));
-  const AccessPointer access = context.get_catalog()->access;
-  ChangeAccess change;
+  std::map<ObjectId, ObjectKind> kinds;
+  std::map<ObjectKind, GrantEdit> edits;
   for (const NamedObject& object : objects) {
-    const ObjectAccess& previous = get_object_access(*access, object.id);
-    Grants grants = get_grants(previous, object.kind);
     SIDEDB_CO_ASSIGN(const GrantEdit edit, editor.make_edit(object.kind));
-    edit.apply_to_grants(grants);
     SIDEDB_CO_ASSIGN(const bool may_grant, check_may_grant(context, statement, object));
     if (!may_grant) continue;
-    if (object.kind == ObjectKind::kDatabase && (grants[kPublicRole] & kConnectPrivilege) == 0) {
+    if (object.kind == ObjectKind::kDatabase && !edit.is_grant && (edit.privileges & kConnectPrivilege) != 0 &&
+        std::ranges::count(edit.grantees, kPublicRole) > 0) {
       Error error = make_unsupported_error("revoking CONNECT from PUBLIC");
       error.hint = "Use ALTER ROLE ... NOLOGIN.";
       co_return error;
     }
-    change.objects[object.id] = {previous.owner, std::move(grants)};
+    kinds[object.id] = object.kind;
+    edits.try_emplace(object.kind, edit);
   }
-  co_return change.objects.empty() ? Ok{} : context.change_catalog(std::move(change));
+  const auto edit_grants = [kinds, edits](const AccessControl& access) {
+    ChangeAccess change;
+    for (const auto& [id, kind] : kinds) {
+      const ObjectAccess& previous = get_object_access(access, id);
+      Grants grants = get_grants(previous, kind);
+      edits.at(kind).apply_to_grants(grants);
+      change.objects[id] = {previous.owner, std::move(grants)};
+    }
+    return change;
+  };
+  co_return kinds.empty() ? Ok{} : context.change_access(edit_grants, lock_use);
 }
 
 Task<Status> change_default_privileges(DdlContext& context, const PgQuery__AlterDefaultPrivilegesStmt& statement) {
   SIDEDB_CO_ASSIGN(const ObjectKind kind, read_object_kind(*statement.action));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.begin_access_change(SchemaLockUse::kNone));
   SIDEDB_CO_ASSIGN(const GrantEditor editor, GrantEditor::create(context, *statement.action));
   SIDEDB_CO_ASSIGN(const auto keys, list_default_keys(context, SIDEDB_NODE_LIST(statement, options), kind));
   SIDEDB_CO_ASSIGN(const GrantEdit edit, editor.make_edit(kind));
@@ -230,7 +240,8 @@ Task<Status> change_default_privileges(DdlContext& context, const PgQuery__Alter
     }
   }
   co_return context.change_access(
-      [keys, edit](const AccessControl& access) { return edit_default_privileges(access, keys, edit); });
+      [keys, edit](const AccessControl& access) { return edit_default_privileges(access, keys, edit); },
+      SchemaLockUse::kNone);
 }
 
 }  // namespace sidedb

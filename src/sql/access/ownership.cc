@@ -40,7 +40,16 @@ bool remove_grants(Grants& grants, std::span<const RoleId> roles) {
   return std::erase_if(grants, [&](const auto& grant) { return std::ranges::count(roles, grant.first) > 0; }) > 0;
 }
 
-// Those that roles have defined or get.
+Status change_owner(const DdlContext& context, std::vector<ObjectId> objects, RoleId new_owner) {
+  return context.change_access([objects = std::move(objects), new_owner](const AccessControl& access) {
+    ChangeAccess change;
+    for (const ObjectId id : objects) change.objects[id] = transfer_ownership(get_object_access(access, id), new_owner);
+    return change;
+  });
+}
+
+}  // namespace
+
 ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles) {
   ChangeAccess change;
   for (auto [key, grants] : access.default_privileges) {
@@ -52,8 +61,6 @@ ChangeAccess remove_default_privileges(const AccessControl& access, std::span<co
   }
   return change;
 }
-
-}  // namespace
 
 ObjectAccess define_new_object_access(const AccessControl& access, const DefaultPrivilegeKey& key) {
   ObjectAccess object{key.creator};
@@ -115,16 +122,12 @@ Status change_relation_owner(const DdlContext& context, const CatalogRelation& r
     SIDEDB_TRY(
         check_privileges(access, get_effective_roles(access, owner), {describe_object(schema), kCreatePrivilege}));
   }
-  ChangeAccess change;
-  const auto add_object = [&](ObjectId id) {
-    change.objects[id] = transfer_ownership(get_object_access(access, id), owner);
-  };
-  add_object(object.id);
+  std::vector objects{object.id};
   if (relation.table) {
     for (const Sequence& sequence : list_owned_sequences(*catalog, *relation.table))
-      add_object(sequence.get_object_id());
+      objects.push_back(sequence.get_object_id());
   }
-  return context.change_catalog(std::move(change));
+  return change_owner(context, std::move(objects), owner);
 }
 
 Task<Status> change_schema_owner(DdlContext& context, const PgQuery__AlterOwnerStmt& statement) {
@@ -134,11 +137,10 @@ Task<Status> change_schema_owner(DdlContext& context, const PgQuery__AlterOwnerS
   const std::string name(get_string(*statement.object));
   const Schema* schema = catalog->find_schema(name);
   if (schema == nullptr) co_return context.make_missing_error({name});
-  const ObjectAccess& previous = get_object_access(*catalog->access, schema->id);
-  if (previous.owner == owner) co_return Ok{};
+  if (get_object_access(*catalog->access, schema->id).owner == owner) co_return Ok{};
   SIDEDB_CO_TRY(check_owner(context.get_session(), describe_object(*schema)));
   SIDEDB_CO_TRY(check_may_create_schema(context, owner));
-  co_return context.change_catalog(ChangeAccess{.objects = {{schema->id, transfer_ownership(previous, owner)}}});
+  co_return change_owner(context, {schema->id}, owner);
 }
 
 Task<Status> reassign_owned(DdlContext& context, const PgQuery__ReassignOwnedStmt& statement) {
@@ -147,19 +149,19 @@ Task<Status> reassign_owned(DdlContext& context, const PgQuery__ReassignOwnedStm
   SIDEDB_CO_ASSIGN(const RoleId owner, resolve_role(context, *statement.newrole));
   SIDEDB_CO_TRY(check_may_act_as(context, owner));
   const AccessPointer access = context.get_catalog()->access;
-  ChangeAccess change;
+  std::vector<ObjectId> objects;
   for (const auto& [id, object] : access->objects) {
-    if (std::ranges::count(roles, object.owner) > 0) change.objects[id] = transfer_ownership(object, owner);
+    if (std::ranges::count(roles, object.owner) > 0) objects.push_back(id);
   }
   for (const CatalogPointer catalog = context.get_catalog(); const Schema& schema : catalog->schemas) {
-    if (change.objects.contains(schema.id) && get_object_access(*access, schema.id).owner != owner)
+    if (std::ranges::binary_search(objects, schema.id) && get_object_access(*access, schema.id).owner != owner)
       SIDEDB_CO_TRY(check_may_create_schema(context, owner));
   }
-  co_return change.objects.empty() ? Ok{} : context.change_catalog(std::move(change));
+  co_return objects.empty() ? Ok{} : change_owner(context, std::move(objects), owner);
 }
 
 Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& statement) {
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.begin_access_change(SchemaLockUse::kNone));
   SIDEDB_CO_ASSIGN(const std::vector<RoleId> roles, resolve_old_owners(context, SIDEDB_NODE_LIST(statement, roles)));
   const auto is_listed = [&](RoleId role) { return std::ranges::count(roles, role) > 0; };
   const EffectiveRoles current_roles = get_authorization(context.get_session()).get_current_roles();
@@ -169,7 +171,7 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
   };
   // Without the entries of dropped objects.
   const AccessPointer access = apply_access_change(*context.get_catalog(), {});
-  ChangeAccess change = remove_default_privileges(*access, roles);
+  std::vector<ObjectId> objects;
   for (auto [id, object] : access->objects) {
     if (is_listed(object.owner)) {
       Error error = make_unsupported_error("DROP OWNED for a role that owns objects");
@@ -178,13 +180,20 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
     }
     if (object.grants && remove_grants(*object.grants, roles)) {
       SIDEDB_CO_TRY(check_may_revoke(object.owner));
-      change.objects[id] = std::move(object);
+      objects.push_back(id);
     }
   }
-  for (const auto& [key, grants] : change.default_privileges) SIDEDB_CO_TRY(check_may_revoke(key.creator));
-  if (!change.objects.empty()) co_return context.change_catalog(std::move(change));
-  co_return context.change_access(
-      [roles](const AccessControl& newest) { return remove_default_privileges(newest, roles); });
+  for (const auto& [key, grants] : remove_default_privileges(*access, roles).default_privileges)
+    SIDEDB_CO_TRY(check_may_revoke(key.creator));
+  const auto revoke_all = [roles, objects](const AccessControl& newest) {
+    ChangeAccess change = remove_default_privileges(newest, roles);
+    for (const ObjectId id : objects) {
+      ObjectAccess object = get_object_access(newest, id);
+      if (object.grants && remove_grants(*object.grants, roles)) change.objects[id] = std::move(object);
+    }
+    return change;
+  };
+  co_return context.change_access(revoke_all, SchemaLockUse::kNone);
 }
 
 }  // namespace sidedb

@@ -20,13 +20,11 @@ constexpr std::pair<std::string_view, std::string_view> kUnsupportedAttributes[]
                                                                                     {"isreplication", "REPLICATION"},
                                                                                     {"bypassrls", "BYPASSRLS"}};
 
-struct RoleOptions {
+struct RoleAttributes {
   std::optional<bool> is_superuser;
   std::optional<bool> can_login;
   std::optional<bool> inherits;
   std::optional<std::string> password_verifier;
-  ParseNodeList parents;  // IN ROLE
-  ParseNodeList members;  // ROLE, or ADD USER and DROP USER
 
   void apply_attributes(DatabaseRole& role) const {
     role.is_superuser = is_superuser.value_or(role.is_superuser);
@@ -34,6 +32,11 @@ struct RoleOptions {
     role.inherits = inherits.value_or(role.inherits);
     role.password_verifier = password_verifier.value_or(role.password_verifier);
   }
+};
+
+struct RoleOptions : RoleAttributes {
+  ParseNodeList parents;  // IN ROLE
+  ParseNodeList members;  // ROLE, or ADD USER and DROP USER
 };
 
 // Empty for no password. No error quotes password.
@@ -114,29 +117,30 @@ Status check_is_changeable(const AccessControl& access, RoleId role) {
   return error;
 }
 
-Status put_role(const DdlContext& context, RoleId id, DatabaseRole role) {
-  return context.change_catalog(ChangeAccess{.roles = {{id, std::move(role)}}});
-}
-
-Status set_password(const DdlContext& context, RoleId id, const std::string& verifier) {
-  return context.change_access([id, verifier](const AccessControl& access) {
+// edit does not refer to the statement, and has no effect if the role is dropped before the commit.
+Status edit_role(const DdlContext& context, RoleId id, SchemaLockUse lock_use,
+                 std::function<void(DatabaseRole&)> edit) {
+  const auto edit_access = [id, edit = std::move(edit)](const AccessControl& access) {
     if (!access.roles.contains(id)) return ChangeAccess{};
     DatabaseRole role = access.roles.at(id);
-    role.password_verifier = verifier;
+    edit(role);
     return ChangeAccess{.roles = {{id, std::move(role)}}};
-  });
+  };
+  return context.change_access(edit_access, lock_use);
 }
 
 Status add_membership(const DdlContext& context, RoleId parent, RoleId member_id) {
   const AccessPointer access = context.get_catalog()->access;
-  DatabaseRole member = access->roles.at(member_id);
+  const DatabaseRole& member = access->roles.at(member_id);
   const std::string parent_name = get_role_name(*access, parent);
   if (is_member_of(*access, parent, member_id)) {
     return make_error(ErrorCode::kInvalidGrantOperation, R"(role "{}" is a member of role "{}")", parent_name,
                       member.name);
   }
-  if (member.memberships.emplace(parent, member.inherits).second)
-    return put_role(context, member_id, std::move(member));
+  if (!member.memberships.contains(parent)) {
+    return edit_role(context, member_id, SchemaLockUse::kHeld,
+                     [parent, inherits = member.inherits](DatabaseRole& role) { role.memberships[parent] = inherits; });
+  }
   context.send_notice(
       fmt::format(R"(role "{}" has already been granted membership in role "{}")", member.name, parent_name));
   return Ok{};
@@ -144,11 +148,14 @@ Status add_membership(const DdlContext& context, RoleId parent, RoleId member_id
 
 Status remove_membership(const DdlContext& context, RoleId parent, RoleId member_id) {
   const AccessPointer access = context.get_catalog()->access;
-  DatabaseRole member = access->roles.at(member_id);
-  if (member.memberships.erase(parent) > 0) return put_role(context, member_id, std::move(member));
+  const auto member = access->roles.find(member_id);
+  if (member != access->roles.end() && member->second.memberships.contains(parent)) {
+    return edit_role(context, member_id, SchemaLockUse::kNone,
+                     [parent](DatabaseRole& role) { role.memberships.erase(parent); });
+  }
   context.get_session().connection.send_notice(
       Severity::kWarning, make_error(ErrorCode::kWarning, R"(role "{}" has not been granted membership in role "{}")",
-                                     member.name, get_role_name(*access, parent)));
+                                     get_role_name(*access, member_id), get_role_name(*access, parent)));
   return Ok{};
 }
 
@@ -182,6 +189,15 @@ Status check_is_droppable(const DdlContext& context, RoleId role) {
       ErrorCode::kDependentObjectsStillExist,
       fmt::format("role \"{}\" cannot be dropped because some objects depend on it", get_role_name(*access, role)), "",
       role > kLastBuiltInRole ? "Run REASSIGN OWNED and DROP OWNED first." : ""};
+}
+
+Status drop_role(const DdlContext& context, RoleId role) {
+  return context.change_access([role](const AccessControl& access) {
+    // ALTER DEFAULT PRIVILEGES does not wait for this transaction.
+    ChangeAccess change = remove_default_privileges(access, {&role, 1});
+    change.roles[role] = std::nullopt;
+    return change;
+  });
 }
 
 }  // namespace
@@ -219,7 +235,7 @@ Task<Status> create_role(DdlContext& context, const PgQuery__CreateRoleStmt& sta
   DatabaseRole role{.name = statement.role,
                     .can_login = statement.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER};
   options.apply_attributes(role);
-  SIDEDB_CO_TRY(put_role(context, id, std::move(role)));
+  SIDEDB_CO_TRY(context.change_catalog(ChangeAccess{.roles = {{id, std::move(role)}}}));
   SIDEDB_CO_ASSIGN(const std::vector<RoleId> parents, resolve_roles(context, options.parents));
   for (const RoleId parent : parents) SIDEDB_CO_TRY(add_membership(context, parent, id));
   co_return change_members(context, id, options.members, add_membership);
@@ -227,18 +243,19 @@ Task<Status> create_role(DdlContext& context, const PgQuery__CreateRoleStmt& sta
 
 Task<Status> alter_role(DdlContext& context, const PgQuery__AlterRoleStmt& statement) {
   SIDEDB_CO_ASSIGN(const RoleOptions options, read_options(context, SIDEDB_NODE_LIST(statement, options)));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  const bool adds_members = !options.members.empty() && statement.action >= 0;
+  const SchemaLockUse lock_use = adds_members ? SchemaLockUse::kHeld : SchemaLockUse::kNone;
+  SIDEDB_CO_TRY(co_await context.begin_access_change(lock_use));
   SIDEDB_CO_ASSIGN(const RoleId id, resolve_role(context, *statement.role));
   const bool sets_own_password = options.password_verifier && statement.n_options == 1 &&
                                  id == get_authorization(context.get_session()).get_current_roles().role;
   if (!sets_own_password) SIDEDB_CO_TRY(check_is_superuser(context, "alter role"));
   const AccessPointer access = context.get_catalog()->access;
   SIDEDB_CO_TRY(check_is_changeable(*access, id));
-  if (sets_own_password) co_return set_password(context, id, *options.password_verifier);
-  DatabaseRole role = access->roles.at(id);
-  options.apply_attributes(role);
-  SIDEDB_CO_TRY(put_role(context, id, std::move(role)));
-  co_return change_members(context, id, options.members, statement.action < 0 ? remove_membership : add_membership);
+  SIDEDB_CO_TRY(
+      edit_role(context, id, SchemaLockUse::kNone,
+                [attributes = RoleAttributes{options}](DatabaseRole& role) { attributes.apply_attributes(role); }));
+  co_return change_members(context, id, options.members, adds_members ? add_membership : remove_membership);
 }
 
 Task<Status> rename_role(DdlContext& context, const PgQuery__RenameStmt& statement) {
@@ -249,9 +266,8 @@ Task<Status> rename_role(DdlContext& context, const PgQuery__RenameStmt& stateme
   SIDEDB_CO_TRY(check_is_changeable(*access, id));
   SIDEDB_CO_TRY(check_name_is_unused(*access, statement.newname));
   SIDEDB_CO_TRY(check_is_superuser(context, "rename role"));
-  DatabaseRole role = access->roles.at(id);
-  role.name = statement.newname;
-  co_return put_role(context, id, std::move(role));
+  co_return edit_role(context, id, SchemaLockUse::kHeld,
+                      [name = std::string(statement.newname)](DatabaseRole& role) { role.name = name; });
 }
 
 Task<Status> drop_roles(DdlContext& context, const PgQuery__DropRoleStmt& statement) {
@@ -267,7 +283,7 @@ Task<Status> drop_roles(DdlContext& context, const PgQuery__DropRoleStmt& statem
       continue;
     }
     SIDEDB_CO_TRY(check_is_droppable(context, *role));
-    SIDEDB_CO_TRY(context.change_catalog(ChangeAccess{.roles = {{*role, std::nullopt}}}));
+    SIDEDB_CO_TRY(drop_role(context, *role));
   }
   co_return Ok{};
 }
@@ -275,7 +291,8 @@ Task<Status> drop_roles(DdlContext& context, const PgQuery__DropRoleStmt& statem
 Task<Status> change_memberships(DdlContext& context, const PgQuery__GrantRoleStmt& statement) {
   if (statement.admin_opt != 0) co_return make_unsupported_error("the ADMIN option of a role");
   if (statement.grantor != nullptr) co_return make_unsupported_error("GRANTED BY");
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  const SchemaLockUse lock_use = statement.is_grant != 0 ? SchemaLockUse::kHeld : SchemaLockUse::kNone;
+  SIDEDB_CO_TRY(co_await context.begin_access_change(lock_use));
   SIDEDB_CO_TRY(resolve_roles(context, SIDEDB_NODE_LIST(statement, grantee_roles)));
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, granted_roles)) {
     if (node->access_priv->n_cols > 0) {

@@ -74,6 +74,12 @@ Task<Status> DdlContext::lock_schema() {
   co_return Ok{};
 }
 
+Task<Status> DdlContext::begin_access_change(SchemaLockUse lock_use) {
+  if (lock_use == SchemaLockUse::kHeld) co_return co_await lock_schema();
+  session_.begin_statement();
+  co_return Ok{};
+}
+
 Status DdlContext::check_table_not_in_use(const Table& table) const {
   for (const BoundPortal* bound : session_.connection.get_portals().list_idle_portals()) {
     const std::shared_ptr<const Plan>& plan = static_cast<const SqlStatement&>(*bound->portal.statement).plan;

@@ -32,6 +32,8 @@ class DdlContext {
   Status fail_unless_skipped(const Error& error, bool is_skipped) const;
 
   Task<Status> lock_schema();
+  // Precedes change_access() with the same lock_use.
+  Task<Status> begin_access_change(SchemaLockUse lock_use);
   // Locks the relation's table or view, if it has one, and the schema. Returns the relation under those locks, or
   // kNone. It stays valid until the next call. The current user must own it, unless privileges is set: it must then
   // be a table on which the user has those.
@@ -63,7 +65,9 @@ class DdlContext {
   // the current user as its owner.
   Status change_catalog(CatalogChange change) const;
   // As EngineSession::change_access().
-  Status change_access(const AccessEdit& edit) const { return session_.engine.change_access(edit); }
+  Status change_access(const AccessEdit& edit, SchemaLockUse lock_use = SchemaLockUse::kHeld) const {
+    return session_.engine.change_access(edit, lock_use);
+  }
   Status edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const;
   Status edit_column(ObjectId table, ColumnId column, absl::FunctionRef<void(Column&)> edit) const;
 
