@@ -6,9 +6,16 @@
 
 **Cause.** Scans check the newest grants, and every change of grants erased those of dropped objects.
 
-**Fix.** The catalog keeps them, and erases them all when there are more than 1,000. It does not record the order of drops,
-so a scan that is pinned at that moment is still refused.
+**First fix.** The catalog kept them, and erased them all beyond 1,000, so a scan that was pinned then was still refused.
 
-**Rejected.** Using the grants of the position for a dropped table: that would undo a `REVOKE` before the drop.
+**Fix.** The catalog records each object's last revocation. A dropped object that never had one loses its entry, and a scan
+uses the entry of its own position, which grants no more. Of the others, the 1,000 with the latest revocations are kept,
+with the position of the latest revocation that was forgotten. A scan before that position uses no old entry. So it is
+refused only if more than 1,000 objects were both revoked and dropped after its snapshot.
 
-**Test.** `test_dropped_relation_keeps_its_last_grants` in `tests/cluster/test_scan_privileges.py`.
+**Cost.** Two more fields in the stored catalog.
+
+**Rejected.** Using the grants of the position for a dropped table in every case: that would undo a `REVOKE` before the drop.
+
+**Tests.** `test_dropped_relation_keeps_its_last_grants`, `test_dropped_relation_keeps_its_grants_among_many` and
+`test_many_drops_undo_no_revocation` in `tests/cluster/test_scan_privileges.py`.

@@ -2,6 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <ranges>
+
+#include "catalog/privileges.h"
+
 namespace sidedb {
 namespace {
 
@@ -12,6 +16,38 @@ absl::flat_hash_set<ObjectId> list_object_ids(const Catalog& catalog) {
   for (const auto& [id, view] : catalog.views) ids.insert(id);
   for (const auto& [id, sequence] : catalog.sequences) ids.insert(sequence.get_object_id());
   return ids;
+}
+
+// Whether a role has a privilege under previous that it lacks under next.
+bool is_revocation(const ObjectAccess& previous, const ObjectAccess& next) {
+  if (previous.owner != next.owner || !next.grants) return previous.owner != next.owner || previous.grants;
+  const auto keeps_privileges = [&](RoleId role, PrivilegeSet privileges) {
+    return next.grants->contains(role) && (privileges & ~next.grants->at(role)) == 0;
+  };
+  if (previous.grants) {
+    return !std::ranges::all_of(*previous.grants,
+                                [&](const auto& grant) { return keeps_privileges(grant.first, grant.second); });
+  }
+  // The owner had all privileges. No kind's privileges include those of another, so the kind need not be known.
+  return std::ranges::none_of(std::array{ObjectKind::kTable, ObjectKind::kSequence, ObjectKind::kSchema},
+                              [&](ObjectKind kind) { return keeps_privileges(next.owner, get_all_privileges(kind)); });
+}
+
+void remove_dropped_entries(AccessControl& access, const absl::flat_hash_set<ObjectId>& existing_ids,
+                            size_t maximum_dropped_count) {
+  std::erase_if(access.objects, [&](const auto& entry) {
+    return !existing_ids.contains(entry.first) && !access.revocation_lsns.contains(entry.first);
+  });
+  std::vector<std::pair<Lsn, ObjectId>> revocations;
+  for (const auto& [id, lsn] : access.revocation_lsns) {
+    if (!existing_ids.contains(id)) revocations.emplace_back(lsn, id);
+  }
+  std::ranges::sort(revocations, std::greater());
+  for (const auto& [lsn, id] : revocations | std::views::drop(maximum_dropped_count)) {
+    access.forgotten_revocation_lsn = std::max(access.forgotten_revocation_lsn, lsn);
+    access.revocation_lsns.erase(id);
+    access.objects.erase(id);
+  }
 }
 
 }  // namespace
@@ -28,7 +64,8 @@ const AccessPointer& get_initial_access() {
                                      {kPublicRole, kUsagePrivilege}}}},
                   {kDatabaseObject,
                    {.grants = Grants{{kAdministratorRole, kCreatePrivilege | kTemporaryPrivilege | kConnectPrivilege},
-                                     {kPublicRole, kTemporaryPrivilege | kConnectPrivilege}}}}}});
+                                     {kPublicRole, kTemporaryPrivilege | kConnectPrivilege}}}}},
+      .forgotten_revocation_lsn = Lsn()});
   return access;
 }
 
@@ -48,14 +85,26 @@ void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
 
 AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count) {
   auto access = std::make_shared<AccessControl>(*catalog.access);
+  for (const auto& [id, object] : change.objects) {
+    const auto previous = access->objects.find(id);
+    if (previous != access->objects.end() && is_revocation(previous->second, object))
+      access->revocation_lsns[id] = catalog.lsn;
+  }
   replace_access_entries(*access, change);
   const absl::flat_hash_set<ObjectId> ids = list_object_ids(catalog);
-  const auto is_dropped = [&](const auto& entry) { return !ids.contains(entry.first); };
-  if (std::cmp_greater(std::ranges::count_if(access->objects, is_dropped), maximum_dropped_count))
-    std::erase_if(access->objects, is_dropped);
+  remove_dropped_entries(*access, ids, maximum_dropped_count);
   std::erase_if(access->default_privileges, [&](const auto& entry) {
     return entry.second.empty() || (entry.first.schema && !ids.contains(*entry.first.schema));
   });
+  return access;
+}
+
+AccessPointer restore_dropped_access(const AccessPointer& newest, const AccessControl& earlier, Lsn earlier_lsn) {
+  if (newest->forgotten_revocation_lsn > earlier_lsn ||
+      std::ranges::includes(std::views::keys(newest->objects), std::views::keys(earlier.objects)))
+    return newest;
+  auto access = std::make_shared<AccessControl>(*newest);
+  access->objects.insert(earlier.objects.begin(), earlier.objects.end());
   return access;
 }
 

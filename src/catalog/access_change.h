@@ -5,14 +5,18 @@
 
 namespace sidedb {
 
-// A scan at an earlier position needs the last grants of a dropped object.
+// A scan at an earlier position needs the last grants of a dropped object, if any has been revoked since.
 constexpr size_t kMaximumDroppedAccessCount = 1000;
 
 // Writes the entries of change into access.
 void replace_access_entries(AccessControl& access, const ChangeAccess& change);
 
-// catalog.access after change. The entries of objects that catalog no longer has are removed if there are more than
-// maximum_dropped_count.
+// catalog.access after change. The entries of objects that catalog no longer has are removed, except for the
+// maximum_dropped_count ones with the latest revocations.
 AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count = 0);
+
+// newest, plus the entries that it has removed and that earlier had at earlier_lsn. It adds none if one of them might
+// contain a privilege that has been revoked since.
+AccessPointer restore_dropped_access(const AccessPointer& newest, const AccessControl& earlier, Lsn earlier_lsn);
 
 }  // namespace sidedb

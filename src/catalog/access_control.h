@@ -72,16 +72,21 @@ struct DefaultPrivilegeKey {
 struct AccessControl {
   std::map<RoleId, DatabaseRole> roles;
   RoleId last_role = kLastBuiltInRole;
-  // An object without an entry has the default ObjectAccess. Entries of dropped objects stay until the next change.
+  // An object without an entry has the default ObjectAccess. For dropped objects, see apply_access_change().
   std::map<ObjectId, ObjectAccess> objects;
   std::map<DefaultPrivilegeKey, Grants> default_privileges;  // in addition to the owner's
+  // For entries of objects: the last record that revoked a privilege or changed the owner.
+  std::map<ObjectId, Lsn> revocation_lsns;
+  // No removed entry of objects had such a record after this one. Earlier releases stored neither field, so it is
+  // unknown until the next term starts.
+  Lsn forgotten_revocation_lsn = Lsn::get_maximum();
 };
 using AccessPointer = std::shared_ptr<const AccessControl>;
 
 // The built-in roles, and what PUBLIC may do in a new database.
 const AccessPointer& get_initial_access();
 
-// A catalog change that replaces the listed entries of AccessControl. Its transaction holds the schema lock.
+// A catalog change that replaces the listed entries of AccessControl.
 struct ChangeAccess {
   std::map<RoleId, std::optional<DatabaseRole>> roles;  // nullopt drops the role and the memberships in it
   std::map<ObjectId, ObjectAccess> objects;

@@ -30,6 +30,11 @@ class ChangeApplier {
   Status apply(const StartTerm& change) {
     catalog_.term = change.term;
     catalog_.primary = change.primary;
+    if (catalog_.access->forgotten_revocation_lsn > catalog_.lsn) {
+      auto access = std::make_shared<AccessControl>(*catalog_.access);
+      access->forgotten_revocation_lsn = catalog_.lsn;
+      catalog_.access = std::move(access);
+    }
     for (auto& [id, load] : catalog_.open_loads) load.seal_lsn = {};
     const auto is_staging = [](const auto& table) { return table->is_staging; };
     for (const MapId table : catalog_.tables.list_keys_if(is_staging)) SIDEDB_TRY(apply(DropTable{table}));

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "catalog/access_change.h"
 #include "common/error_reason.h"
 #include "scan/copy_load.h"
 #include "scan/fragments/query_coordinator.h"
@@ -451,7 +452,7 @@ class ScanSession final : public BaseSession {
     }
     SIDEDB_CO_ASSIGN(const CatalogPointer newest,
                      co_await run_interruptibly(services_.load_driver.read_latest_catalog()));
-    update_access(newest->access);
+    update_access(restore_dropped_access(newest->access, *snapshot->get_catalog().access, snapshot->get_lsn()));
     if (newest->schema_version != snapshot->get_catalog().schema_version) {
       // A copy, which does not keep the position pinned.
       const auto earlier = std::make_shared<const Catalog>(snapshot->get_catalog());

@@ -76,9 +76,6 @@ def test_dropped_relation_keeps_its_last_grants(administrator, analyst, relation
     assert (outcome.sqlstate, outcome.rows) == (("42501", []) if is_revoked else (None, [(b"1",)]))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=errors.InsufficientPrivilege, reason="the grants of at most 1,000 dropped objects are kept"
-)
 def test_dropped_relation_keeps_its_grants_among_many(administrator, analyst):
     role = analyst.info.user
     administrator.execute("; ".join(f"CREATE VIEW view_{index} AS TABLE rates" for index in range(1000)))
@@ -86,3 +83,19 @@ def test_dropped_relation_keeps_its_grants_among_many(administrator, analyst):
     analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sidedb_snapshot_lsn()")
     administrator.execute(f"DROP TABLE rates CASCADE; GRANT USAGE ON SCHEMA {role} TO {role}")
     assert analyst.execute("SELECT id FROM rates").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("revokes_all", [False, True])
+def test_many_drops_undo_no_revocation(administrator, analyst, revokes_all):
+    role = analyst.info.user
+    views = [f"view_{index}" for index in range(1001)]
+    administrator.execute("; ".join(f"CREATE VIEW {view} AS TABLE rates" for view in views))
+    administrator.execute(f"GRANT SELECT ON ALL TABLES IN SCHEMA {role} TO {role}")
+    analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sidedb_snapshot_lsn()")
+    administrator.execute(f"REVOKE SELECT ON rates FROM {role}")
+    if revokes_all:
+        administrator.execute(f"REVOKE SELECT ON {', '.join(views)} FROM {role}")
+    administrator.execute(f"DROP TABLE rates CASCADE; GRANT USAGE ON SCHEMA {role} TO {role}")
+    if not revokes_all:
+        assert analyst.execute("SELECT id FROM view_0, pg_database LIMIT 1").fetchall() == [(1,)]
+    assert run_simple_query(analyst, "SELECT id FROM rates").sqlstate == "42501"
