@@ -10,7 +10,12 @@ Three type changes failed or rounded, and a column of type `interval minute` kep
 **Fix.** They follow those rules. A default stores the OID of a `regclass` literal; defaults of earlier versions keep
 their text.
 
+A later model tester dropped the table that such a literal named. Literals in a `CHECK`, in an array or without a cast had
+also kept their text, because only the syntax `'name'::regclass` was recognized. The binder now reports each literal's
+type, so all `regclass`, `regtype` and `regnamespace` literals of defaults and checks become OIDs, and a drop searches for
+them. Views already recorded the relations of their `regclass` literals.
+
 **Cost.** A new default `nextval('s'::text)` needs a session, so a load must supply that column.
 
-**Test.** `tests/sql/stored_names.sql`, `tests/sql/operand_types.sql` and
+**Test.** `tests/sql/schema/object_literals.sql`, `tests/sql/stored_names.sql`, `tests/sql/operand_types.sql` and
 `test_loaders_apply_a_cast_through_a_wider_integer`.

@@ -141,18 +141,14 @@ def test_stored_check_is_enforced_or_can_be_dropped(released_cluster):
         primary.execute("INSERT INTO mixed_collations VALUES ('b')")
         with pytest.raises(psycopg.errors.CheckViolation):
             primary.execute("INSERT INTO mixed_collations VALUES ('B')")
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="malformed_interval_value_check"):
-            primary.execute("INSERT INTO malformed_interval DEFAULT VALUES")
+        primary.execute("INSERT INTO malformed_interval VALUES ('10 days 11:59:59')")
+        with pytest.raises(psycopg.errors.CheckViolation, match="malformed_interval_value_check"):
+            primary.execute("INSERT INTO malformed_interval VALUES ('10 days 12:00:00')")
         for table in ("malformed_interval", "row_as_json_key"):
             primary.execute(f"ALTER TABLE {table} DROP CONSTRAINT {table}_value_check")
             primary.execute(f"INSERT INTO {table} DEFAULT VALUES")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(psycopg.errors.FeatureNotSupported, psycopg.errors.InvalidParameterValue),
-    reason="a CHECK with an invalid expression that 0.1.0 accepted rejects every row",
-)
 @pytest.mark.parametrize("released_cluster", [CHECK_ARCHIVE], indirect=True, ids=lambda path: path.name)
 def test_stored_check_with_invalid_expression_accepts_rows(released_cluster):
     with released_cluster.connect_primary() as primary:

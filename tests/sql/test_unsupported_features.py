@@ -111,13 +111,7 @@ def test_row_budget_names_the_scan_endpoint(create_cluster):
         assert primary.execute("SELECT a FROM t WHERE b = 0 ORDER BY c DESC LIMIT 2").fetchall() == [(998,), (996,)]
 
 
-def expect_sidedb_failure(reason):
-    """Parametrizes the connect fixture so that the test must pass on PostgreSQL and fail an assertion on SideDB."""
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.mark.parametrize("connect", [pytest.param("sidedb", marks=mark), "postgres"], indirect=True)
-
-
-@expect_sidedb_failure("a default records no dependency on a table")
+@pytest.mark.parametrize("connect", ["sidedb", "postgres"], indirect=True)
 def test_regclass_literal_in_a_default_blocks_drop_table(connect):
     connection = connect()
     connection.execute("BEGIN; CREATE TABLE audit_entries (table_oid bigint DEFAULT 'cells'::regclass::oid)")

@@ -68,7 +68,4 @@ def test_view_with_row_as_json_key_is_unsupported(cluster, function):
     query = f"SELECT {function}(ROW(1, 2), 3)"
     with cluster.connect_primary() as primary:
         assert run_simple_query(primary, query).sqlstate == "22023"
-        primary.execute(f"BEGIN; CREATE VIEW report AS {query}")
-        assert primary.execute("SELECT pg_get_viewdef('report'::regclass)").fetchone() == (f" {query};",)
-        assert run_simple_query(primary, "TABLE report").sqlstate == "0A000"
-        primary.rollback()
+        assert run_simple_query(primary, f"CREATE VIEW report AS {query}").sqlstate == "0A000"

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "sql/binder/clause_binder.h"
-#include "sql/binder/stored_definitions.h"
 
 namespace sidedb {
 namespace {
@@ -61,7 +60,6 @@ Result<AggregateCall> ClauseBinder::bind_aggregate_inputs(const PgQuery__FuncCal
   }
   const ExpressionList written_arguments = arguments;
   SIDEDB_ASSIGN(const Function* function, resolve_call(name, arguments, CallSyntax::kFunction));
-  if (scope_.get_root().view != nullptr) SIDEDB_TRY(check_no_row_as_json_key(*function, arguments));
   if (arguments.empty() && call.agg_star == 0 && function->aggregate->compute_in_window == nullptr) {
     return make_error(ErrorCode::kWrongObjectType, "{}(*) must be used to call a parameterless aggregate", name);
   }

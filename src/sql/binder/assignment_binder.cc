@@ -86,6 +86,7 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
       BindOptions options = context.get_options();
       options.time_zone = {};           // the literals of a stored expression are in UTC
       options.parameter_types.reset();  // the plan has them already
+      options.definition_kind = DefinitionKind::kStored;
       BindContext stored_context(context.get_catalog(), options, context.get_plan());
       Result<ExpressionPointer> value = bind_default_expression(stored_context, parsed.get_node(), column);
       context.get_plan().privilege_requirements = std::move(requirements);

@@ -7,6 +7,7 @@
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/system_relation.h"
 #include "types/array.h"
+#include "types/legacy_input.h"
 #include "types/object_reference.h"
 #include "types/text_format.h"
 
@@ -166,10 +167,14 @@ void BindContext::add_constant_check(const ExpressionPointer& expression) {
 Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, TypeId type) {
   if (untyped.kind == ExpressionKind::kConstant) {
     if (untyped.constant.is_null()) return make_constant({type}, Value());
-    SIDEDB_ASSIGN(Value value, parse_text_value(type, untyped.constant.get_string(), options_.time_zone));
+    if (options_.observe_literal) options_.observe_literal(untyped, type);
+    Result<Value> parsed = parse_text_value(type, untyped.constant.get_string(), options_.time_zone);
+    if (!parsed && options_.definition_kind == DefinitionKind::kStored)
+      parsed = parse_legacy_value(type, untyped.constant.get_string());
+    SIDEDB_ASSIGN(Value value, std::move(parsed));
     if (type == TypeId::kTimestampTz || get_element_type(type) == TypeId::kTimestampTz) {
       const Result<Value> utc_value = parse_text_value(type, untyped.constant.get_string());
-      has_local_time_literal_ |= !utc_value || *utc_value != value;
+      has_local_time_literal_ |= options_.time_zone != TimeZone() && (!utc_value || *utc_value != value);
     }
     return resolve_object_reference(make_constant({type}, std::move(value)));
   }

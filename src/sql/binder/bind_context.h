@@ -10,6 +10,13 @@
 
 namespace sidedb {
 
+// Whether SQL text defines a view, a default or a CHECK constraint.
+enum class DefinitionKind : uint8_t {
+  kNone,
+  kNew,
+  kStored,  // it is from the catalog, so what only an earlier release accepted keeps its meaning
+};
+
 struct BindOptions {
   TimeZone time_zone;  // of timestamptz literals
   // Those that the client declared; kUnspecified ones are inferred. nullopt: parameters are not allowed.
@@ -25,6 +32,8 @@ struct BindOptions {
   std::span<const Value> parameter_values;  // if it is not empty, parameters are bound as these constants
   // The parameters stand for literals. Binding fails if one would be read as two types, which a literal can be.
   bool has_extracted_literals = false;
+  DefinitionKind definition_kind = DefinitionKind::kNone;
+  std::function<void(const Expression& literal, TypeId type)> observe_literal;  // called when one gets its type
 };
 
 struct QueryBindingState;
@@ -48,6 +57,7 @@ class BindContext {
     const BindOptions session_options = options_;
     options_.time_zone = {};
     options_.search_path = &empty_path;
+    options_.definition_kind = DefinitionKind::kStored;
     return absl::MakeCleanup([this, session_options, outer_view = std::exchange(view_, view)] {
       options_ = session_options;
       view_ = outer_view;

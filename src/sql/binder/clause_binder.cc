@@ -1,7 +1,6 @@
 #include "sql/binder/clause_binder.h"
 
 #include "pgwire/result_limits.h"
-#include "sql/binder/stored_definitions.h"
 #include "sql/functions/function_records.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/parser/column_name.h"
@@ -47,10 +46,7 @@ Result<ExpressionPointer> ClauseBinder::bind_node(const ParseNode& node) {
                       "OVER, FILTER or ORDER BY specified, but {} is not an aggregate function", function->name);
   }
   if (function->set_returning != nullptr) return bind_set_call(node);
-  SIDEDB_ASSIGN(ExpressionPointer expression, ExpressionBinder::bind_node(node));
-  if (expression->function != nullptr && scope_.get_root().view != nullptr)
-    SIDEDB_TRY(check_no_row_as_json_key(*expression->function, expression->arguments));
-  return expression;
+  return ExpressionBinder::bind_node(node);
 }
 
 bool ClauseBinder::reads_own_column(const ExpressionPointer& expression) const {

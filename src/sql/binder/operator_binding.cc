@@ -27,6 +27,23 @@ Status prepend_current_date(BindContext& context, ExpressionList& arguments) {
   return Ok{};
 }
 
+// A row as the key of a JSON object fails when the call is evaluated, as in PostgreSQL. Release 0.1.0 used the row's
+// JSON text, which stored definitions still do. So a new definition cannot have such a key.
+Status convert_row_keys(BindContext& context, std::string_view function_name, ExpressionList& arguments) {
+  const DefinitionKind kind = context.get_options().definition_kind;
+  if (kind == DefinitionKind::kNone) return Ok{};
+  if (!function_name.ends_with("_build_object") && !function_name.ends_with("_object_agg")) return Ok{};
+  for (size_t i = 0; i < arguments.size(); i += 2) {
+    if (arguments[i]->type.id != TypeId::kRecord) continue;
+    if (kind == DefinitionKind::kNew)
+      return make_unsupported_error(fmt::format("a row as a key of {} in a view, DEFAULT or CHECK", function_name));
+    SIDEDB_ASSIGN(const ExpressionPointer document,
+                  ExpressionBinder(context, {}).make_resolved_call("to_json", {arguments[i]}, CallSyntax::kFunction));
+    SIDEDB_ASSIGN(arguments[i], context.coerce_expression(document, {TypeId::kText}, CastContext::kExplicit));
+  }
+  return Ok{};
+}
+
 }  // namespace
 
 Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, ExpressionList& arguments,
@@ -36,6 +53,7 @@ Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, Ex
     if (arguments[i]->type.id != TypeId::kUnknown || arguments[1 - i]->type.id != TypeId::kName) continue;
     SIDEDB_ASSIGN(arguments[i], context_.coerce_expression(arguments[i], {TypeId::kName}));
   }
+  SIDEDB_TRY(convert_row_keys(context_, name, arguments));
   const std::vector<TypeId> types = list_expression_types(arguments);
   SIDEDB_ASSIGN(const Function* function, resolve_overload(*context_.get_options().functions, name, types, syntax));
   for (size_t i = 0; i < arguments.size(); ++i) {

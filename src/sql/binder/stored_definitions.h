@@ -17,16 +17,4 @@ inline Error make_stored_definition_error(const Error& cause, std::string_view n
                std::move(hint)};
 }
 
-// For a call in a stored view. Elsewhere such a call fails when it is evaluated, as in PostgreSQL.
-inline Status check_no_row_as_json_key(const Function& function, const ExpressionList& arguments) {
-  const std::string_view name = function.name;
-  if (!name.ends_with("_build_object") && !name.ends_with("_object_agg")) return Ok{};
-  for (size_t i = 0; i < arguments.size(); i += 2) {
-    if (arguments[i]->type.id == TypeId::kRecord)
-      return make_error(ErrorCode::kInvalidParameterValue, "argument {} of {} is a key, and cannot be a row", i + 1,
-                        name);
-  }
-  return Ok{};
-}
-
 }  // namespace sidedb

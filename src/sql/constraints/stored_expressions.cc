@@ -35,9 +35,9 @@ Result<ExpressionPointer> RowExpressions::bind_expression(const Catalog& catalog
 }
 
 Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, const ParseNode& node,
-                                                     TimeZone time_zone) {
-  SIDEDB_ASSIGN(ExpressionPointer condition, bind_expression(catalog, node, "check constraints", {time_zone}));
-  return BindContext(catalog, {time_zone}, plan_)
+                                                     const BindOptions& options) {
+  SIDEDB_ASSIGN(ExpressionPointer condition, bind_expression(catalog, node, "check constraints", options));
+  return BindContext(catalog, options, plan_)
       .coerce_for_assignment(std::move(condition), {TypeId::kBoolean}, "argument of CHECK");
 }
 
@@ -45,7 +45,7 @@ Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, con
                                                      TimeZone time_zone) {
   SIDEDB_ASSIGN(const std::string text, normalize_collations(check.expression));
   SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
-  return bind_check(catalog, parsed.get_node(), time_zone);
+  return bind_check(catalog, parsed.get_node(), {.time_zone = time_zone, .definition_kind = DefinitionKind::kStored});
 }
 
 ExecutionContext RowExpressions::make_context(SessionState& session) const {

@@ -21,7 +21,7 @@ class RowExpressions {
   // The result may be an untyped literal. clause_name is for error messages. Subqueries and aggregates are refused.
   Result<ExpressionPointer> bind_expression(const Catalog& catalog, const ParseNode& node, std::string_view clause_name,
                                             const BindOptions& options);
-  Result<ExpressionPointer> bind_check(const Catalog& catalog, const ParseNode& node, TimeZone time_zone = {});
+  Result<ExpressionPointer> bind_check(const Catalog& catalog, const ParseNode& node, const BindOptions& options);
   Result<ExpressionPointer> bind_check(const Catalog& catalog, const CheckConstraint& check, TimeZone time_zone = {});
 
   // A context for the expressions, into whose frame get_reference() loads rows.

@@ -49,7 +49,8 @@ class ColumnEditor {
     if (expression != nullptr) {
       SIDEDB_ASSIGN(default_value, build_column_default(context_, column_, *expression));
     }
-    return context_.edit_column(id_, column_.id, [&](Column& column) { column.default_value = default_value; });
+    SIDEDB_TRY(context_.edit_column(id_, column_.id, [&](Column& column) { column.default_value = default_value; }));
+    return resolve_default_objects(context_, id_, column_.id);
   }
 
   Task<Status> set_not_null() const {
@@ -141,6 +142,7 @@ Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__Alte
   if (!column) co_return context.fail_unless_skipped(column.get_error(), is_skipped);
   SIDEDB_CO_TRY(context.change_catalog(PutTable{std::move(definition)}));
   if (declaration.has_sequence) SIDEDB_CO_TRY(add_column_sequence(context, table, *column, declaration.identity));
+  SIDEDB_CO_TRY(resolve_default_objects(context, table, *column));
   std::ranges::move(declaration.constraints, std::back_inserter(constraints));
   co_return co_await fill_column(context, table, *column);
 }

@@ -8,7 +8,7 @@
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/storage_hints.h"
 #include "sql/parser/expression_text.h"
-#include "sql/system/object_lookup.h"
+#include "sql/system/object_literals.h"
 
 namespace sidedb {
 namespace {
@@ -154,7 +154,7 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
   };
   ColumnDefault result;
   Plan plan;
-  BindContext session_binding(*catalog, context.get_bind_options(), plan);
+  BindContext session_binding(*catalog, context.get_bind_options(DefinitionKind::kNew), plan);
   SIDEDB_ASSIGN(const ExpressionPointer value, bind_default_expression(session_binding, expression, column));
   SIDEDB_TRY(get_authorization(context.get_session()).check_requirements(plan.privilege_requirements));
   SIDEDB_ASSIGN(const std::string text, format_expression(expression));
@@ -167,20 +167,24 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
       const auto stored_value,
       bind_column_default(stored_binding, {.name = column.name, .type = column.type, .default_value = result}));
   SIDEDB_TRY(check_independent_of_time_zone(*value, *stored_value));
-  // A regclass literal keeps its relation through renames. The table that is being created has no OID yet.
-  const auto replace_name_by_oid = [&](std::string_view name) -> Result<std::string> {
-    const Result<uint32_t> oid = resolve_object_name(SystemCatalog(context.get_session()), TypeId::kRegclass, name);
-    return oid ? std::to_string(*oid) : std::string(name);
-  };
-  SIDEDB_ASSIGN(result.expression, map_regclass_names(result.expression, replace_name_by_oid));
   return result;
+}
+
+Status resolve_default_objects(const DdlContext& context, ObjectId table, ColumnId column) {
+  const std::shared_ptr<const Table> definition = context.get_table(table);
+  const ColumnDefault& default_value = definition->get_column(column).default_value;
+  if (default_value.kind != DefaultKind::kExpression) return Ok{};
+  SIDEDB_ASSIGN(const std::string text,
+                replace_names_by_oids(context.get_session(), *definition, default_value.expression));
+  if (text == default_value.expression) return Ok{};
+  return context.edit_column(table, column, [&](Column& edited) { edited.default_value.expression = text; });
 }
 
 Result<ColumnDefault> rebuild_column_default(const DdlContext& context, const Column& column,
                                              const ParseNode& expression) {
   const CatalogPointer catalog = context.get_catalog();
   Plan plan;
-  BindContext binding(*catalog, {}, plan);
+  BindContext binding(*catalog, {.definition_kind = DefinitionKind::kStored}, plan);
   SIDEDB_ASSIGN(const ExpressionPointer value, bind_default_expression(binding, expression, column));
   ColumnDefault result;
   SIDEDB_ASSIGN(result.expression, format_expression(expression));

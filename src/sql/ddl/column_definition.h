@@ -25,6 +25,9 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
 // The same for the expression of a stored default, whose meaning does not depend on the session or its role.
 Result<ColumnDefault> rebuild_column_default(const DdlContext& context, const Column& column,
                                              const ParseNode& expression);
+// Follows build_column_default() once the default is in the catalog, because it may name its own table. See
+// sql/system/object_literals.h.
+Status resolve_default_objects(const DdlContext& context, ObjectId table, ColumnId column);
 bool does_default_use_sequence(const Catalog& catalog, const Column& column, SequenceId sequence);
 
 // The catalog's expressions are bound in UTC. Fails if that changes the meaning of one that was bound in the session's

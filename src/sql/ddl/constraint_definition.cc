@@ -7,6 +7,7 @@
 #include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
 #include "sql/parser/expression_text.h"
+#include "sql/system/object_literals.h"
 
 namespace sidedb {
 namespace {
@@ -83,7 +84,7 @@ Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
   const std::shared_ptr<const Table> definition = context.get_table(table);
   RowExpressions expressions(definition);
   SIDEDB_ASSIGN(const auto condition,
-                expressions.bind_check(*catalog, *node.raw_expr, context.get_bind_options().time_zone));
+                expressions.bind_check(*catalog, *node.raw_expr, context.get_bind_options(DefinitionKind::kNew)));
   if (!expressions.get_plan().sequences.empty()) return make_unsupported_error("a sequence function in CHECK");
   CheckConstraint check{.name = std::string(declaration.name),
                         .is_validated = node.skip_validation == 0,
@@ -92,6 +93,7 @@ Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
   SIDEDB_ASSIGN(check.expression, map_column_names(text, [](std::string_view name) { return std::string(name); }));
   SIDEDB_ASSIGN(const auto stored_condition, RowExpressions(definition).bind_check(*catalog, check));
   SIDEDB_TRY(check_independent_of_time_zone(*condition, *stored_condition));
+  SIDEDB_ASSIGN(check.expression, replace_names_by_oids(context.get_session(), *definition, check.expression));
   for (const ColumnSlot& slot : expressions.get_reference().column_slots)
     check.columns.push_back(definition->columns[slot.column_index].id);
   if (check.name.empty()) {

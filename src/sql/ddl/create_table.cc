@@ -68,6 +68,7 @@ class TableCreator {
     SIDEDB_CO_TRY(context_.change_catalog(PutTable{table_}));
     for (const auto& [column, identity] : sequence_columns_)
       SIDEDB_CO_TRY(add_column_sequence(context_, id_, column, identity));
+    for (const Column& column : table_.columns) SIDEDB_CO_TRY(resolve_default_objects(context_, id_, column.id));
     for (const ConstraintDeclaration& constraint : constraints_) {
       if (!constraint.is_primary_key()) SIDEDB_CO_TRY(co_await add_constraint(context_, id_, constraint));
     }

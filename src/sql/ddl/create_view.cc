@@ -63,7 +63,7 @@ Status add_regclass_relations(const DdlContext& context, const Plan& plan, View&
 Status bind_definition(const DdlContext& context, const PgQuery__ViewStmt& statement, View& view) {
   const CatalogPointer catalog = context.get_catalog();
   Plan plan;
-  BindContext binding(*catalog, context.get_bind_options(), plan);
+  BindContext binding(*catalog, context.get_bind_options(DefinitionKind::kNew), plan);
   SIDEDB_TRY(binding.add_explicit_collation("C"));  // the view's columns cannot have another one
   std::vector<RelationUse> uses;
   SIDEDB_ASSIGN(const QueryBlockPointer query,

@@ -31,8 +31,10 @@ Error make_missing_schema_error(std::string_view name) {
 
 const SearchPath& DdlContext::get_search_path() const { return session_.connection.get_settings().get_search_path(); }
 
-BindOptions DdlContext::get_bind_options() const {
-  return {.time_zone = session_.connection.get_settings().get_time_zone(), .search_path = &get_search_path()};
+BindOptions DdlContext::get_bind_options(DefinitionKind kind) const {
+  return {.time_zone = session_.connection.get_settings().get_time_zone(),
+          .search_path = &get_search_path(),
+          .definition_kind = kind};
 }
 
 std::string DdlContext::get_time_zone_name() const { return std::string(session_.get_setting("TimeZone")->value); }

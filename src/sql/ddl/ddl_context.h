@@ -17,7 +17,7 @@ class DdlContext {
   SessionState& get_session() const { return session_; }
   CatalogPointer get_catalog() const { return session_.engine.get_catalog(); }
   const SearchPath& get_search_path() const;
-  BindOptions get_bind_options() const;
+  BindOptions get_bind_options(DefinitionKind kind = DefinitionKind::kNone) const;
   // For load_time_zone() on another node.
   std::string get_time_zone_name() const;
   bool is_in_block() const { return is_in_block_; }

@@ -6,6 +6,7 @@
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
+#include "sql/system/object_literals.h"
 
 namespace sidedb {
 namespace {
@@ -50,6 +51,8 @@ Task<Status> ObjectDropper::drop_relation(ObjectId id) {
     SIDEDB_CO_TRY(context_.change_catalog(DropView{id}));
   }
   SIDEDB_CO_TRY(co_await drop_dependent_views(id, {}, description));
+  SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(id), description));
+  SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(id, OidKind::kRowType), description));
   if (relation.table) co_return co_await drop_table(relation.table, description);
   if (relation.view) co_return Ok{};
   SIDEDB_CO_TRY(co_await drop_dependent_defaults(*relation.sequence, description));
@@ -61,6 +64,10 @@ Task<Status> ObjectDropper::drop_table(std::shared_ptr<const Table> table, std::
   const auto is_any = [](const ForeignKey&) { return true; };
   SIDEDB_CO_TRY(co_await drop_foreign_keys(table->get_object_id(), is_any));
   SIDEDB_CO_TRY(co_await drop_referencing_keys(table->get_object_id(), is_any, description));
+  std::vector index_oids{compute_oid(table->get_object_id(), OidKind::kPrimaryKeyIndex)};
+  for (const Index& index : table->indexes) index_oids.push_back(compute_oid(index.get_object_id()));
+  for (const uint32_t oid : index_oids)
+    SIDEDB_CO_TRY(co_await drop_dependent_expressions(oid, std::string(description)));
   for (const Sequence& sequence : list_owned_sequences(*context_.get_catalog(), *table)) {
     SIDEDB_CO_TRY(co_await drop_relation(sequence.get_object_id()));
   }
@@ -79,10 +86,38 @@ Task<Status> ObjectDropper::drop_dependent_defaults(Sequence sequence, std::stri
                              "cannot drop {} because column {} of table {} requires it", description, column.name,
                              table->name);
       }
-      SIDEDB_CO_TRY(require_cascade(description,
-                                    fmt::format("default value for column {} of table {}", column.name, table->name)));
+      SIDEDB_CO_TRY(co_await drop_default(*table, column, description));
+    }
+  }
+  co_return Ok{};
+}
+
+Task<Status> ObjectDropper::drop_default(const Table& table, const Column& column, std::string_view description) {
+  SIDEDB_CO_TRY(
+      require_cascade(description, fmt::format("default value for column {} of table {}", column.name, table.name)));
+  SIDEDB_CO_TRY(co_await context_.lock_table(table.get_object_id()));
+  co_return context_.edit_column(table.get_object_id(), column.id, [](Column& edited) { edited.default_value = {}; });
+}
+
+Task<Status> ObjectDropper::drop_dependent_expressions(uint32_t oid, std::string description) {
+  const CatalogPointer catalog = context_.get_catalog();
+  if (!possible_oids_) {
+    possible_oids_.emplace();
+    for (const auto& [map, table] : catalog->tables) add_possible_oids(*table, *possible_oids_);
+  }
+  if (!possible_oids_->contains(oid)) co_return Ok{};
+  for (const auto& [map, table] : catalog->tables) {
+    const ObjectId id = table->get_object_id();
+    if (table->is_staging || targets_.contains(id)) continue;
+    for (const Column& column : table->columns) {
+      if (has_object_literal(*catalog, *table, column.default_value.expression, oid))
+        SIDEDB_CO_TRY(co_await drop_default(*table, column, description));
+    }
+    for (const CheckConstraint& check : table->checks) {
+      if (!has_object_literal(*catalog, *table, check.expression, oid)) continue;
+      SIDEDB_CO_TRY(require_cascade(description, fmt::format("constraint {} on table {}", check.name, table->name)));
       SIDEDB_CO_TRY(co_await context_.lock_table(id));
-      SIDEDB_CO_TRY(context_.edit_column(id, column.id, [](Column& edited) { edited.default_value = {}; }));
+      SIDEDB_CO_TRY(co_await drop_constraint(id, check.name));
     }
   }
   co_return Ok{};
@@ -133,6 +168,7 @@ Task<Status> ObjectDropper::drop_index_dependents(ObjectId table, ObjectId index
   const auto is_dependent = [&](const ForeignKey& key) { return key.referenced_index == index; };
   const std::shared_ptr<const Table> definition = context_.get_table(table);
   const std::string description = "index " + std::ranges::find(definition->indexes, index, &Index::get_object_id)->name;
+  SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(index), description));
   co_return co_await drop_referencing_keys(table, is_dependent, description);
 }
 
@@ -146,6 +182,7 @@ Task<Status> ObjectDropper::drop_primary_key(ObjectId table) {
   const auto is_dependent = [](const ForeignKey& key) { return !key.referenced_index; };
   const std::string description = "index " + context_.get_table(table)->primary_key_name;
   SIDEDB_CO_TRY(co_await drop_referencing_keys(table, is_dependent, description));
+  SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(table, OidKind::kPrimaryKeyIndex), description));
   Table definition = *context_.get_table(table);
   definition.primary_key.clear();
   definition.primary_key_name = definition.primary_key_comment = definition.primary_key_index_comment = "";
@@ -181,6 +218,12 @@ Task<Status> ObjectDropper::drop_column(ObjectId table, ColumnId column) {
   const auto has_column = [&](const std::vector<ColumnId>& columns) { return std::ranges::count(columns, column) > 0; };
   const auto constrains_column = [&](const auto& constraint) { return has_column(constraint.columns); };
   const auto references_column = [&](const ForeignKey& key) { return has_column(key.referenced_columns); };
+  // First, because these may name an index that is dropped with the column.
+  SIDEDB_CO_TRY(context_.edit_table(table, [&](Table& edited) {
+    std::erase_if(edited.checks, constrains_column);
+    ColumnDefault& default_value = edited.columns[edited.get_column_index(column)].default_value;
+    if (default_value.kind == DefaultKind::kExpression) default_value = {};
+  }));
   SIDEDB_CO_TRY(co_await drop_dependent_views(table, column, description));
   SIDEDB_CO_TRY(co_await drop_foreign_keys(table, constrains_column));
   SIDEDB_CO_TRY(co_await drop_referencing_keys(table, references_column, description));
@@ -189,7 +232,6 @@ Task<Status> ObjectDropper::drop_column(ObjectId table, ColumnId column) {
   }
   if (has_column(list_key_columns(definition->primary_key))) SIDEDB_CO_TRY(co_await drop_primary_key(table));
   SIDEDB_CO_TRY(context_.edit_table(table, [&](Table& edited) {
-    std::erase_if(edited.checks, constrains_column);
     std::erase_if(edited.columns, [&](const Column& candidate) { return candidate.id == column; });
   }));
   for (const Sequence& sequence : list_owned_sequences(*context_.get_catalog(), *context_.get_table(table), column)) {

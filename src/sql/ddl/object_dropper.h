@@ -21,6 +21,8 @@ class ObjectDropper {
   // The table has the constraint.
   Task<Status> drop_constraint(ObjectId table, std::string name);
   Task<Status> drop_column(ObjectId table, ColumnId column);
+  // The defaults and CHECK constraints that have a literal with the OID of the object that description names.
+  Task<Status> drop_dependent_expressions(uint32_t oid, std::string description);
   // Fails without CASCADE. Both are descriptions such as "table orders".
   Status require_cascade(std::string_view dropped, std::string_view dependent) const;
 
@@ -30,6 +32,7 @@ class ObjectDropper {
   Task<Status> drop_relation(ObjectId id);
   Task<Status> drop_table(std::shared_ptr<const Table> table, std::string_view description);
   Task<Status> drop_dependent_defaults(Sequence sequence, std::string_view description);
+  Task<Status> drop_default(const Table& table, const Column& column, std::string_view description);
   // Those that read relation, or only its column if that is set.
   Task<Status> drop_dependent_views(ObjectId relation, ColumnId column, std::string_view description);
   Task<Status> drop_referencing_keys(ObjectId parent, ForeignKeyFilter is_dependent, std::string_view description);
@@ -38,7 +41,8 @@ class ObjectDropper {
 
   DdlContext& context_;
   bool is_cascade_;
-  std::set<ObjectId> targets_;  // the relations that are dropped in any case
+  std::set<ObjectId> targets_;                       // the relations that are dropped in any case
+  std::optional<std::set<uint32_t>> possible_oids_;  // add_possible_oids() of all tables, computed on first use
 };
 
 // The views that read relation, or only its column if that is set.

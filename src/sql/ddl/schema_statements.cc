@@ -6,6 +6,7 @@
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/parser/expression_text.h"
+#include "sql/system/system_catalog.h"
 
 namespace sidedb {
 namespace {
@@ -85,6 +86,8 @@ Task<Status> drop_schemas(DdlContext& context, const PgQuery__DropStmt& statemen
   ObjectDropper dropper(context, statement.behavior);
   const CatalogPointer catalog = context.get_catalog();
   std::set<ObjectId> relations;
+  const SystemCatalog objects(context.get_session());
+  std::map<uint32_t, std::string> names_by_oid;
   for (const ParseNode* object : SIDEDB_NODE_LIST(statement, objects)) {
     const std::string name(get_string(*object));
     if (catalog->find_schema(name) == nullptr) {
@@ -99,9 +102,13 @@ Task<Status> drop_schemas(DdlContext& context, const PgQuery__DropStmt& statemen
       if (relation.table) SIDEDB_CO_TRY(co_await context.lock_table(id));
       relations.insert(id);
     }
+    names_by_oid[objects.find_schema(name)->oid] = name;
     SIDEDB_CO_TRY(context.change_catalog(DropSchema{name}));
   }
-  co_return co_await dropper.drop_relations(std::move(relations));
+  SIDEDB_CO_TRY(co_await dropper.drop_relations(std::move(relations)));
+  for (const auto& [oid, name] : names_by_oid)
+    SIDEDB_CO_TRY(co_await dropper.drop_dependent_expressions(oid, "schema " + name));
+  co_return Ok{};
 }
 
 Task<Status> rename_schema(DdlContext& context, std::string old_name, std::string new_name) {

@@ -230,15 +230,8 @@ Result<std::string> map_sequence_names(std::string_view text, NameMapper map_nam
   });
 }
 
-Result<std::string> map_regclass_names(std::string_view text, NameMapper map_name) {
-  SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
-  std::vector<PgQuery__String*> literals;
-  visit_nodes(parsed.get_node(), [&](const ParseNode& node) {
-    if (PgQuery__String* const literal = find_regclass_literal(node)) literals.push_back(literal);
-    if (PgQuery__String* const literal = find_sequence_literal(node)) std::erase(literals, literal);
-  });
-  for (PgQuery__String* literal : literals) SIDEDB_TRY(map_string(*literal, map_name));
-  return format_expression(parsed.get_node());
+Status map_string_literal(const ParseNode& literal, NameMapper map_name) {
+  return map_string(*find_string_literal(literal), map_name);
 }
 
 }  // namespace sidedb

@@ -30,7 +30,7 @@ using NameMapper = absl::FunctionRef<Result<std::string>(std::string_view name)>
 Result<std::string> map_column_names(std::string_view text, NameMapper map_name);
 // Replaces each literal that names the sequence of a call such as nextval('s').
 Result<std::string> map_sequence_names(std::string_view text, NameMapper map_name);
-// Replaces each other literal that is cast to regclass.
-Result<std::string> map_regclass_names(std::string_view text, NameMapper map_name);
+// Replaces the value of a string literal, in a tree that nothing else refers to.
+Status map_string_literal(const ParseNode& literal, NameMapper map_name);
 
 }  // namespace sidedb

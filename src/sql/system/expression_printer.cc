@@ -8,6 +8,7 @@
 #include "sql/constraints/stored_expressions.h"
 #include "sql/parser/expression_text.h"
 #include "sql/parser/quoting.h"
+#include "sql/system/object_literals.h"
 #include "sql/system/object_lookup.h"
 #include "types/object_reference.h"
 
@@ -289,8 +290,9 @@ class ExpressionPrinter {
   bool is_pretty_;
 };
 
-std::string print_stored_expression(const SystemCatalog& catalog, const Table& table, const std::string& text,
+std::string print_stored_expression(const SystemCatalog& catalog, const Table& table, const std::string& stored_text,
                                     SqlType type, bool is_pretty) {
+  const std::string text = replace_oids_by_names(catalog, table, stored_text);
   Result<std::string> result = ExpressionPrinter(catalog, table, is_pretty).print_expression(text, type);
   if (result) return *std::move(result);
   return is_pretty ? text : fmt::format("({})", text);
@@ -304,7 +306,9 @@ std::string print_check(const SystemCatalog& catalog, const Table& table, const 
 }
 
 Result<std::string> normalize_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check) {
-  return ExpressionPrinter(catalog, table, /*is_pretty=*/false).print_expression(check.expression, {kBoolean});
+  SIDEDB_ASSIGN(const std::string text,
+                ExpressionPrinter(catalog, table, /*is_pretty=*/false).print_expression(check.expression, {kBoolean}));
+  return replace_names_by_oids(catalog.get_session(), table, text);
 }
 
 std::string print_default(const SystemCatalog& catalog, const Table& table, const Column& column, bool is_pretty) {

@@ -225,8 +225,14 @@ TEST_F(SqlSessionTest, ViewsOfAnEarlierReleaseRunOrFailAlone) {
   };
   store_definition(R"(SELECT 'a' COLLATE "POSIX" AS x WHERE 'a' < 'b' COLLATE "C")");
   EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("a"));
+  store_definition("SELECT concat('1.5 weeks0'::interval, '{1hr30min, 1.5 s 3 ms ago}'::interval[]) AS x");
+  EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("10 days 12:00:00{01:30:00,-00:00:01.503}"));
+  store_definition("SELECT concat_ws(' ', 'Jan. 31, 2024'::date, '10:00 Europe/Berlin'::time) AS x");
+  EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("2024-01-31 10:00:00"));
+  store_definition("SELECT json_build_object(ROW(1), 2)::text AS x");
+  EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre(R"({"{\"f1\":1}" : 2})"));
 
-  for (const char* definition : {"SELECT '1.5 weeks0'::interval::text AS x", "SELECT '=r/sidedb'::aclitem::text AS x",
+  for (const char* definition : {"SELECT '=r/sidedb'::aclitem::text AS x",
                                  R"(SELECT s."?column?"::text AS x FROM (SELECT (SELECT 1::int)) s)"}) {
     store_definition(definition);
     EXPECT_TRUE(run_synchronously(loop_, [&] {

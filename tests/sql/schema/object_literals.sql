@@ -1,0 +1,45 @@
+-- A regclass, regtype or regnamespace literal follows renames, and keeps its object from being dropped.
+CREATE SCHEMA object_literals; CREATE SCHEMA named_schema
+SET search_path = object_literals
+CREATE TABLE a (k int PRIMARY KEY, v int); CREATE INDEX a_index ON a (v); CREATE VIEW a_view AS SELECT 1; CREATE SEQUENCE a_sequence
+CREATE TABLE in_array (); CREATE TABLE untyped (); CREATE TABLE checked (); CREATE TABLE typed (); CREATE TABLE viewed ()
+CREATE TABLE missing_name (x text DEFAULT 'missing'::regclass::text) -- error 42P01
+CREATE TABLE missing_name (x text CHECK (x <> 'missing'::regclass::text)) -- error 42P01
+CREATE TABLE t (own text DEFAULT 't'::regclass::text, key text DEFAULT 'a_pkey'::regclass::text, i text DEFAULT 'a_index'::regclass::text, v text DEFAULT 'a_view'::regclass::text, x varchar(20) CHECK (x <> 'checked'::regclass::text))
+ALTER TABLE t ADD s text DEFAULT 'a_sequence'::regclass::text, ADD list text DEFAULT '{in_array,NULL,pg_class}'::regclass[]::text, ADD u text
+ALTER TABLE t ALTER u SET DEFAULT coalesce(NULL::regclass, 'untyped')::text
+ALTER TABLE t ADD r text DEFAULT 'typed'::regtype::text, ADD n text DEFAULT 'named_schema'::regnamespace::text, ADD b text DEFAULT 'int4'::regtype::text
+CREATE VIEW names AS SELECT 'viewed'::regclass::text
+ALTER TABLE t RENAME TO t2; ALTER TABLE in_array RENAME TO "in array"; ALTER TABLE untyped RENAME TO untyped2; ALTER TABLE checked RENAME TO checked2
+ALTER TABLE typed RENAME TO typed2; ALTER SCHEMA named_schema RENAME TO named_schema2; ALTER INDEX a_index RENAME TO a_index2; TRUNCATE a
+INSERT INTO t2 DEFAULT VALUES RETURNING *
+INSERT INTO t2 (x) VALUES ('checked')
+INSERT INTO t2 (x) VALUES ('checked2') -- error 23514
+ALTER TABLE t2 ALTER x TYPE text, ALTER v TYPE varchar(30)
+SELECT pg_get_constraintdef(oid) LIKE '%''checked2''::regclass%' FROM pg_constraint WHERE conrelid = 't2'::regclass
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 't2'::regclass AND adnum <> 8 ORDER BY adnum
+DROP TABLE a -- error 2BP01
+DROP INDEX a_index2 -- error 2BP01
+DROP INDEX CONCURRENTLY a_index2 -- error 2BP01
+ALTER TABLE a DROP v -- error 2BP01
+ALTER TABLE a DROP CONSTRAINT a_pkey -- error 2BP01
+DROP VIEW a_view -- error 2BP01
+DROP SEQUENCE a_sequence -- error 2BP01
+DROP TABLE "in array"; ALTER TABLE t2 DROP list
+DROP TABLE untyped2 -- error 2BP01
+DROP TABLE checked2 -- error 2BP01
+DROP TABLE typed2 -- error 2BP01
+DROP TABLE viewed -- error 2BP01
+DROP SCHEMA named_schema2 -- error 2BP01
+CREATE TABLE copied (LIKE t2 INCLUDING ALL)
+DROP TABLE t2 -- error 2BP01
+BEGIN; DROP TABLE a, t2, copied, checked2; ROLLBACK
+DROP TABLE a, untyped2, checked2, typed2, viewed CASCADE
+DROP VIEW a_view CASCADE; DROP SEQUENCE a_sequence CASCADE; DROP SCHEMA named_schema2 CASCADE
+INSERT INTO copied (x) VALUES ('checked2') RETURNING *
+
+-- A column's own default and checks are dropped with it.
+CREATE TABLE own_index (x text UNIQUE, y int)
+ALTER TABLE own_index ALTER x SET DEFAULT 'own_index_x_key'::regclass::text, ADD CHECK (x <> 'own_index_x_key'::regclass::text)
+ALTER TABLE own_index DROP x
+DROP SCHEMA object_literals CASCADE
