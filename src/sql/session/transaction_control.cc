@@ -85,12 +85,12 @@ Task<Result<std::string_view>> TransactionControl::execute_statement(const PgQue
   } else {
     roll_back_transaction();
   }
+  portals_.close_transaction_portals();
   if (statement.chain != 0) begin_chained_block();
   co_return commits ? "COMMIT" : "ROLLBACK";
 }
 
 void TransactionControl::begin_chained_block() {
-  portals_.close_transaction_portals();
   const TransactionOptions options = get_options();
   begin_implicit_transaction();
   SIDEDB_CHECK(apply_options(options));
