@@ -10,6 +10,9 @@ them. Locking checks privileges as reading does.
 
 **Test.** `tests/sql/test_privileges.py` and `tests/sql/access/roles.sql`.
 
-**Left.** Of the statements in 17 RC1's files, 9 on the primary instead of 65, and 16 scans instead of 46. On the primary,
-five pass the comparison's timeout of 5 s and two the key size limit. One names a dropped column by its internal name, and
-one evaluates the `WHERE` of a query with only a constant `HAVING`.
+**Later.** `has_column_privilege` returns NULL for the internal name of a dropped column (`tests/sql/schema_changes.sql`), and a
+query with only a constant `HAVING` [reads no rows](bug-unneeded-value-errors.md).
+
+**Left.** Of the statements in 17.10's files, 7 on the primary instead of 65. Two pass the documented key size limit, which
+PostgreSQL meets by compressing the key. Five joins examine or return hundreds of thousands to 100 million rows, and pass the
+comparison's own timeout of 5 s.

@@ -108,3 +108,7 @@ SELECT nextval('tickets'); -- error 42P01
 CREATE SEQUENCE tickets;
 SELECT nextval('tickets');
 DROP SEQUENCE IF EXISTS missing;
+
+CREATE TABLE narrowed_rows (a int, b int); ALTER TABLE narrowed_rows DROP b
+SELECT has_column_privilege('narrowed_rows', '........pg.dropped.2........', 'SELECT')
+SELECT has_column_privilege('narrowed_rows', '........pg.dropped.1........', 'SELECT') -- error 42703

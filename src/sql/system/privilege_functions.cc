@@ -36,13 +36,19 @@ Result<EffectiveRoles> read_role_argument(const FunctionCall& call, const Access
   return get_effective_roles(access, role);
 }
 
-// Returns false if the relation has no column with the number in the argument. An unknown name is an error.
+// Returns false if the relation has no column with the number in the argument, or has dropped the named one. An unknown
+// name is an error.
 Result<bool> has_column(const RelationEntry& relation, const FunctionCall& call, size_t argument_index) {
   const std::vector<Column> columns = relation.list_columns();
   if (call.get_argument_type(argument_index) == kSmallint) {
     return std::ranges::count(columns, ColumnId(call.get_integer(argument_index)), &Column::id) > 0;
   }
   if (std::ranges::count(columns, call.get_string(argument_index), &Column::name) > 0) return true;
+  for (ColumnId id(1); relation.is_user_table() && id <= relation.table->last_column_id; ++id.value) {
+    if (std::ranges::count(columns, id, &Column::id) == 0 &&
+        format_dropped_column_name(id.value) == call.get_string(argument_index))
+      return false;
+  }
   return make_error(ErrorCode::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
                     call.get_string(argument_index), relation.name);
 }

@@ -93,8 +93,8 @@ void generate_attributes(const SystemCatalog& /*catalog*/, const RelationEntry& 
       ++column;
       continue;
     }
-    add_row({relation.oid, fmt::format("........pg.dropped.{}........", number), 0, -1, number, -1, 0, false, 'i', 'x',
-             '\0', false, false, '\0', true, 0, nullptr});
+    add_row({relation.oid, format_dropped_column_name(number), 0, -1, number, -1, 0, false, 'i', 'x', '\0', false,
+             false, '\0', true, 0, nullptr});
   }
 }
 

@@ -136,4 +136,9 @@ class SystemCatalog {
 // Created on first use, so all parts of a statement see one catalog. context has a session.
 const SystemCatalog& get_system_catalog(ExecutionContext& context);
 
+// The name that pg_attribute shows.
+inline std::string format_dropped_column_name(int64_t column_number) {
+  return fmt::format("........pg.dropped.{}........", column_number);
+}
+
 }  // namespace sidedb
