@@ -11,3 +11,7 @@ only inside an `InterruptiblePrinting`, whose owner discards the output: an expr
 the encoder of a row.
 
 Test: `test_statement_timeout_ends_the_conversion_of_long_numbers`.
+
+A search for other such loops found `ANY`, `ALL`, the array searches and `format`, each of whose steps may read all of a long
+operand. `LIKE ANY` was still running after four minutes. They now check between steps
+(`test_statement_timeout_ends_a_call_with_quadratic_cost`). The sort key of one array of long numbers is still built whole.

@@ -109,16 +109,16 @@ def test_statement_timeout_ends_the_encoding_of_a_row_with_long_numbers(long_num
 @pytest.mark.parametrize(
     "call",
     [
-        "repeat('a', 1000000) LIKE ANY (array_fill('%b%'::text, '{10000}'))",
-        "1e-16000 = ANY (array_fill(1.0, '{100000}'))",
-        "array_position(array_fill(1.0, '{10000}'), 1e30000)",
-        "array_fill(1.0, '{10000}') @> ARRAY[1e30000]",
-        "format(repeat('%2$*1$s', 5000), repeat(' ', 4000000) || '0', '')",
+        "repeat('a', 1000000) LIKE ANY (array_fill('%b%'::text, ARRAY[n]))",
+        "1e-16000 = ANY (array_fill(1.0, ARRAY[10 * n]))",
+        "array_position(array_fill(1.0, ARRAY[n]), 1e30000)",
+        "array_fill(1.0, ARRAY[n]) @> ARRAY[1e30000]",
+        "format(repeat('%2$*1$s', n), repeat(' ', 4000000) || '0', '')",
     ],
 )
 def test_statement_timeout_ends_a_call_with_quadratic_cost(long_numbers_connection, call):
     with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
-        long_numbers_connection.execute(f"SELECT {call}")
+        long_numbers_connection.execute(f"SELECT {call} FROM generate_series(5000, 5000) n")
 
 
 def test_set_config_changes_a_timeout_while_the_loop_checks_it(single_loop_cluster):
