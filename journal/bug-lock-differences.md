@@ -16,4 +16,7 @@ repeats if a row has left its key. This costs one more read for each stale index
 their own table found rows that PostgreSQL skips as already changed. Such a statement now writes each row before it
 tests the next, and its scans read the original rows.
 
+A statement that had waited for a row kept the lock on its key after the row was deleted or moved, which blocked an `INSERT`
+of that key. It now releases that lock.
+
 **Tests.** `tests/sql/test_session_schedules.py`.

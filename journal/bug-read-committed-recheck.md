@@ -16,3 +16,7 @@ would merge into the query, on the table rows that they had joined.
 **`NOT EXISTS`** was evaluated again for the new version, whereas PostgreSQL's anti join sees only the rows that it had
 joined, which are none. The planner now marks the conditions that PostgreSQL would turn into such a join, and the recheck
 omits them. Test: `test_anti_join_keeps_its_result_after_a_lock_wait`.
+
+**`EXISTS` and `IN`** that do not run as joins here accepted the new version if any row matched it, whereas PostgreSQL's semi
+join tries only the row that had matched. A model found this while testing the previous fix. The recheck now runs a copy of
+the subquery that requires one row to match both versions. Test: `test_semi_join_is_rechecked_with_the_row_that_matched`.

@@ -147,6 +147,33 @@ def test_anti_join_keeps_its_result_after_a_lock_wait(sessions, executor, clause
     assert [row[0] for row in pending.result()] == expected_ids
 
 
+@pytest.mark.parametrize(
+    ("condition", "expected_row_count"),
+    [
+        ("EXISTS (SELECT FROM parents WHERE size * 10 = value AND code >= cells.id)", 0),
+        ("EXISTS (SELECT FROM parents WHERE size < value AND code = cells.id)", 1),
+        ("value IN (SELECT size * 10 FROM parents WHERE code >= cells.id)", 0),
+        ("value IN (SELECT n FROM unnest(ARRAY[id * 10, 20]) n)", 0),
+        ("id IN (SELECT max(size) FROM parents WHERE code * 10 = value)", 1),
+        ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) computed WHERE n = value)", 0),
+    ],
+)
+def test_semi_join_is_rechecked_with_the_row_that_matched(sessions, condition, expected_row_count):
+    writer, reader, _ = sessions
+    reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT id FROM cells WHERE id = 1 AND {condition} FOR UPDATE")
+    writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
+    assert reader.execute("FETCH c").rowcount == expected_row_count
+
+
+def test_wait_for_a_deleted_row_leaves_no_lock_on_its_key(sessions, executor):
+    deleter, waiter, inserter = sessions
+    deleter.execute("BEGIN; DELETE FROM cells WHERE id = 1")
+    pending = start_waiting_statement(executor, waiter, "BEGIN; UPDATE cells SET value = 0 WHERE id = 1")
+    deleter.execute("COMMIT")
+    pending.result()
+    assert run_simple_query(inserter, f"{SHORT_TIMEOUT} INSERT INTO cells VALUES (1, 1)").sqlstate is None
+
+
 def test_validation_finds_orphan_that_changes_its_key(sessions, executor):
     validator, mover, _ = sessions
     validator.execute("""ALTER TABLE children DROP CONSTRAINT children_parent_fkey;

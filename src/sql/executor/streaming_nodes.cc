@@ -130,6 +130,7 @@ class LockNode : public PlanNode {
     // As in PostgreSQL, a row that the statement itself has written is skipped.
     if (context.original_rows != nullptr && context.original_rows->find_row(map, current.key) != nullptr)
       co_return Flow::kContinue;
+    const size_t initial_lock_count = engine.get_row_lock_count();
     std::string_view key = current.key;
     RowRelocation last_relocation;
     RowPointer newest;
@@ -139,6 +140,7 @@ class LockNode : public PlanNode {
     for (bool is_locked = false;;) {
       SIDEDB_CO_ASSIGN(auto relocation, engine.find_relocation(map, key, last_relocation.commit_lsn));
       if (relocation) {
+        engine.release_row_locks_after(initial_lock_count);  // a lock on the old key would block its insertion
         if (!relocation->new_key) co_return Flow::kContinue;
         last_relocation = *std::move(relocation);
         key = *last_relocation.new_key;
@@ -159,7 +161,10 @@ class LockNode : public PlanNode {
       }
       SIDEDB_CO_ASSIGN(newest, std::move(locked_row));
     }
-    if (!newest) co_return Flow::kContinue;
+    if (!newest) {
+      engine.release_row_locks_after(initial_lock_count);
+      co_return Flow::kContinue;
+    }
     if (mode_ == RowLockMode::kKeyShare && has_transaction_snapshot(context.session->transaction.isolation_level)) {
       // The engine has returned the snapshot's row, and knows only the primary key.
       SIDEDB_CO_ASSIGN(const RowPointer latest, co_await engine.read_latest_row(map, key));

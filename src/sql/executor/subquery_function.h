@@ -17,7 +17,7 @@ struct SubqueryFunction : Function {
   std::vector<size_t> argument_slots;
   bool is_correlated = false;
   bool has_volatile_query = false;
-  bool is_anti_join = false;  // PostgreSQL would plan the NOT EXISTS that calls it as a join
+  bool is_join_in_postgres = false;  // a semi join, or an anti join under NOT; see recheck_predicate.h
   // Evaluated for each row. kAny and kAll have the comparison. A kScalar call yields the one at its Expression::index.
   ExpressionList results;
   // The query. Only an uncorrelated comparison materializes it; the others just run its input.

@@ -80,7 +80,7 @@ class Planner {
   Result<PlannedRows> plan_input(const QueryBlock& query, RowRequest request);
   Result<PlannedRows> plan_aggregation(const QueryBlock& query, ExpressionList conjuncts, const SlotSet& used_slots);
   PlanNodePointer plan_set_calls(PlanNodePointer input, const SetCallLevels& levels);
-  PlanNodePointer plan_locks(PlanNodePointer input, const QueryBlock& query, const ExpressionPointer& recheck);
+  PlanNodePointer plan_locks(PlanNodePointer input, const QueryBlock& query, ExpressionPointer recheck);
 
   // The query that source stands for, if it is planned in place.
   static const QueryBlock* find_inlined_query(const RowSource& source);
@@ -97,8 +97,11 @@ class Planner {
   RowEstimate estimate_query(const QueryBlock& query, RowRequest request);
   RowEstimate estimate_subquery(const QueryBlock& query, const ExpressionList& columns, const RowRequest& request);
 
-  // Sets SubqueryFunction::is_anti_join for the conjuncts of predicate, and of the inner joins of source.
-  void mark_anti_joins(const RowSource& source, const ExpressionPointer& predicate) const;
+  // Sets SubqueryFunction::is_join_in_postgres for the conjuncts of predicate, and of the inner joins of source.
+  void mark_joined_subqueries(const RowSource& source, const ExpressionPointer& predicate) const;
+  // Makes each such subquery in recheck accept only rows that also matched before the lock. old_values receives the
+  // projections that must run before the lock.
+  ExpressionPointer restrict_to_joined_rows(const ExpressionPointer& recheck, std::vector<Projection>& old_values);
   // Rows, and equalities between expressions of those rows and of the enclosing query.
   struct SemiJoin;
   std::optional<SemiJoin> match_subquery_semi_join(const Expression& conjunct);

@@ -171,7 +171,10 @@ PlanNodePointer Planner::plan_set_calls(PlanNodePointer input, const SetCallLeve
   return input;
 }
 
-PlanNodePointer Planner::plan_locks(PlanNodePointer input, const QueryBlock& query, const ExpressionPointer& recheck) {
+PlanNodePointer Planner::plan_locks(PlanNodePointer input, const QueryBlock& query, ExpressionPointer recheck) {
+  std::vector<Projection> old_values;
+  recheck = restrict_to_joined_rows(recheck, old_values);
+  input = make_projection_node(std::move(input), std::move(old_values));
   // A join continues with the versions that it read, not with those that the lock finds.
   if (query.source->relation_count > 1)
     input = make_restoring_node(std::move(input), make_output_layout(*query.source));

@@ -18,11 +18,10 @@ ExpressionPointer replace_null_by_false(ExpressionPointer condition) {
                           .arguments = {std::move(condition), make_boolean_constant(false)}});
 }
 
-// PostgreSQL's recheck sees only the rows that were joined with the old version, and an anti join has joined none.
 ExpressionList remove_anti_joins(ExpressionList conjuncts) {
   std::erase_if(conjuncts, [](const ExpressionPointer& conjunct) {
     const SubqueryFunction* function = find_negated_subquery(*conjunct);
-    return function != nullptr && function->is_anti_join;
+    return function != nullptr && function->is_join_in_postgres;
   });
   return conjuncts;
 }
@@ -42,13 +41,7 @@ bool has_correlated_outer_join(const RowSource& source, const SlotSet& outer_slo
 // The subquery of source, if PostgreSQL would merge it into the enclosing query. It keeps the old row of any other.
 const QueryBlock* find_simple_subquery(const RowSource& source) {
   const auto* subquery = std::get_if<SubquerySource>(&source.definition);
-  if (subquery == nullptr) return nullptr;
-  const QueryBlock& query = *subquery->query;
-  const bool is_simple = query.is_row_by_row() && query.sort_keys.empty() && !query.distinct_keys && !query.limit &&
-                         !query.offset && query.locks.empty() && query.with_queries.empty() &&
-                         !has_volatile_expression(query.targets) &&
-                         !(query.source && has_correlated_outer_join(*query.source, query.outer_slots));
-  return is_simple ? &query : nullptr;
+  return subquery != nullptr && is_mergeable_query(*subquery->query) ? subquery->query.get() : nullptr;
 }
 
 // The same for a VALUES list.
@@ -62,6 +55,12 @@ const ExpressionList* find_simple_values(const RowSource& source) {
 bool is_computed_row(const RowSource& source) {
   if (const QueryBlock* query = find_simple_subquery(source)) return !query->source || is_computed_row(*query->source);
   return find_simple_values(source) != nullptr;
+}
+
+bool is_never_merged(const RowSource& source) {
+  const auto* operation = std::get_if<SetOperationSource>(&source.definition);
+  if (operation == nullptr) return std::holds_alternative<FunctionSource>(source.definition);
+  return operation->options.set_operator != SetOperator::kUnion || !operation->options.keeps_duplicates;
 }
 
 // What an outer join above a source means for its recheck.
@@ -171,6 +170,34 @@ class RecheckBuilder {
 };
 
 }  // namespace
+
+bool is_mergeable_query(const QueryBlock& query) {
+  return query.is_row_by_row() && query.sort_keys.empty() && !query.distinct_keys && !query.limit && !query.offset &&
+         query.locks.empty() && query.with_queries.empty() && !has_volatile_expression(query.targets) &&
+         !(query.source && has_correlated_outer_join(*query.source, query.outer_slots));
+}
+
+bool is_planned_as_join(const BoundSubquery& subquery, const Expression& conjunct) {
+  const QueryBlock& query = *subquery.query;
+  if (query.is_volatile || conjunct.volatility == Volatility::kVolatile) return false;
+  // The row of any other source depends on the outer values, so the recheck computes it again.
+  const bool has_fixed_rows = query.source && query.source->outer_slots.empty() && !is_computed_row(*query.source);
+  if (subquery.function->kind == SubqueryKind::kExists) {
+    return has_fixed_rows && subquery.function->is_correlated && query.with_queries.empty() &&
+           query.aggregate_calls.empty() && !query.having_predicate && !query.has_single_group() &&
+           query.grouping_sets.empty() && query.windows.empty() && query.set_calls.empty() && !query.offset &&
+           (!query.limit || (!query.limit->reads_slots && !query.limit->is_asynchronous));
+  }
+  if (subquery.function->kind != SubqueryKind::kAny) return false;
+  bool compares_column = false;
+  for (size_t i = 0; i < conjunct.arguments.size(); ++i)
+    compares_column |= conjunct.arguments[i]->reads_slots &&
+                       reads_any_slot(subquery.function->results[0], {subquery.function->argument_slots[i]});
+  const bool keeps_source_row = has_fixed_rows || (query.source && is_never_merged(*query.source));
+  const auto is_correlated = [&](const ExpressionPointer& target) { return reads_any_slot(target, query.outer_slots); };
+  return compares_column &&
+         (!is_mergeable_query(query) || (keeps_source_row && std::ranges::none_of(query.targets, is_correlated)));
+}
 
 ExpressionPointer make_recheck_predicate(const QueryBlock& query, const ExpressionList& conjuncts,
                                          SlotSet& referenced_slots, size_t& slot_count) {

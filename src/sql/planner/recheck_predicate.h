@@ -5,6 +5,12 @@
 
 namespace sidedb {
 
+// Whether PostgreSQL would merge query, as a subquery in FROM, into the enclosing query.
+bool is_mergeable_query(const QueryBlock& query);
+// Whether PostgreSQL would turn conjunct, which calls subquery directly or as NOT EXISTS, into a join. Its recheck then
+// sees only the row that was joined with the old version, and no row at all for an anti join.
+bool is_planned_as_join(const BoundSubquery& subquery, const Expression& conjunct);
+
 // The condition that a row of query.source must still satisfy, conjuncts included. Like PostgreSQL, it keeps the joined
 // table rows, sets them to NULL where an outer join no longer matches, and computes the columns of simple LATERAL
 // subqueries again. Those subqueries get further columns for that, which are added to referenced_slots and may take new

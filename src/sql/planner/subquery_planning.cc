@@ -3,6 +3,7 @@
 
 #include "sql/planner/join_planner.h"
 #include "sql/planner/predicate_analysis.h"
+#include "sql/planner/recheck_predicate.h"
 
 namespace sidedb {
 namespace {
@@ -19,10 +20,9 @@ std::optional<std::vector<HashEquality>> match_hash_equalities(const ExpressionL
   return equalities;
 }
 
-// For the query of an EXISTS, apart from its LIMIT.
-bool can_become_join(const QueryBlock& query) {
-  return query.source && query.source->outer_slots.empty() && query.is_row_by_row() && !query.offset &&
-         !query.is_volatile && !query.execution_count_slot;
+// condition, and a copy of it that reads the slots of replacements. condition may be null.
+ExpressionPointer duplicate_condition(const ExpressionPointer& condition, std::span<const Projection> replacements) {
+  return condition ? make_conjunction({condition, inline_projections(condition, replacements)}) : nullptr;
 }
 
 }  // namespace
@@ -53,7 +53,9 @@ std::optional<Planner::SemiJoin> Planner::match_subquery_semi_join(const Express
   if (function->kind == SubqueryKind::kAny && !function->is_correlated) {
     join.source = make_row_source(SubquerySource{subquery.query}, subquery.columns);
     conditions = split_conjuncts(function->results[0]);
-  } else if (function->kind == SubqueryKind::kExists && can_become_join(query) && !query.limit) {
+  } else if (function->kind == SubqueryKind::kExists && query.source && query.source->outer_slots.empty() &&
+             query.is_row_by_row() && !query.limit && !query.offset && !query.is_volatile &&
+             !query.execution_count_slot) {
     join.source = query.source;
     for (const ExpressionPointer& condition : split_conjuncts(query.predicate)) {
       (reads_any_slot(condition, query.outer_slots) ? conditions : join.conjuncts).push_back(condition);
@@ -114,24 +116,59 @@ RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
                                     make_conjunction(std::move(conditions)), std::move(join.row_list_condition)});
 }
 
-void Planner::mark_anti_joins(const RowSource& source, const ExpressionPointer& predicate) const {
+void Planner::mark_joined_subqueries(const RowSource& source, const ExpressionPointer& predicate) const {
   for (const ExpressionPointer& conjunct : split_conjuncts(predicate)) {
     const SubqueryFunction* function = find_negated_subquery(*conjunct);
-    if (function == nullptr || function->kind != SubqueryKind::kExists) continue;
+    if (function == nullptr || function->kind != SubqueryKind::kExists) function = find_subquery_function(*conjunct);
+    if (function == nullptr) continue;
     const BoundSubquery& subquery = get_subquery(*function);
-    const QueryBlock& query = *subquery.query;
-    subquery.function->is_anti_join = can_become_join(query) && query.with_queries.empty() &&
-                                      (!query.limit || (!query.limit->reads_slots && !query.limit->is_asynchronous));
+    subquery.function->is_join_in_postgres = is_planned_as_join(subquery, *conjunct);
   }
   const auto* join = std::get_if<JoinSource>(&source.definition);
   if (join == nullptr) return;
-  mark_anti_joins(*join->left, join->kind == JoinKind::kInner ? join->condition : nullptr);
-  mark_anti_joins(*join->right, nullptr);
+  mark_joined_subqueries(*join->left, join->kind == JoinKind::kInner ? join->condition : nullptr);
+  mark_joined_subqueries(*join->right, nullptr);
+}
+
+ExpressionPointer Planner::restrict_to_joined_rows(const ExpressionPointer& recheck,
+                                                   std::vector<Projection>& old_values) {
+  return replace_subexpressions(recheck, [&](const Expression& call) -> ExpressionPointer {
+    const SubqueryFunction* original = find_subquery_function(call);
+    if (original == nullptr || !original->is_join_in_postgres) return nullptr;
+    // The copy takes the old arguments in the slots of the original, and then the new ones.
+    const auto function = std::make_shared<SubqueryFunction>(original->kind);
+    function->result_type = original->result_type;
+    function->is_correlated = original->is_correlated;
+    function->argument_slots = original->argument_slots;
+    const auto save_slot = [&](const Expression& node) -> ExpressionPointer {
+      if (node.kind != ExpressionKind::kSlot) return nullptr;
+      old_values.push_back({make_slot_reference(node.type, node.index), allocate_slot()});
+      return make_slot_reference(node.type, old_values.back().slot);
+    };
+    ExpressionList arguments;
+    std::vector<Projection> new_values;
+    for (size_t i = 0; i < call.arguments.size(); ++i) {
+      arguments.push_back(replace_subexpressions(call.arguments[i], save_slot));
+      const size_t slot = function->argument_slots.emplace_back(allocate_slot());
+      new_values.push_back({make_slot_reference(call.arguments[i]->type, slot), original->argument_slots[i]});
+    }
+    arguments.insert(arguments.end(), call.arguments.begin(), call.arguments.end());
+    BoundSubquery subquery = get_subquery(*original);
+    subquery.function = function.get();
+    subquery.query = std::make_shared<QueryBlock>(*subquery.query);
+    if (original->kind == SubqueryKind::kExists || is_mergeable_query(*subquery.query))
+      subquery.query->predicate = duplicate_condition(subquery.query->predicate, new_values);
+    if (original->kind == SubqueryKind::kAny)
+      function->results = {duplicate_condition(original->results[0], new_values)};
+    add_subquery(std::move(subquery));
+    plan_.subqueries.push_back(function);
+    return make_call(*function, std::move(arguments));
+  });
 }
 
 void Planner::convert_to_semi_joins(QueryBlock& query) {
   if (!query.source) return;
-  mark_anti_joins(*query.source, query.predicate);
+  mark_joined_subqueries(*query.source, query.predicate);
   ExpressionList conjuncts = split_conjuncts(query.predicate);
   const auto convert_conjunct = [&](const ExpressionPointer& conjunct) {
     if (query.source->relation_count == kMaximumJoinedRelations) return false;
@@ -148,7 +185,8 @@ void Planner::convert_to_semi_joins(QueryBlock& query) {
 }
 
 Status Planner::plan_subqueries() {
-  for (const auto& [function, query, columns] : subqueries_) {
+  for (size_t index = 0; index < subqueries_.size();) {  // planning a lock may add subqueries
+    const auto [function, query, columns] = subqueries_[index++];
     if (!query) continue;
     SIDEDB_ASSIGN(PlannedRows rows,
                   plan_subquery(*query, columns, {.has_limit = function->kind == SubqueryKind::kExists}));
