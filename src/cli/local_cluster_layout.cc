@@ -94,9 +94,7 @@ bool try_reserve_ports(size_t base_port, size_t port_count) {
   return true;
 }
 
-// An automatic range also avoids the ports of existing_nodes, which may be stopped.
-Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count,
-                                      std::vector<const NodeConfig*> existing_nodes) {
+Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count) {
   if (requested_port != 0) {
     SIDEDB_CO_TRY(check_ports_free(NodeConfig().host, requested_port, port_count));
     co_return requested_port;
@@ -109,15 +107,25 @@ Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count,
   const size_t first_range = get_environment().draw_random();
   for (size_t i = 0; i < range_count; ++i) {
     const size_t base_port = kFirstAutomaticPort + (first_range % range_count + i) % range_count * port_count;
-    const auto overlaps_range = [&](const NodeConfig* node) {
-      return node->port < base_port + port_count && base_port < size_t{node->port} + NodeConfig::kPortsPerNode;
-    };
-    if (std::ranges::any_of(existing_nodes, overlaps_range)) continue;
     if (check_ports_free(NodeConfig().host, base_port, port_count) && try_reserve_ports(base_port, port_count))
       co_return base_port;
   }
   co_return make_error(ErrorCode::kInsufficientResources, "found no {} consecutive free ports; pass --base-port",
                        port_count);
+}
+
+// The first free ports of one node after those of all nodes that the cluster has had.
+Task<Result<size_t>> choose_next_port(const ClusterConfig& cluster) {
+  constexpr size_t kPortCount = NodeConfig::kPortsPerNode;
+  uint16_t last_port = 0;
+  for (const NodeConfig& node : cluster.nodes) last_port = std::max(last_port, node.port);
+  for (const auto entries = cluster.members.get_entries(); const auto& [name, entry] : *entries) {
+    last_port = std::max(last_port, entry.config->port);
+  }
+  for (size_t port = last_port + kPortCount; port + kPortCount - 1 <= UINT16_MAX; port += kPortCount) {
+    if (check_ports_free(NodeConfig().host, port, kPortCount) && try_reserve_ports(port, kPortCount)) co_return port;
+  }
+  co_return make_error(ErrorCode::kInsufficientResources, "found no free ports after port {}; pass --port", last_port);
 }
 
 }  // namespace
@@ -142,7 +150,7 @@ Result<ClusterConfig> plan_local_cluster(const LocalClusterOptions& options) {
   }
 
   SIDEDB_ASSIGN(size_t port, run_synchronously(get_main_loop(), [&] {
-                  return choose_base_port(options.base_port, cluster.nodes.size() * NodeConfig::kPortsPerNode, {});
+                  return choose_base_port(options.base_port, cluster.nodes.size() * NodeConfig::kPortsPerNode);
                 }));
   for (NodeConfig& node : cluster.nodes) node.port = std::exchange(port, port + NodeConfig::kPortsPerNode);
   return cluster;
@@ -159,7 +167,7 @@ Result<NodeConfig> plan_local_node(const ClusterConfig& cluster, Role role, Node
     return node;
   }
   SIDEDB_ASSIGN(node.port, run_synchronously(get_main_loop(), [&] {
-                  return choose_base_port(port, NodeConfig::kPortsPerNode, cluster.list_nodes());
+                  return port == 0 ? choose_next_port(cluster) : choose_base_port(port, NodeConfig::kPortsPerNode);
                 }));
   return node;
 }
