@@ -94,7 +94,7 @@ run lost data or returned a wrong answer. They found one hang, one crash and one
 | Checker 5109, and 8 of 5301-5372 | A final read of 1,000 rows was never answered, also on a new connection | The server sent TLS records of 16 KiB, of which libpq may read only 8. The end of the result stayed in the client's TLS library, while the client waited on its socket. psycopg reads again after 0.1 s, which hid it | b161e0f: records of 8 KiB |
 | Checker 5150, 5158 | A deposed primary aborted instead of restarting | Linux refuses new threads during `execv()`, and a long section was detached at that moment | 3245246: the loop waits for its section, and an exception during `execv()` no longer aborts |
 | Log 500320 | The log waited for an operator after the second of two rebuilds | The first node restarted before it had caught up with what its lost disk had acknowledged, and took that for a rollback | 8f80505: an acknowledgment names its incarnation |
-| Membership 700323, 700441, 702349 | DDL failed with `40001` at `READ COMMITTED` | Its page server was removed before it committed. Release 0.1.0 has the same refusal, which the oracle does not allow | None. The error is retryable and now documented; the oracle is unchanged |
+| Membership 700323, 700441, 702349 | DDL failed with `40001` at `READ COMMITTED` | Its page server was removed before it committed. Release 0.1.0 has the same refusal, which the oracle does not allow | [Fixed later](bug-page-server-removal.md); the oracle is unchanged |
 | Directed 700034 | `SealOfLostObjects...` found no open load | The scenario's precondition: its load had been aborted | None |
 | Directed 700041 | `ShardsOfAPageServerWhoseDiskStaysFull...` saw no eviction | The primary logged one, and loads continued. The server seems to have had only joining replicas, which the test does not count | None |
 

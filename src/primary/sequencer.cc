@@ -10,6 +10,11 @@ constexpr size_t kMaximumConditionCommits = 32;
 
 bool is_large_commit(const WriteSet& writes) { return writes.estimate_memory_bytes() > uint64_t{1} << 20; }
 
+bool is_server_removal(const CatalogChange& change) {
+  const auto* put = std::get_if<PutMember>(&change);
+  return put != nullptr && put->member.role == Role::kPageServer && put->member.state == MemberState::kRemoved;
+}
+
 }  // namespace
 
 Sequencer::Sequencer(LogWriter& log) : log_(log), catalog_{log.get_initial_catalog()} {
@@ -74,11 +79,20 @@ Result<Lsn> Sequencer::append_changes(const std::vector<CatalogChange>& changes,
   return append_record({.record = record, .changes = changes, .controller_epoch = controller_epoch});
 }
 
+std::shared_ptr<const void> Sequencer::defer_server_removals() const {
+  const std::scoped_lock lock(append_mutex_);
+  return removal_guard_;
+}
+
 Result<CatalogPointer> Sequencer::apply_changes(const AppendRequest& request, Lsn lsn) const {
   const Catalog& catalog = *catalog_.catalog;
   if (request.controller_epoch && request.controller_epoch != catalog.controller_epoch) {
     return make_error(ErrorCode::kPreconditionFailed, "controller epoch {} was replaced by epoch {}",
                       request.controller_epoch, catalog.controller_epoch);
+  }
+  if (removal_guard_.use_count() > 1 && std::ranges::any_of(request.changes, is_server_removal)) {
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "a transaction that may place shards on the server is committing");
   }
   return catalog.apply(request.changes, lsn);
 }

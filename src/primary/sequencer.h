@@ -62,6 +62,9 @@ class Sequencer {
   // commits to check under the mutex, that is kPreconditionFailed.
   Result<Lsn> append_record(AppendRequest request);
   Result<Lsn> append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch = {});
+  // While the result exists, the removal of a page server fails with kPreconditionFailed, and its sender repeats it.
+  // So the servers that the caller chooses from the current catalog are still members at its append.
+  std::shared_ptr<const void> defer_server_removals() const;
 
   // Up to limit of the commits after lsn whose versions have not been dropped, oldest first.
   std::vector<WriteSetPointer> list_commits_after(Lsn lsn, size_t limit) const;
@@ -98,6 +101,7 @@ class Sequencer {
 
   alignas(64) mutable SpinningMutex append_mutex_;
   std::deque<WriteSetPointer> commits_;
+  const std::shared_ptr<const void> removal_guard_ = std::make_shared<bool>();  // copied only under append_mutex_
   std::atomic<uint64_t> small_commit_bytes_ = 0;
   std::atomic<uint64_t> large_commit_bytes_ = 0;
 

@@ -27,6 +27,8 @@ constexpr uint64_t kReservationStepBytes = uint64_t{64} << 10;
 constexpr uint64_t kRowLockBytes = sizeof(CacheEntry) + 2 * sizeof(TransactionState::LockRequest);
 // A hidden key is the term's election number followed by a counter of this width.
 constexpr int kHiddenKeyCounterBits = 40;
+// Precedes an election number that does not fit beside the counter, as after an accepted loss of commits.
+constexpr uint64_t kLongHiddenKeyPrefix = UINT64_MAX >> kHiddenKeyCounterBits;
 constexpr uint64_t kReadSetMemoryDivisor = 16;  // of memory_bytes
 // A larger transaction commits in steps, between which its loop serves others.
 constexpr uint64_t kLargeTransactionBytes = uint64_t{512} << 10;
@@ -237,6 +239,7 @@ Task<Status> Session::wait_for_log_backlog() {
 
 Status Session::append_commit_record() {
   const WriteSetPointer& writes = transaction_.writes;
+  const auto removal_guard = catalog_.has_changes() ? shared_.sequencer.defer_server_removals() : nullptr;
   std::string& record = loop_.record_buffer;
   const CatalogCommit catalog_commit = begin_commit_record(record);
   if (writes) writes->prepare_commit(record);
@@ -249,6 +252,7 @@ Status Session::append_commit_record() {
 
 Task<Status> Session::append_commit_record_in_steps() {
   const WriteSetPointer& writes = transaction_.writes;
+  const auto removal_guard = catalog_.has_changes() ? shared_.sequencer.defer_server_removals() : nullptr;
   std::string record;
   const CatalogCommit catalog_commit = begin_commit_record(record);
   PartWriter parts(shared_, loop_, owner_);
@@ -376,6 +380,7 @@ BulkDdlService* Session::get_bulk_ddl_service() {
 }
 
 Status Session::change_catalog(CatalogChange change) {
+  const auto removal_guard = shared_.sequencer.defer_server_removals();
   if (auto* put = std::get_if<PutTable>(&change)) shared_.page_servers.assign_replicas(*get_catalog(), *put);
   if (const auto* put = std::get_if<PutSequence>(&change);
       put != nullptr && put->part == SequencePart::kAllButPosition) {
@@ -440,7 +445,12 @@ std::string Session::generate_hidden_key() {
   const uint64_t count = shared_.hidden_key_count++;
   if (count >> kHiddenKeyCounterBits != 0) get_environment().restart_node("the term's hidden keys are used up");
   std::string key;
-  append_big_endian(key, get_election_number(shared_.term) << kHiddenKeyCounterBits | count);
+  if (const uint64_t election_number = get_election_number(shared_.term); election_number < kLongHiddenKeyPrefix) {
+    append_big_endian(key, election_number << kHiddenKeyCounterBits | count);
+  } else {
+    append_big_endian(key, kLongHiddenKeyPrefix << kHiddenKeyCounterBits | election_number);
+    append_big_endian(key, count);
+  }
   return key;
 }
 

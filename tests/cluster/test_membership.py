@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import threading
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -228,6 +229,26 @@ def test_ddl_commits_after_the_removal_of_a_page_server_that_it_had_chosen(creat
     assert get_replica_counts(cluster) == {"page-2": 4, "page-3": 4}
 
 
+def test_a_removal_waits_for_ddl_whose_commit_is_being_written(create_cluster):
+    # The commit is written in parts of 2 KiB, one per round trip to the log nodes.
+    cluster = create_cluster("--page-servers=3", *WORKER_OPTIONS, settings=["log_file_bytes=262144"])
+    with cluster.connect_primary(autocommit=False) as connection, ThreadPoolExecutor() as executor:
+        connection.execute("CREATE TABLE notes AS SELECT repeat('x', 1000) AS body FROM generate_series(1, 2000)")
+        commit = executor.submit(connection.commit)
+        wait_until(lambda: cluster.get_status()["commit_lsn"] > 20_000, "the first parts are in the log")
+        result = run_node_command(cluster, "remove", "page-1", check=False)
+        commit.result()
+        assert "holds replicas" in result.stderr
+
+
+def test_an_added_node_gets_the_ports_after_those_of_its_cluster(create_cluster):
+    cluster = create_cluster("--page-servers=2", *WORKER_OPTIONS)
+    run_node_command(cluster, "add", "--role", "loader")
+    *ports, added_port = (node["port"] for node in tomllib.loads(cluster.cluster_file.read_text())["node"])
+    # The clusters of other tests may use the next ones.
+    assert max(ports) < added_port < max(ports) + 500
+
+
 def test_a_page_server_without_replicas_is_removed_although_it_has_objects_of_an_open_load(create_cluster):
     cluster = start_loaded_cluster(
         create_cluster,
@@ -309,5 +330,5 @@ def test_three_replicas_in_three_zones_survive_the_loss_of_two_zones(tmp_path):
 def test_the_systemd_units_are_valid(tmp_path):
     for unit in (REPOSITORY / "deploy/systemd").iterdir():
         (tmp_path / unit.name).write_text(unit.read_text().replace("/opt/sidedb/bin/sidedb", str(SIDEDB)))
-    result = run_program("systemd-analyze", "verify", tmp_path / "sidedb@page-1.service", tmp_path / "sidedb.target")
-    assert "sidedb" not in result.stderr
+    units = [tmp_path / name for name in ("sidedb@page-1.service", "sidedb.target", "sidedb.slice")]
+    assert "sidedb" not in run_program("systemd-analyze", "verify", *units).stderr

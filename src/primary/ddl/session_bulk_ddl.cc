@@ -91,6 +91,7 @@ Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
 bool SessionBulkDdl::has_loaders() const { return shared_.bulk_ddl_client->has_loaders(); }
 
 Result<StagingTablePointer> SessionBulkDdl::create_staging_table(ObjectId table, Table definition) {
+  const auto removal_guard = shared_.sequencer.defer_server_removals();
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
   uint32_t last_id = catalog->last_staging_map.value;
   definition.is_staging = true;
