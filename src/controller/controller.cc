@@ -8,6 +8,7 @@
 #include "log_client/log_reader.h"
 #include "placement/dropped_shards.h"
 #include "placement/placement_planner.h"
+#include "protocol/controller_heartbeat.h"
 #include "protocol/placement_messages.h"
 #include "runtime/failover_channel.h"
 #include "runtime/synchronization.h"
@@ -149,6 +150,7 @@ class Controller final : public Node {
       std::vector<CatalogChange> changes = load_leases_.plan_aborts(*catalog_);
       plan_time_record(changes);
       ++round_count_;
+      send_heartbeat_if_due();
       co_await monitor_.poll_servers(catalog_->lsn);
       request_dropped_shard_copies();
       co_await propose_changes(std::move(changes), plan_shard_changes());
@@ -162,12 +164,18 @@ class Controller final : public Node {
     co_return Ok{};
   }
 
+  void send_heartbeat_if_due() {
+    if (get_monotonic_time() < next_heartbeat_time_) return;
+    next_heartbeat_time_ = get_monotonic_time() + kIdleInterval;
+    start_task(primary_.call(SendControllerHeartbeat{epoch_}, kRequestTimeout, kRequestTimeout));
+  }
+
   Task<> claim_role_if_vacant() {
     const NodeConfig* holder = cluster_.find_node(catalog_->controller);
     if (holder && holder != &config_) {
-      RpcChannel channel(holder->get_rpc_address());
-      if (co_await channel.call(GetNodeStatus{}, kRequestTimeout)) holder_last_seen_ = get_monotonic_time();
-      if (get_monotonic_time() - holder_last_seen_ < kTakeoverTimeout) co_return;
+      // The primary judges, because a holder that this node cannot reach may work, and one that it reaches may not.
+      const auto silence_ms = co_await primary_.call(SendControllerHeartbeat{}, kRequestTimeout, kRequestTimeout);
+      if (!silence_ms || Duration(*silence_ms * 1ms) < kTakeoverTimeout) co_return;
     }
     const auto claim =
         co_await primary_.call(ProposeChange{ClaimController{config_.name}}, kRequestTimeout, kRequestTimeout);
@@ -252,7 +260,7 @@ class Controller final : public Node {
   Notifier work_available_;
   CatalogPointer catalog_ = std::make_shared<Catalog>();
   Lsn epoch_;
-  TimePoint holder_last_seen_ = get_monotonic_time();
+  TimePoint next_heartbeat_time_ = TimePoint::min();
   TimePoint last_round_ = get_monotonic_time();
   LoadLeases load_leases_{config_.settings.load_lease_ms * 1ms};
   std::vector<Preparation> new_preparations_;

@@ -10,6 +10,7 @@
 #include "primary/ddl/bulk_ddl_client.h"
 #include "primary/hot_keys.h"
 #include "primary/transaction_engine.h"
+#include "protocol/controller_heartbeat.h"
 #include "runtime/rpc.h"
 #include "sql/sql_session.h"
 
@@ -50,6 +51,7 @@ class Primary final : public PrimaryNode {
     rpc_server_.add_handler<ReportBulkUsage>(
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
     rpc_server_.add_handler<ListHotKeys>([this](ListHotKeys request) { return list_hot_keys(request); });
+    rpc_server_.add_handler<SendControllerHeartbeat>([this](auto request) { return accept_heartbeat(request); });
     SIDEDB_TRY(rpc_server_.listen(config_.get_rpc_address()));
     spawn(become_primary());
     spawn(probe_page_servers());
@@ -84,6 +86,7 @@ class Primary final : public PrimaryNode {
     engine_->set_bulk_ddl_client(bulk_ddl_client_);
     Result<std::unique_ptr<Listener>> listener = get_environment().get_network().listen(config_.get_sql_address());
     if (!listener) co_return get_environment().terminate_node(listener.get_error().message);
+    controller_heartbeat_time_ = get_monotonic_time();
     is_active_ = true;
     spawn(govern_bulk_work());
     if (auto keys = hot_keys_.take_keys(); !keys.empty()) spawn(engine_->warm_cache(std::move(keys)));
@@ -159,6 +162,15 @@ class Primary final : public PrimaryNode {
     co_return engine_->list_hot_keys(request);
   }
 
+  Task<Result<uint64_t>> accept_heartbeat(SendControllerHeartbeat request) {
+    if (!is_active_ || !log_->has_lease()) co_return make_standby_error();
+    if (request.epoch && request.epoch >= controller_epoch_) {
+      controller_epoch_ = request.epoch;
+      controller_heartbeat_time_ = get_monotonic_time();
+    }
+    co_return static_cast<uint64_t>((get_monotonic_time() - controller_heartbeat_time_) / 1ms);
+  }
+
   Error make_standby_error() const { return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name); }
 
   Task<Result<NodeStatus>> get_status() const {
@@ -185,6 +197,8 @@ class Primary final : public PrimaryNode {
   ReadCoalescer read_coalescer_{get_environment().create_event_loop("page-read", Priority::kInteractive), config_.host};
   BulkGovernor governor_;
   Lsn governed_membership_;  // the version of the members that governor_ knows
+  Lsn controller_epoch_;     // the latest that has sent a heartbeat
+  TimePoint controller_heartbeat_time_;
   HotKeyCopy hot_keys_;
   RpcChannelPool probe_channels_;
   uint64_t reachable_server_count_ = 0;    // in the last probe
