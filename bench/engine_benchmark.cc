@@ -48,6 +48,7 @@ class DelayLog final : public LogWriter {
     spawn(commit_records());
   }
 
+  Lsn get_initial_truncation_lsn() const override { return {}; }
   CatalogPointer get_initial_catalog() const override { return catalog_; }
   Lsn append(std::string_view record) override { return Lsn(end_offset_ += record.size()); }
   Lsn get_capacity_lsn() const override { return Lsn::get_maximum(); }

@@ -1,14 +1,29 @@
-# Following the advice of `accept-data-loss` destroyed whole tables
+# After the loss of a log majority, whole shards were lost
 
 **Found.** By a model tester of the operator's tools, after the loss of two of three log nodes. Both replicas of a shard had
-flushed the one commit that was to be given up. The command advised emptying one server after the other.
+flushed the one commit that was to be given up. `accept-data-loss` advised emptying them. A first fix only improved that advice.
 
-**Cause.** A page server cannot remove flushed versions, and the advice ignored the other replicas.
+**Cause.** A page server could discard neither flushed versions nor catalog changes.
 
-**Partial fix.** The command checks all servers before it rewinds any, names all that cannot be rewound, and says what
-emptying them destroys.
+**Fix.** The command reads what each replica holds, and chooses one position for all shards:
 
-**Still open.** Such a shard needs the longer log or a backup. Rewriting segments and catalogs to an earlier position was not
-attempted; after a merge, the replaced versions are gone.
+- The log's end, if each shard has a replica with the history there. A server rewrites the runs that have later versions,
+  joins the children of later splits, and revives dropped maps. Its other replicas become incomplete and are copied.
+- Otherwise the latest position that all shards have flushed and still have the history of. The log starts anew there, with
+  a page server's catalog. Running servers flush first.
+- Otherwise it refuses, and `--force` keeps the most advanced replica of each shard.
 
-**Tests.** `test_an_accepted_loss_rewinds_page_servers_that_have_flushed_the_commit` checks the message, and is expected to fail.
+The log begins a new term before any server is rewound. So a longer log cannot return to servers that have given up its
+commits, and a repeated command finds the servers that remain, also those that were down. A checkpoint that moves the log
+forward has that new term, because its position may lie inside an entry of a returning log.
+
+A page server now collects no history while it has no contact with the log, and keeps the catalogs since its flushed position.
+
+**Not possible.** A page server keeps 5 s of history and flushes every 15 to 30 s. If the surviving log is older and the page
+servers have crashed too, no file may hold a consistent state. Keeping history since the cluster's oldest flush would
+guarantee one, but would delay every merge, and stop them all while a server is down.
+
+**Costs.** A log that moves forward lacks the labels in between. The command refuses if no replica of a shard responds.
+Each page server asks the log nodes for their state twice a second.
+
+**Tests.** `tests/faults/test_accepted_loss.py`, and `test_an_accepted_loss_rewinds_page_servers_that_have_flushed_the_commit`.

@@ -9,4 +9,7 @@ took a peer's checkpoint released only the files before its last write, and a re
 **Fix.** A damaged node releases the files before its checkpoint while all its peers are active and undamaged. The last
 write is recovered from the files.
 
+**Kept.** While a peer is down, such a node stays `recovering`, since its files may hold the only other copy of the entries
+after the damage. It recovers by itself once that peer is back.
+
 **Test.** `test_a_recovering_log_node_releases_the_files_that_fill_its_disk`.

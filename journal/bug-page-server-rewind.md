@@ -11,6 +11,8 @@ the start of the longer log.
 
 **Fix.** A replica records up to where its merges have applied changes, and refuses a rewind below that. It also keeps
 its position from before a rewind, which counts while the term is the same. The command checks all servers before it
-rewinds any.
+rewinds any. Since [the rewind of flushed commits](bug-flushed-commits-after-accepted-loss.md), the log changes first, so
+the longer log cannot return.
 
-**Tests.** `RewindIsRefusedAfterAMergeHasAppliedALostDeletion`, `RewoundServerKeepsItsReplicasIfTheLongerLogReturns`.
+**Tests.** `RewindIsRefusedAfterAMergeHasAppliedALostDeletion`,
+`test_lost_writes_loads_splits_ddl_and_elections_are_undone`.

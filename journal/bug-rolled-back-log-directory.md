@@ -21,7 +21,9 @@ trail the acknowledgments.
 **Cost.** While a log node is down, another one cannot restart unless the primary and every standby keep running. In
 particular, a restart of the whole cluster needs all log nodes, or `sidedb log accept-data-loss`, which loses nothing if
 no directory was rolled back or damaged. Two surviving directories cannot do better: they equal those of a cluster in
-which one was rolled back. A single log node still cannot notice a rollback.
+which one was rolled back. A single log node still cannot notice a rollback. Neither can a process that is resumed from an old
+snapshot of its memory: it has no restart at which to ask for a proof, and equals a process that was only paused. Asking
+before every vote would make each election need all log nodes.
 
 **Tests.** `test_a_directory_that_was_restored_in_place_waits_for_the_node_that_has_the_commit`, and in `LogProofTest`:
 `VolumeSnapshotWaitsForThePeersIfNoPrimaryHasKeptRunning`, `DeposedPrimaryDoesNotProveASnapshotOfItsTerm` and

@@ -2,6 +2,7 @@
 
 #include <sysexits.h>
 
+#include "runtime/log_locations.h"
 #include "runtime/socket_network.h"
 
 namespace sidedb {
@@ -28,6 +29,7 @@ void set_command_action(CLI::App& command, std::function<Status()> action) {
 
 Result<ClusterConfig> open_cluster(const std::string& path) {
   SIDEDB_ASSIGN(ClusterConfig cluster, read_cluster_config(path));
+  enable_log_locations();
   SIDEDB_TRY(set_node_credentials(cluster.credentials_directory));
   return cluster;
 }

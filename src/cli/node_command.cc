@@ -136,6 +136,11 @@ Status remove_node(const ClusterConfig& cluster, MembershipEditor& editor, const
                other->name);
     return Ok{};
   }
+  if (const std::optional<pid_t> process_id = arguments.is_local() ? find_node_process(node) : std::nullopt) {
+    fmt::print("{} is removed; keep its data directory {} while process {}, which has another cluster file, uses it\n",
+               node.name, node.data_directory, *process_id);
+    return Ok{};
+  }
   fmt::print("{} is removed; its data directory {} on {} can be deleted\n", node.name, node.data_directory, node.host);
   return Ok{};
 }

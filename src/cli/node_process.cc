@@ -167,8 +167,9 @@ Status kill_node_processes(const std::string& cluster_path, const ClusterConfig&
                            const std::optional<NodeName>& name) {
   std::map<pid_t, NodeName> node_names;
   for (const auto& [node_name, process_id] : list_serve_processes(cluster_path)) node_names[process_id] = node_name;
-  for (const NodeConfig* node : name ? std::vector{cluster.find_node(*name)} : cluster.list_nodes()) {
-    if (const std::optional<pid_t> process_id = find_node_process(*node)) node_names[*process_id] = node->name;
+  // In a copy of a cluster, the data directory of a node that only the log defines is that of the original.
+  for (const NodeConfig& node : cluster.nodes) {
+    if (const std::optional<pid_t> process_id = find_node_process(node)) node_names[*process_id] = node.name;
   }
   std::vector<pollfd> processes;
   for (const auto& [process_id, node_name] : node_names) {

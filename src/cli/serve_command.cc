@@ -11,13 +11,12 @@
 #include "cli/node_process.h"
 #include "controller/controller.h"
 #include "loader/loader.h"
+#include "log_client/history_guard.h"
 #include "log_client/log_reader.h"
 #include "log_client/membership_follower.h"
-#include "log_client/quorum.h"
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "primary/primary.h"
-#include "protocol/recovery_messages.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/core_affinity.h"
 #include "runtime/node.h"
@@ -29,7 +28,6 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kMembershipTimeout = 1s;
-constexpr Duration kLogScanTimeout = 30s;
 constexpr Duration kRemovalCheckInterval = 1s;
 
 bool has_interactive_threads(Role role) {
@@ -78,21 +76,6 @@ uint64_t get_heap_limit(const NodeConfig& config) {
          (has_cache ? config.settings.cache_bytes : kRetainedFreeBytes);
 }
 
-// Takes the node's definition from any log node, also from a recovering one, whose log may not be committed. The
-// recovery of the log may depend on this node.
-Task<bool> read_stored_definition(const ClusterConfig& cluster, NodeName name) {
-  static LogNodeChannels channels = create_log_node_channels(cluster, &NodeConfig::get_bulk_address);
-  ConcurrentCalls<Members> calls(channels, ReadStoredMembers{}, kLogScanTimeout);
-  while (const auto response = co_await calls.wait_for_response()) {
-    if (!response->result || !response->result->contains(name)) continue;
-    const auto member = std::make_shared<Member>(*response->result->at(name));
-    member->version = Lsn(1);  // any committed change replaces it
-    cluster.members.update_members({{name, member}});
-    co_return true;
-  }
-  co_return false;
-}
-
 // A node that was added after the cluster file was copied finds its definition in the log. Like the nodes of the file,
 // it waits for the log without a timeout.
 Task<Status> read_added_nodes(const ClusterConfig& cluster, NodeName name) {
@@ -138,8 +121,9 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));
-  get_main_loop().post([&cluster, name] {
+  get_main_loop().post([&cluster, name, role = config->role] {
     start_following_membership(cluster);
+    if (role != Role::kLogNode && role != Role::kPageServer) start_guarding_history(cluster);
     spawn(exit_after_removal(cluster, name));
   });
   SIDEDB_ASSIGN(const auto node, run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config); }));

@@ -1,14 +1,11 @@
 #include "cluster_admin/loss_acceptance.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster_admin/cluster_observer.h"
+#include "cluster_admin/page_server_rewinder.h"
 #include "log_client/cluster_identity.h"
-#include "log_client/follower_state.h"
 #include "log_client/quorum.h"
 #include "protocol/recovery_messages.h"
-#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -26,6 +23,7 @@ struct AvailableLog {
   size_t latest_node_index = 0;  // of a node whose log reaches end
   Term committed_term;
   size_t active_count = 0;
+  size_t latest_term_count = 0;  // of the nodes whose log ends in the term of end
   std::vector<size_t> recovering_indexes;
 };
 
@@ -47,6 +45,8 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
       ++log.active_count;
     }
   }
+  log.latest_term_count =
+      std::ranges::count_if(states, [&](const auto& state) { return state && state->flushed.term == log.end.term; });
   if (const size_t count = log.active_count + log.recovering_indexes.size(); count < get_majority(states.size())) {
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                          "only {} of {} log nodes respond, and a majority is required; start the others, with empty "
@@ -54,49 +54,6 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
                          count, states.size());
   }
   co_return log;
-}
-
-// Returns true if the server was ahead of the log. It restarts in between, so the request is repeated.
-Task<Result<bool>> rewind_page_server(const NodeConfig& server, const NodeStatus& status, const AvailableLog& log,
-                                      TimePoint deadline, bool is_dry_run) {
-  const FollowerState state = FollowerState::read_from_status(status);
-  // Logs in format 1 have no id yet, and neither have their page servers.
-  const bool is_member = log.cluster_id ? state.may_belong_to_cluster(log.cluster_id) : !state.cluster_id;
-  if (state.position <= log.end || !is_member) co_return false;
-  RpcChannel channel(server.get_rpc_address());
-  const auto is_retried = [](const Error& error) { return error.code != ErrorCode::kObjectNotInPrerequisiteState; };
-  const RetryPolicy policy{kRetryInterval, kRetryInterval, deadline - get_monotonic_time(), is_retried};
-  const Status discarded = co_await retry_with_backoff(
-      policy, [&] { return channel.call(DiscardLostCommits{log.end, is_dry_run}, kRequestTimeout); });
-  SIDEDB_CO_TRY(discarded);
-  co_return true;
-}
-
-// Returns true if one of servers was ahead of the log. A refusal names all that cannot be rewound, because emptying
-// them in turn would destroy the shards that no other server has.
-Task<Result<bool>> rewind_page_servers(const std::vector<NodeConfig>& servers, const NodeStatuses& statuses,
-                                       const AvailableLog& log, TimePoint deadline, bool is_dry_run) {
-  bool has_changes = false;
-  std::optional<Error> refusal;
-  std::vector<NodeName> refusing_servers;
-  for (const NodeConfig& server : servers) {
-    if (!statuses.at(server.name)) continue;
-    const Result<bool> is_rewound =
-        co_await rewind_page_server(server, *statuses.at(server.name), log, deadline, is_dry_run);
-    if (is_rewound.has_error(ErrorCode::kObjectNotInPrerequisiteState)) {
-      refusal = is_rewound.get_error();
-      refusing_servers.push_back(server.name);
-      continue;
-    }
-    SIDEDB_CO_TRY(is_rewound);
-    has_changes = has_changes || *is_rewound;
-  }
-  if (!refusal) co_return has_changes;
-  refusal->detail = fmt::format("These page servers cannot be rewound: {}.", fmt::join(refusing_servers, ", "));
-  refusal->hint =
-      "Start a log node that has a longer log, or restore all directories from a copy. Emptying the "
-      "directories of these page servers destroys every row of the shards that no other server has.";
-  co_return *refusal;
 }
 
 // Until a later term has committed, an absent node that returns has the most recent log, and the others copy it.
@@ -109,48 +66,59 @@ Task<Status> wait_for_later_term(LogNodeChannels& channels, Term term) {
   co_return make_error(ErrorCode::kTimeout, "no primary has started within {} s", kElectionTimeout / 1s);
 }
 
-// Only the log names the page servers that were added after the cluster file was copied.
-Task<Status> read_added_members(const ClusterConfig& cluster, LogNodeChannels& channels) {
-  SIDEDB_CO_ASSIGN(const AvailableLog log, co_await find_available_log(channels));
-  RpcChannel channel(cluster.list_nodes(Role::kLogNode)[log.latest_node_index]->get_bulk_address());
-  SIDEDB_CO_ASSIGN(const Members members, co_await channel.call(ReadStoredMembers{}, kLogScanTimeout));
-  cluster.members.update_members(members);
-  co_return Ok{};
+Address get_bulk_address(const ClusterConfig& cluster, const AvailableLog& log) {
+  return cluster.list_nodes(Role::kLogNode)[log.latest_node_index]->get_bulk_address();
 }
 
-}  // namespace
-
-Task<Result<std::optional<Lsn>>> accept_data_loss(const ClusterConfig& cluster) {
-  LogNodeChannels channels = create_log_node_channels(cluster, &NodeConfig::get_rpc_address);
-  SIDEDB_CO_TRY(co_await read_added_members(cluster, channels));
-  const TimePoint deadline = get_monotonic_time() + kTotalTimeout;
-  std::vector<NodeConfig> servers;
-  for (const NodeConfig* server : cluster.list_nodes(Role::kPageServer)) servers.push_back(*server);
-  // In this order, a page server is ahead of the log only if the log has lost commits.
-  const NodeStatuses statuses = co_await poll_node_statuses(servers);
-  SIDEDB_CO_ASSIGN(AvailableLog log, co_await find_available_log(channels));
-  const AvailableLog initial_log = log;
-  const size_t majority = get_majority(channels.size());
-  SIDEDB_CO_TRY(co_await rewind_page_servers(servers, statuses, log, deadline, /*is_dry_run=*/true));
-  SIDEDB_CO_ASSIGN(const bool is_rewound,
-                   co_await rewind_page_servers(servers, statuses, log, deadline, /*is_dry_run=*/false));
-  const bool has_changes = is_rewound || log.active_count < majority;
-  while (log.active_count < majority) {
-    if (get_monotonic_time() >= deadline) {
-      co_return make_error(ErrorCode::kTimeout, "the log nodes are still recovering after {} s", kTotalTimeout / 1s);
-    }
+// Returns once a majority of the log nodes is active, and has the last term of the best log.
+Task<Status> activate_log_nodes(LogNodeChannels& channels) {
+  for (const TimePoint deadline = get_monotonic_time() + kTotalTimeout; get_monotonic_time() < deadline;) {
+    SIDEDB_CO_ASSIGN(const AvailableLog log, co_await find_available_log(channels));
+    if (std::min(log.active_count, log.latest_term_count) >= get_majority(channels.size())) co_return Ok{};
     for (const size_t index : log.recovering_indexes) {
       SIDEDB_CO_TRY(co_await channels[index].call(AcceptDataLoss{}, kRequestTimeout));
     }
     co_await sleep_for(kRetryInterval);
-    SIDEDB_CO_ASSIGN(log, co_await find_available_log(channels));
   }
-  if (initial_log.active_count < majority) {
-    if (const Status status = co_await wait_for_later_term(channels, initial_log.end.term); !status) {
+  co_return make_error(ErrorCode::kTimeout, "the log nodes are still recovering after {} s", kTotalTimeout / 1s);
+}
+
+}  // namespace
+
+Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool is_forced) {
+  LogNodeChannels channels = create_log_node_channels(cluster, &NodeConfig::get_rpc_address);
+  RpcChannelPool bulk_channels;
+  SIDEDB_CO_ASSIGN(AvailableLog log, co_await find_available_log(channels));
+  // Only the log names the page servers that were added after the cluster file was copied.
+  SIDEDB_CO_ASSIGN(
+      const Members members,
+      co_await bulk_channels.get_channel(get_bulk_address(cluster, log)).call(ReadStoredMembers{}, kLogScanTimeout));
+  cluster.members.update_members(members);
+
+  PageServerRewinder rewinder(cluster, log.cluster_id, is_forced);
+  SIDEDB_CO_TRY(co_await rewinder.read_summaries());
+  // In this order, a page server is ahead of the log only if the log has lost commits.
+  SIDEDB_CO_ASSIGN(log, co_await find_available_log(channels));
+  RpcChannel& log_channel = bulk_channels.get_channel(get_bulk_address(cluster, log));
+  AcceptedLoss loss;
+  if (rewinder.get_latest_position() > log.end) {
+    // The log changes first. Otherwise a longer one could return, which may be truncated beyond the rewound servers.
+    SIDEDB_CO_ASSIGN(const ContinueLog request, co_await rewinder.prepare_continuation(log_channel, log.end));
+    SIDEDB_CO_TRY(co_await channels[log.latest_node_index].call(request, kLogScanTimeout));
+    SIDEDB_CO_TRY(co_await activate_log_nodes(channels));
+    loss.end_lsn = request.position.lsn;
+    if (request.catalog) loss.previous_end_lsn = log.end.lsn;
+  } else if (log.active_count < get_majority(channels.size())) {
+    SIDEDB_CO_TRY(co_await rewinder.check_shards_are_available(log_channel, log.end));
+    SIDEDB_CO_TRY(co_await activate_log_nodes(channels));
+    if (const Status status = co_await wait_for_later_term(channels, log.end.term); !status) {
       spdlog::warn("{}; until one does, a log node that returns brings its commits back", status.get_error().message);
     }
+    loss.end_lsn = log.end.lsn;
   }
-  co_return has_changes ? std::optional(initial_log.end.lsn) : std::nullopt;
+  SIDEDB_CO_ASSIGN(loss.rewound_servers, co_await rewinder.rewind_diverged_servers(log_channel));
+  loss.is_consistent = rewinder.is_consistent();
+  co_return loss;
 }
 
 }  // namespace sidedb

@@ -8,9 +8,18 @@
 
 namespace sidedb {
 
-// Rewinds the page servers that are ahead of the best log among the responding log nodes, and then lets those nodes
-// finish their recovery. Returns that log's end, or nullopt if there was nothing to accept. If a page server cannot be
-// rewound, it fails before any log node is changed.
-Task<Result<std::optional<Lsn>>> accept_data_loss(const ClusterConfig& cluster);
+struct AcceptedLoss {
+  std::optional<Lsn> end_lsn;  // from which the log continues; nullopt if the log was not changed
+  // The log lacked the commits from here up to end_lsn, which only page servers had.
+  std::optional<Lsn> previous_end_lsn;
+  std::vector<NodeName> rewound_servers;
+  bool is_consistent = true;  // if false, shards hold the rows of different positions
+};
+
+// Lets the responding log nodes finish their recovery with their best log, and rewinds the page servers that have later
+// commits. If those cannot restore the log's end, the log moves forward to the latest position that they can restore.
+// If there is none, or a shard has no replica that responds, it fails before it changes the log, unless is_forced.
+// After any failure it can be repeated.
+Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool is_forced = false);
 
 }  // namespace sidedb

@@ -1,6 +1,6 @@
 #include "log_client/cluster_identity.h"
 
-#include "common/election_number.h"
+#include "runtime/log_locations.h"
 
 namespace sidedb {
 
@@ -34,6 +34,7 @@ Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Durati
     ConcurrentCalls<LogNodeState> calls(state_channels, GetLogNodeState{}, timeout);
     while (const auto response = co_await calls.wait_for_response()) {
       if (!response->result || response->result->is_recovering) continue;
+      record_log_location(response->node_index, response->result->location_hash);
       holder.adopt_cluster_id(response->result->cluster_id);
       break;
     }
@@ -51,10 +52,7 @@ Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term fir
     const Result<LogNodeState>& state = response->result;
     if (!state || state->is_recovering) continue;
     if (state->cluster_id == own_id) {
-      // The skip starts at the term of the surviving log nodes, which may be several elections before first_term.
-      if (!first_term ||
-          get_election_number(state->committed.term) < get_election_number(first_term) + kSkippedTermCount / 2)
-        continue;
+      if (!first_term || state->skipped_term <= first_term || state->committed.term < state->skipped_term) continue;
       co_return get_environment().restart_node(
           fmt::format("an operator has accepted a loss of commits since term {}", first_term));
     }

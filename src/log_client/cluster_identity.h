@@ -6,9 +6,6 @@
 
 namespace sidedb {
 
-// An accepted loss of commits raises the election number by this much, past every term that an absent node may have.
-constexpr uint64_t kSkippedTermCount = 1'000'000;
-
 // Set in the id of a cluster whose log is older than cluster ids. Ids stay below 2^53, so JSON numbers are exact.
 constexpr uint64_t kUpgradedClusterFlag = uint64_t{1} << 52;
 

@@ -7,7 +7,8 @@ namespace sidedb {
 
 struct ElectionResult {
   Term term;
-  LogPosition start;  // the end of the most recent log among the voters, where the term's first record goes
+  LogPosition start;   // the end of the most recent log among the voters, where the term's first record goes
+  Lsn truncation_lsn;  // the latest start among the voters' logs
 };
 
 // Belongs to one loop.
@@ -26,6 +27,7 @@ class Candidate {
   struct VoteCount {
     Term highest_term;
     LogPosition latest_position;
+    Lsn truncation_lsn;
   };
 
   // Returns nullopt unless a majority grants request, or every node if none has seen a term.

@@ -1,6 +1,8 @@
 #include "log_client/log_reader.h"
 
 #include "log_client/cluster_identity.h"
+#include "log_client/history_guard.h"
+#include "runtime/log_locations.h"
 #include "runtime/retry.h"
 
 namespace sidedb {
@@ -151,6 +153,7 @@ class ReplicatedLogReader : public LogReader {
   // Every acknowledged record is on one node of any majority. Commit positions would not do: they trail the
   // acknowledgments.
   Task<Result<Lsn>> try_read_latest_lsn(Duration timeout) {
+    const LogPosition known_position = history_guard_.get_position();
     ConcurrentCalls<LogNodeState> calls(state_channels_, GetLogNodeState{}, timeout);
     LogIdentityHolder& identity = get_environment().log_identity;
     LogPosition flushed;
@@ -164,14 +167,23 @@ class ReplicatedLogReader : public LogReader {
       if (!response->result || response->result->is_recovering) continue;
       identity.adopt_cluster_id(response->result->cluster_id);
       SIDEDB_CO_TRY(check_cluster_id(response->result->cluster_id, identity.get_identity().cluster_id));
+      record_log_location(response->node_index, response->result->location_hash);
       ++active_count;
       flushed = std::max(flushed, response->result->flushed);
       committed = std::max(committed, response->result->committed);
     }
+    SIDEDB_CO_TRY(history_guard_.check_log_end(flushed, known_position));
     if (committed < flushed) {
       const WaitForCommit request{flushed, convert_to_milliseconds(timeout)};
       SIDEDB_CO_ASSIGN(committed, co_await call_with_hedging(request, timeout));
     }
+    if (known_position.term && known_position.term != committed.term) {
+      const Status status = co_await call_until_timeout(ConfirmPosition{known_position}, timeout);
+      if (status.has_error(ErrorCode::kObjectNotInPrerequisiteState))
+        get_environment().restart_node(status.get_error().message);
+      SIDEDB_CO_TRY(status);
+    }
+    history_guard_.record_position(committed);
     identity.record_commit(committed.term, committed.lsn);
     co_return committed.lsn;
   }
@@ -265,6 +277,7 @@ class ReplicatedLogReader : public LogReader {
   const size_t home_index_;
   size_t current_index_;  // the node that is asked first
   LogPosition position_;  // the furthest that was returned or confirmed
+  HistoryGuard history_guard_;
   std::vector<MapRange> filter_;
   uint64_t filter_version_ = 1;
   std::vector<uint64_t> sent_filter_versions_;  // by node

@@ -25,6 +25,7 @@ class ElectedLogWriter : public LogWriter {
       const ElectionResult election = co_await candidate_.win_votes();
       proposer_ = std::make_shared<Proposer>(cluster_, config_, election);
       proposer_->start_heartbeats();
+      initial_truncation_lsn_ = election.truncation_lsn;
       const Status status = co_await start_term(election);
       if (status) break;
       spdlog::warn("abandoning term {}: {}", election.term, status.get_error());
@@ -35,6 +36,7 @@ class ElectedLogWriter : public LogWriter {
   }
 
   CatalogPointer get_initial_catalog() const override { return catalog_; }
+  Lsn get_initial_truncation_lsn() const override { return initial_truncation_lsn_; }
   Lsn append(std::string_view record) override { return proposer_->append_record(record); }
   Lsn get_end_lsn() const override { return proposer_->get_end_lsn(); }
   Lsn get_capacity_lsn() const override { return proposer_->get_capacity_lsn(); }
@@ -84,6 +86,7 @@ class ElectedLogWriter : public LogWriter {
   std::unique_ptr<LogReader> reader_;
   std::shared_ptr<Proposer> proposer_;
   CatalogPointer catalog_;
+  Lsn initial_truncation_lsn_;
 };
 
 Task<std::unique_ptr<LogWriter>> create_writer(const ClusterConfig& cluster, const NodeConfig& config) {

@@ -18,6 +18,8 @@ class LogWriter {
 
   // The catalog after this term's StartTerm record, whose LSN is Catalog::lsn.
   virtual CatalogPointer get_initial_catalog() const = 0;
+  // Up to where the log had been truncated when this term began.
+  virtual Lsn get_initial_truncation_lsn() const = 0;
 
   // Buffers one finished record and returns its LSN: the previous end of the log plus record.size(). It never blocks.
   virtual Lsn append(std::string_view record) = 0;

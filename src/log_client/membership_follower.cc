@@ -1,6 +1,8 @@
 #include "log_client/membership_follower.h"
 
 #include "log_client/cluster_identity.h"
+#include "protocol/recovery_messages.h"
+#include "runtime/log_locations.h"
 
 namespace sidedb {
 namespace {
@@ -10,17 +12,27 @@ constexpr Duration kResponseTimeout = kChangeTimeoutMilliseconds * 1ms + 2s;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kStateTimeout = 500ms;
 constexpr Duration kIdentityCheckInterval = 1s;
+constexpr Duration kLogScanTimeout = 30s;
 
-Task<> follow_log_node(const ClusterConfig& cluster, Address address, std::shared_ptr<bool> has_failed) {
-  RpcChannel channel(std::move(address));
-  for (;;) {
-    const WaitForMembers request{cluster.members.get_version(), kChangeTimeoutMilliseconds};
-    if (const Result<Members> members = co_await channel.call(request, kResponseTimeout)) {
-      cluster.members.update_members(*members);
-    } else {
-      *has_failed = true;
-      co_await sleep_for(kRetryInterval);
+// Returns false if the log node does not respond.
+Task<bool> learn_location(const NodeConfig& node, size_t node_index) {
+  RpcChannel channel(node.get_rpc_address());
+  const Result<LogNodeState> state = co_await channel.call(GetLogNodeState{}, kResponseTimeout);
+  if (state) record_log_location(node_index, state->location_hash);
+  co_return state.is_ok();
+}
+
+Task<> follow_log_node(const ClusterConfig& cluster, size_t node_index, std::shared_ptr<bool> has_failed) {
+  const NodeConfig& node = *cluster.list_nodes(Role::kLogNode)[node_index];
+  RpcChannel channel(node.get_bulk_address());
+  for (;; co_await sleep_for(kRetryInterval)) {
+    for (bool is_reachable = co_await learn_location(node, node_index); is_reachable;) {
+      const WaitForMembers request{cluster.members.get_version(), kChangeTimeoutMilliseconds};
+      const Result<Members> members = co_await channel.call(request, kResponseTimeout);
+      if (members) cluster.members.update_members(*members);
+      is_reachable = members.is_ok();
     }
+    *has_failed = true;
   }
 }
 
@@ -28,9 +40,7 @@ Task<> follow_log_nodes(const ClusterConfig& cluster) {
   LogNodeChannels state_channels = create_log_node_channels(cluster, &NodeConfig::get_rpc_address);
   while (!co_await learn_cluster_id(state_channels, kStateTimeout)) co_await sleep_for(kRetryInterval);
   const auto has_failed = std::make_shared<bool>();
-  for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) {
-    spawn(follow_log_node(cluster, node->get_bulk_address(), has_failed));
-  }
+  for (size_t index = 0; index < state_channels.size(); ++index) spawn(follow_log_node(cluster, index, has_failed));
   Term first_term;
   for (Term checked_term;; co_await sleep_for(kIdentityCheckInterval)) {
     const Term term = get_environment().log_identity.get_identity().term;
@@ -45,5 +55,18 @@ Task<> follow_log_nodes(const ClusterConfig& cluster) {
 }  // namespace
 
 void start_following_membership(const ClusterConfig& cluster) { spawn(follow_log_nodes(cluster)); }
+
+Task<bool> read_stored_definition(const ClusterConfig& cluster, NodeName name) {
+  LogNodeChannels channels = create_log_node_channels(cluster, &NodeConfig::get_bulk_address);
+  ConcurrentCalls<Members> calls(channels, ReadStoredMembers{}, kLogScanTimeout);
+  while (const auto response = co_await calls.wait_for_response()) {
+    if (!response->result || !response->result->contains(name)) continue;
+    const auto member = std::make_shared<Member>(*response->result->at(name));
+    member->version = Lsn(1);  // any committed change replaces it
+    cluster.members.update_members({{name, member}});
+    co_return true;
+  }
+  co_return false;
+}
 
 }  // namespace sidedb

@@ -4,6 +4,7 @@
 
 #include "common/election_number.h"
 #include "log_client/cluster_identity.h"
+#include "log_node/log_continuation.h"
 
 namespace sidedb {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kAcknowledgmentWriteInterval = 1s;
 // Once a vote is durable, the candidate has this fraction of a lease to send its first heartbeat before another can
 // depose it.
 constexpr int kVoteHoldDivisor = 3;
+// A node that has just recovered withholds its vote for this long while it polls its peers for the commit position.
+constexpr Duration kCommitDerivationTimeout = 250ms;
 
 Error make_flush_error() { return make_error(ErrorCode::kUnavailable, "the log's disk is full or stalled"); }
 
@@ -35,13 +38,23 @@ bool contradicts_checkpoint(const FetchedEntries& fetched, LogPosition start) {
   });
 }
 
+// True if the peer has committed a later term that begins before committed, the local commit position.
+bool replaces_committed_entries(const FetchedEntries& fetched, LogPosition committed) {
+  if (fetched.committed.term <= committed.term) return false;
+  LogPosition first;
+  if (fetched.checkpoint) first = fetched.checkpoint->position;
+  if (!fetched.entries.empty()) first = {fetched.entries.front()->term, fetched.entries.front()->start_lsn};
+  return first.term > committed.term && first.lsn < committed.lsn;
+}
+
 }  // namespace
 
-Acceptor::Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig& cluster, const Settings& settings)
+Acceptor::Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig& cluster, const NodeConfig& config)
     : directory_(directory),
       store_(store),
-      lease_duration_(settings.primary_lease_ms * 1ms),
-      can_disk_roll_back_(settings.log_disks_can_roll_back != 0),
+      lease_duration_(config.settings.primary_lease_ms * 1ms),
+      can_disk_roll_back_(config.settings.log_disks_can_roll_back != 0),
+      location_hash_(compute_checksum(config.host, config.port)),
       node_names_(list_log_node_names(cluster)),
       proof_(cluster, get_environment().draw_random()) {}
 
@@ -102,8 +115,10 @@ Status Acceptor::check_sender(ClusterId sender_cluster_id) const {
   return check_cluster_id(get_cluster_id(), sender_cluster_id);
 }
 
-void Acceptor::skip_forgotten_terms() {
-  record_.term = make_term(get_election_number(record_.term) + kSkippedTermCount, 0);
+Task<Status> Acceptor::skip_forgotten_terms(Term known_term) {
+  const Term term = std::max(record_.term, known_term);
+  record_.term = record_.skipped_term = choose_skipped_term(term, term == record_.skipped_term);
+  return write_record();
 }
 
 Task<Status> Acceptor::write_record() {
@@ -120,6 +135,7 @@ Task<Status> Acceptor::repair_record() {
 Task<Status> Acceptor::write_control_file(AcceptorRecord record) {
   // The flush mark, which would reveal the loss at the next start, may be gone too.
   if (directory_.has_lost_file()) record.lost_position = std::max(record.lost_position, store_.get_positions().flushed);
+  record.committed = std::max(record.committed, store_.get_positions().committed);
   return directory_.write_metadata(kControlFileName, std::move(record));
 }
 
@@ -130,6 +146,7 @@ Task<Status> Acceptor::mark_state_lost() {
 
 void Acceptor::merge_peer_state(const LogNodeState& peer) {
   record_.term = std::max(record_.term, peer.term);
+  record_.skipped_term = std::max(record_.skipped_term, peer.skipped_term);
   for (size_t index = 0; index < node_count_; ++index) {
     record_.incarnations[index] = std::max(record_.incarnations[index], peer.get_incarnation(index));
   }
@@ -151,6 +168,8 @@ Task<Status> Acceptor::finish_recovery(uint64_t incarnation) {
   SIDEDB_CO_TRY(co_await write_record());
   // No lease can exist before the first term.
   if (!record_.term) next_vote_time_ = get_monotonic_time();
+  store_.advance_commit(record_.committed);
+  commit_derivation_deadline_ = get_monotonic_time() + kCommitDerivationTimeout;
   is_recovering_ = false;
   co_return Ok{};
 }
@@ -175,7 +194,10 @@ LogNodeState Acceptor::get_state() const {
           .proposed_cluster_id = get_cluster_id() ? 0 : proposed_cluster_id_,
           .rebuilt_incarnation = record_.rebuilt_incarnation,
           .start_token = proof_.get_start_token(),
-          .available_bytes = directory_.get_available_bytes()};
+          .available_bytes = directory_.get_available_bytes(),
+          .skipped_term = record_.skipped_term,
+          .start_lsn = positions.start.lsn,
+          .location_hash = location_hash_};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
@@ -183,7 +205,10 @@ bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_ex
 Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
   if (request.report) proof_.add_report(*request.report);
   const TimePoint now = get_monotonic_time();
-  const bool may_vote = !is_recovering_ && now >= std::max(next_vote_time_, lease_expiration_time_);
+  const LogPositions positions = store_.get_positions();
+  const bool is_deriving_commit = now < commit_derivation_deadline_ && positions.committed < positions.flushed;
+  const bool may_vote =
+      !is_recovering_ && !is_deriving_commit && now >= std::max(next_vote_time_, lease_expiration_time_);
   if (!request.term) co_return LogVote{may_vote, {}, get_state()};
   // Terms that differ only in their salt must not both have a primary: those would generate the same hidden keys.
   if (!may_vote || get_election_number(request.term) <= get_election_number(record_.term))
@@ -191,12 +216,11 @@ Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
 
   record_.term = request.term;
   next_vote_time_ = TimePoint::max();
-  const LogPosition position = store_.get_positions().boundary;
   Status status = make_flush_error();
   if (co_await store_.wait_for_flush(kFlushTimeout)) status = co_await write_record();
   next_vote_time_ = get_monotonic_time() + lease_duration_ / kVoteHoldDivisor;
   SIDEDB_CO_TRY(status);
-  co_return LogVote{true, position, get_state()};
+  co_return LogVote{true, positions.boundary, get_state()};
 }
 
 Task<Result<AppendResult>> Acceptor::handle_append(AppendEntries request) {
@@ -277,10 +301,8 @@ Task<bool> Acceptor::apply_fetched_entries(FetchedEntries fetched) {
     co_await store_.restart_without_checkpoint("the peers have continued without entries that the checkpoint covers");
     co_return false;
   }
-  // A restart forgets the commit position.
-  if (previous.committed > previous.start && fetched.committed.term > previous.committed.term &&
-      !fetched.entries.empty() && fetched.entries.front()->start_lsn < previous.committed.lsn &&
-      fetched.entries.front()->term > previous.committed.term) {
+  // A restart forgets the commit position until the log is current.
+  if (previous.committed > previous.start && replaces_committed_entries(fetched, previous.committed)) {
     get_environment().restart_node("the peers have continued without entries that were committed");
   }
   record_.term = std::max(record_.term, fetched.boundary.term);

@@ -21,11 +21,14 @@ struct AcceptorRecord {
   bool has_continuous_mark = false;
   uint64_t rebuilt_incarnation = 0;  // see LogNodeState
   std::vector<NodeName> node_names;  // of the log nodes, by the index that incarnations and acknowledgments use
+  // Only entries of the current term can be derived to be committed, and an election may end without any.
+  LogPosition committed;
+  Term skipped_term;  // see LogNodeState
 };
 
 class Acceptor {
  public:
-  Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig& cluster, const Settings& settings);
+  Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig& cluster, const NodeConfig& config);
 
   // Reads the control file and recovers the store. The node is then recovering until finish_recovery().
   Task<Status> recover_state();
@@ -34,8 +37,8 @@ class Acceptor {
   // The node stores no entry and no vote before it has a cluster id.
   void propose_cluster_id(uint64_t proposal) { proposed_cluster_id_ = proposal; }
   Task<Status> adopt_cluster_id(ClusterId cluster_id);
-  // Moves far beyond any term in which the node may have voted, so that no such term gets a second primary.
-  void skip_forgotten_terms();
+  // Durably moves beyond known_term, any term of an absent node, and any in which this node may have voted.
+  Task<Status> skip_forgotten_terms(Term known_term = {});
   // Takes over the peer's term and what it knows of incarnations, in case this node has forgotten them.
   void merge_peer_state(const LogNodeState& peer);
   // Makes the current state and log durable, after which the node votes and acknowledges.
@@ -75,6 +78,7 @@ class Acceptor {
   LogStore& store_;
   const Duration lease_duration_;
   const bool can_disk_roll_back_;
+  const uint64_t location_hash_;
   const std::vector<NodeName> node_names_;
   const size_t node_count_ = node_names_.size();
   RestartProof proof_;
@@ -87,6 +91,7 @@ class Acceptor {
   std::atomic<Lsn> truncation_lsn_;
   TimePoint lease_expiration_time_ = TimePoint::min();
   TimePoint next_vote_time_;
+  TimePoint commit_derivation_deadline_;
   TimePoint streaming_expiration_time_ = TimePoint::min();
   TimePoint next_acknowledgment_write_time_ = TimePoint::min();
 };

@@ -16,6 +16,7 @@ constexpr uint64_t kUnreservedCheckpointBytes = uint64_t{1} << 20;
 // The catalog is measured again once it may have grown by this fraction.
 constexpr uint64_t kCatalogGrowthDivisor = 8;
 constexpr uint32_t kMaximumLabelPageSize = 1000;
+constexpr ptrdiff_t kMaximumEarlierTerms = 1000;
 // Of the client that has supplied a time.
 constexpr int64_t kMaximumClockErrorMicroseconds = 5'000'000;
 
@@ -105,6 +106,10 @@ Task<Status> CatalogFollower::advance_checkpoint() {
   changes_.erase(changes_.begin(), changes_.upper_bound(checkpoint.position.lsn));
   SIDEDB_CO_ASSIGN(checkpoint.catalog, compute_catalog(checkpoint, position->lsn));
   checkpoint.position = *position;
+  std::vector<LogPosition> term_ends = store_.list_term_ends();
+  std::erase_if(term_ends, [&](LogPosition end) { return end.term >= position->term; });
+  checkpoint.earlier_term_ends.assign(term_ends.end() - std::min(std::ssize(term_ends), kMaximumEarlierTerms),
+                                      term_ends.end());
   checkpoint.record_times = record_times_.copy_stored_intervals();
   co_return co_await store_.install_checkpoint(std::move(checkpoint));
 }
@@ -208,22 +213,25 @@ Task<Result<Members>> CatalogFollower::read_members(ReadMembers request) {
   co_return *catalog->members;
 }
 
-Task<Result<Members>> CatalogFollower::read_stored_members() {
+Task<Result<CatalogPointer>> CatalogFollower::read_stored_catalog(Lsn end_lsn) {
   const LogCheckpoint checkpoint = store_.get_checkpoint();
-  const Lsn end_lsn = store_.get_positions().flushed.lsn;
   Result<CatalogPointer> catalog = checkpoint.catalog;
   const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
-    if (record.catalog_changes.empty()) return true;
-    const auto changes = parse_catalog_changes(record.catalog_changes);
-    catalog = changes ? (*catalog)->apply(*changes, lsn) : changes.get_error();
-    return catalog.is_ok();
+    if (!record.catalog_changes.empty()) {
+      const auto changes = parse_catalog_changes(record.catalog_changes);
+      catalog = changes ? (*catalog)->apply(*changes, lsn) : changes.get_error();
+    }
+    return catalog && lsn < end_lsn;
   };
-  for (Lsn lsn = checkpoint.position.lsn; lsn < end_lsn; co_await yield_to_loop()) {
+  Lsn lsn = checkpoint.position.lsn;
+  for (; lsn < end_lsn; co_await yield_to_loop()) {
     SIDEDB_CO_ASSIGN(const Lsn next_lsn, co_await scanner_.scan_records(lsn, visit_record, end_lsn));
     SIDEDB_CO_TRY(catalog);
     if (std::exchange(lsn, next_lsn) == next_lsn) break;  // the log's tail was replaced
   }
-  co_return *(*catalog)->members;
+  if (lsn != end_lsn)
+    co_return make_error(ErrorCode::kUnavailable, "the log has no record that ends at LSN {}", end_lsn);
+  co_return catalog;
 }
 
 Task<Result<Members>> CatalogFollower::wait_for_members(WaitForMembers request) {

@@ -169,7 +169,7 @@ Task<Status> DiskValidator::try_validation() {
   }
   if (!may_finish_recovery(states, node_index_)) {
     spdlog::warn("an operator has accepted the loss of any commit after LSN {}", target.lsn);
-    acceptor_.skip_forgotten_terms();
+    SIDEDB_CO_TRY(co_await acceptor_.skip_forgotten_terms());
   }
   co_return co_await acceptor_.finish_recovery(announcement.incarnation);
 }

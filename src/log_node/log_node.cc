@@ -1,8 +1,11 @@
 #include "log_node/log_node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/election_number.h"
 #include "log_node/catalog_follower.h"
 #include "log_node/disk_validator.h"
+#include "log_node/log_continuation.h"
 #include "log_node/log_scrubber.h"
 #include "log_node/peer_synchronizer.h"
 #include "log_node/subscription_table.h"
@@ -15,6 +18,7 @@ constexpr size_t kFetchBytes = size_t{2} << 20;
 // A live primary announces a commit well within this time.
 constexpr Duration kCommitAnnouncementTimeout = 20ms;
 constexpr Duration kRepairRetryInterval = 1s;
+constexpr Duration kContinuationFlushTimeout = 30s;
 
 // The calling loop serves the primary. Readers and peers that catch up have their own address and loops.
 class LogNode : public Node {
@@ -25,7 +29,7 @@ class LogNode : public Node {
         node_index_(node_index),
         directory_(config),
         store_(directory_, config.settings),
-        acceptor_(directory_, store_, cluster, config.settings),
+        acceptor_(directory_, store_, cluster, config),
         synchronizer_(cluster, node_index, acceptor_, store_),
         scanner_(store_),
         catalog_follower_(directory_, store_, scanner_, acceptor_),
@@ -77,6 +81,7 @@ class LogNode : public Node {
     server.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     server.add_handler<GetLogNodeState>([this](GetLogNodeState) { return get_state(); });
     server.add_handler<AcceptDataLoss>([this](AcceptDataLoss) { return accept_data_loss(); });
+    server.add_handler<ContinueLog>([this](auto request) { return continue_log(std::move(request)); });
     server.add_handler<AnnounceIncarnation>([this](auto request) { return acceptor_.handle_announcement(request); });
     server.add_handler<RequestVote>([this](auto request) { return acceptor_.handle_vote(request); });
     server.add_handler<AppendEntries>([this](auto request) { return acceptor_.handle_append(std::move(request)); });
@@ -97,8 +102,9 @@ class LogNode : public Node {
         [this](auto request) { return serve_reader(catalog_follower_.find_lsn_at_time(request)); });
     server.add_handler<ReadMembers>(
         [this](auto request) { return serve_reader(catalog_follower_.read_members(request)); });
-    server.add_handler<ReadStoredMembers>(
-        [this](ReadStoredMembers) { return catalog_follower_.read_stored_members(); });
+    server.add_handler<ReadStoredMembers>([this](ReadStoredMembers) { return read_stored_members(); });
+    server.add_handler<ReadStoredCatalog>([this](auto request) { return read_stored_catalog(request.lsn); });
+    server.add_handler<SummarizeStoredLog>([this](SummarizeStoredLog) { return summarize_stored_log(); });
     server.add_handler<WaitForMembers>(
         [this](auto request) { return serve_reader(catalog_follower_.wait_for_members(request)); });
     server.add_handler<SummarizePlacement>(
@@ -117,6 +123,39 @@ class LogNode : public Node {
   Task<Result<LogCheckpoint>> read_checkpoint() {
     const LogCheckpoint checkpoint = catalog_follower_.get_first_readable_checkpoint();
     co_return LogCheckpoint{checkpoint.position, omit_labels(checkpoint.catalog)};
+  }
+
+  Task<Result<CatalogPointer>> read_stored_catalog(Lsn lsn) {
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await catalog_follower_.read_stored_catalog(lsn));
+    co_return omit_labels(catalog);
+  }
+
+  Task<Result<Members>> read_stored_members() {
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await read_stored_catalog(store_.get_positions().flushed.lsn));
+    co_return *catalog->members;
+  }
+
+  Task<Result<StoredLogSummary>> summarize_stored_log() const {
+    co_return StoredLogSummary{store_.get_positions().start.lsn, store_.list_term_ends()};
+  }
+
+  Task<Result<Ok>> continue_log(ContinueLog request) {
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
+                     co_await catalog_follower_.read_stored_catalog(request.expected_end.lsn));
+    SIDEDB_CO_TRY(co_await acceptor_.skip_forgotten_terms(request.latest_term));
+    if (store_.get_positions().boundary != request.expected_end) {
+      co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                           "the log of {} no longer ends at LSN {}; run the command again", config_.name,
+                           request.expected_end.lsn);
+    }
+    const Term term = acceptor_.get_state().skipped_term;
+    if (!co_await acceptor_.apply_fetched_entries(make_log_continuation(request, *catalog, term)) ||
+        !co_await store_.wait_for_flush(kContinuationFlushTimeout)) {
+      co_return make_error(ErrorCode::kUnavailable, "{} cannot write its log at LSN {}", config_.name,
+                           request.position.lsn);
+    }
+    spdlog::warn("an operator has accepted the loss of the commits after LSN {}", request.position.lsn);
+    co_return Ok{};
   }
 
   Task<Result<Ok>> accept_data_loss() {

@@ -23,6 +23,17 @@ bool is_well_formed(const LogEntry& entry) {
          (entry.ends_record() || entry.boundary_lsn <= entry.start_lsn);
 }
 
+// True if the truncated part of the log contained position, or may have: the ends of very old terms are unknown.
+bool may_precede_checkpoint(LogPosition position, const LogCheckpoint& checkpoint) {
+  const std::vector<LogPosition>& term_ends = checkpoint.earlier_term_ends;
+  if (position.term > checkpoint.position.term) return false;
+  if (position.term == checkpoint.position.term || term_ends.empty() || position.term < term_ends.front().term) {
+    return position.lsn < checkpoint.position.lsn;
+  }
+  const auto term_end = std::ranges::find(term_ends, position.term, &LogPosition::term);
+  return term_end != term_ends.end() && position.lsn <= term_end->lsn;
+}
+
 Error make_truncation_error(Lsn from_lsn, Lsn start_lsn) {
   return make_error(ErrorCode::kLogTruncated, "LSN {} is before the log's start at {}", from_lsn, start_lsn);
 }
@@ -138,6 +149,13 @@ LogCheckpoint LogStore::get_checkpoint() const {
   return checkpoint_;
 }
 
+std::vector<LogPosition> LogStore::list_term_ends() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<LogPosition> term_ends = checkpoint_.earlier_term_ends;
+  std::ranges::copy(history_.get_term_ends(), std::back_inserter(term_ends));
+  return term_ends;
+}
+
 Result<LogPosition> LogStore::find_position(Lsn lsn) const {
   const std::scoped_lock lock(mutex_);
   if (lsn < checkpoint_.position.lsn) return make_truncation_error(lsn, checkpoint_.position.lsn);
@@ -149,7 +167,7 @@ Result<bool> LogStore::has_committed(LogPosition position) const {
   const LogPosition start = checkpoint_.position;
   const LogPosition committed = std::max(committed_, start);
   if (position.lsn > committed.lsn && position.term >= committed.term) return false;
-  if (position.lsn < start.lsn && position.term <= start.term) return true;
+  if (may_precede_checkpoint(position, checkpoint_)) return true;
   if (position.lsn <= committed.lsn && history_.contains(position)) return true;
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                     "the log, committed up to LSN {} of term {}, does not contain LSN {} of term {}", committed.lsn,

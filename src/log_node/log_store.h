@@ -46,6 +46,8 @@ class LogStore {
   LogPositions get_positions() const;
   TermHistory get_history() const;
   LogCheckpoint get_checkpoint() const;
+  // The last position of each known term, also before the log's start, ascending.
+  std::vector<LogPosition> list_term_ends() const;
   // The position at lsn, which is committed. kLogTruncated before the log's start.
   Result<LogPosition> find_position(Lsn lsn) const;
   // Whether the committed log has reached position, which a reader has taken from some log node's committed log.

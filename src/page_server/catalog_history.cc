@@ -56,6 +56,20 @@ void CatalogHistory::prepend_history(CatalogHistory earlier) {
   versions_.merge(earlier.versions_);
 }
 
+std::vector<LogPosition> CatalogHistory::list_term_ends() const {
+  std::vector<LogPosition> term_ends;
+  Term term = versions_.begin()->second.catalog->term;
+  for (auto version = std::next(versions_.begin()); version != versions_.end(); ++version) {
+    const std::vector<CatalogChange> changes = *parse_catalog_changes(version->second.changes);
+    const auto* start = std::get_if<StartTerm>(&changes.front());
+    if (start == nullptr) continue;
+    std::string record;
+    begin_log_record(record, changes);
+    term_ends.push_back({std::exchange(term, start->term), Lsn(version->first.value - record.size())});
+  }
+  return term_ends;
+}
+
 Result<CatalogUpdate> CatalogHistory::make_update(Lsn known_lsn, Lsn lsn) const {
   const auto next_version = versions_.upper_bound(lsn);
   if (next_version == versions_.begin()) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "catalog/catalog_update.h"
+#include "protocol/log_entry.h"
 
 namespace sidedb {
 
@@ -32,6 +33,8 @@ class CatalogHistory {
 
   Lsn get_begin_lsn() const { return versions_.begin()->first; }
   const CatalogPointer& get_latest_catalog() const { return versions_.rbegin()->second.catalog; }
+  // The positions at which the StartTerm records of the history begin, ascending.
+  std::vector<LogPosition> list_term_ends() const;
   // From the catalog whose own LSN is known_lsn to the one at lsn. kSnapshotTooOld if lsn was discarded.
   Result<CatalogUpdate> make_update(Lsn known_lsn, Lsn lsn) const;
 

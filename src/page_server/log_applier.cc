@@ -12,10 +12,12 @@ namespace {
 
 constexpr Duration kLogRequestTimeout = 2s;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kProbeInterval = 500ms;
 
 }  // namespace
 
 Task<> LogApplier::follow_log() {
+  spawn(probe_log());
   spawn(detect_catch_up());
   spawn(abandon_removed_replicas(store_, flusher_, *log_reader_));
   update_filter();
@@ -35,6 +37,12 @@ Task<> LogApplier::follow_log() {
       spdlog::debug("cannot read the log after LSN {}: {}", store_.get_applied_lsn(), status.get_error());
       co_await sleep_for(kRetryDelay);
     }
+  }
+}
+
+Task<> LogApplier::probe_log() {
+  for (;; co_await sleep_for(kProbeInterval)) {
+    if (co_await log_reader_->read_latest_lsn(kLogRequestTimeout)) store_.record_log_contact();
   }
 }
 
@@ -67,6 +75,7 @@ uint64_t LogApplier::apply_batch(LogBatch& batch) {
     mutation_bytes += record.mutations.size();
   }
   apply_pending_changes();
+  if (batch.end_lsn > store_.get_applied_lsn()) store_.record_log_contact();
   binding_.update_position(batch.end_lsn);
   store_.advance_applied_lsn(batch.end_lsn);
   return mutation_bytes;
@@ -114,7 +123,8 @@ Task<Status> LogApplier::skip_truncated_log() {
   }
   spdlog::warn("the log between LSN {} and LSN {} was truncated; the replicas that need it are copied from peers",
                store_.get_applied_lsn(), lsn);
-  if (catalog->lsn <= store_.get_catalog_position()) {
+  // After a loss of commits, a later term can begin before the position of this server.
+  if (catalog->lsn <= store_.get_catalog_position() && catalog->term <= store_.get_view()->catalog->term) {
     store_.replace_replicas(skip_mutations(*store_.get_view(), store_.get_applied_lsn(), lsn));
   } else {
     checkpointer_.orphan_all_files();

@@ -28,6 +28,8 @@ class LogApplier {
  private:
   // Tells the checkpointer when the flushed position reaches the end that the log has now.
   Task<> detect_catch_up();
+  // Tells an idle log from an unreachable one. Never returns.
+  Task<> probe_log();
   // Returns the size of the batch's mutations.
   uint64_t apply_batch(LogBatch& batch);
   void apply_mutations(const ServerView& view, const FilteredRecord& record);

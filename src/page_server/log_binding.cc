@@ -2,29 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "page_server/checkpoint_rewind.h"
+
 namespace sidedb {
 namespace {
 
 constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kMismatchRetryInterval = 500ms;
-
-// The files must have no version after lsn, so that the state at any later position equals the state at lsn.
-void rewind_checkpoint(ServerCheckpoint& checkpoint, Term term, Lsn lsn) {
-  const auto rewind_history = [lsn](Lsn& horizon, LsnSet& gaps) {
-    horizon = std::min(horizon, lsn);
-    gaps.remove_range({lsn, Lsn::get_maximum()});
-  };
-  checkpoint.catalog_position = lsn;
-  checkpoint.catalog_history.begin_lsn = std::min(checkpoint.catalog_history.begin_lsn, lsn);
-  rewind_history(checkpoint.history_horizon, checkpoint.history_gaps);
-  for (StoredReplica& replica : checkpoint.replicas) {
-    if (std::exchange(replica.metadata.rewound_term, term) != term) replica.metadata.rewound_lsn = {};
-    replica.metadata.rewound_lsn = std::max(replica.metadata.rewound_lsn, replica.metadata.flushed_lsn);
-    replica.metadata.flushed_lsn = std::min(replica.metadata.flushed_lsn, lsn);
-    rewind_history(replica.metadata.history_horizon, replica.metadata.history_gaps);
-  }
-}
+// Lets the response to a request leave before the restart that the request causes.
+constexpr Duration kRestartDelay = 100ms;
 
 // Returns nullopt if the log nodes may just be unavailable.
 Task<std::optional<RecoveryWait>> explain_failure(LogReader& log_reader, Error error, Lsn applied_lsn) {
@@ -33,6 +20,11 @@ Task<std::optional<RecoveryWait>> explain_failure(LogReader& log_reader, Error e
   const Result<Lsn> end_lsn = co_await log_reader.read_latest_lsn(kConfirmationTimeout);
   if (!end_lsn || *end_lsn >= applied_lsn) co_return std::nullopt;
   co_return RecoveryWait{fmt::format("it has applied LSN {}, but the log ends at LSN {}", applied_lsn, *end_lsn)};
+}
+
+Task<> restart_after_response(std::string reason) {
+  co_await sleep_for(kRestartDelay);
+  get_environment().restart_node(reason);
 }
 
 }  // namespace
@@ -87,41 +79,44 @@ void LogBinding::add_to_status(NodeStatus& status) const {
   status.wait = wait_;
 }
 
-Status LogBinding::check_files_end_at(Lsn lsn) const {
-  const auto make_refusal = [&](std::string_view subject, Lsn stored_lsn) {
-    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                      "page server {} has stored {} at LSN {}, after the end of the log at LSN {}",
-                      store_.get_config().name, subject, stored_lsn, lsn);
-  };
-  const ServerViewPointer view = store_.get_view();
-  if (view->catalog->lsn > lsn) return make_refusal("a catalog change", view->catalog->lsn);
-  for (const ReplicaPointer& replica : view->replicas) {
-    Lsn stored_lsn = replica->merged_lsn;
-    for (const RunPointer& run : replica->contents.runs) {
-      stored_lsn = std::max(stored_lsn, run->compute_maximum_visibility());
-    }
-    if (stored_lsn > lsn) return make_refusal("rows", stored_lsn);
-  }
-  return Ok{};
+Task<Result<StoredDataSummary>> LogBinding::summarize_stored_data(SummarizeStoredData /*request*/) {
+  if (is_discarding_) co_return make_restart_error();
+  StoredDataSummary summary{store_.get_catalog_history().list_term_ends(), summarize_replicas(*store_.get_view())};
+  summary.term_ends.push_back(get_state().position);
+  co_return summary;
+}
+
+Task<Result<CatalogPointer>> LogBinding::read_stored_catalog(ReadStoredCatalog request) {
+  const CatalogHistory& history = store_.get_catalog_history();
+  SIDEDB_CO_ASSIGN(const CatalogUpdate update, history.make_update(Lsn(), request.lsn));
+  co_return update.apply_to(history.get_latest_catalog());
+}
+
+Error LogBinding::make_restart_error() const {
+  return make_error(ErrorCode::kUnavailable, "page server {} is being rewound", store_.get_config().name);
+}
+
+Status LogBinding::stop_applying_log() const {
+  if (!is_confirmed_) return Ok{};
+  get_environment().restart_node("an operator is accepting a loss of commits");
+  return make_restart_error();
 }
 
 Task<Result<Ok>> LogBinding::discard_lost_commits(DiscardLostCommits request) {
-  const FollowerState state = get_state();
-  if (state.position <= request.position) co_return Ok{};
   // After the restart the server has only its checkpoint, which nothing else writes before the confirmation.
-  if (!is_confirmed_) {
-    SIDEDB_CO_TRY(check_files_end_at(request.position.lsn));
-    if (request.is_dry_run) co_return Ok{};
-    if (std::exchange(is_discarding_, true)) co_return make_error(ErrorCode::kUnavailable, "a request is in progress");
-    ServerCheckpoint checkpoint = make_checkpoint(store_);
-    checkpoint.cluster_id = state.cluster_id;
-    rewind_checkpoint(checkpoint, state.position.term, request.position.lsn);
-    const Result<uint64_t> written =
-        co_await run_blocking(checkpoint_pool_, [&] { return write_checkpoint(directory_, checkpoint); });
-    if (!written) spdlog::error("cannot write the checkpoint: {}", written.get_error());
-  }
-  get_environment().restart_node(fmt::format("discarding the commits after LSN {}", request.position.lsn));
-  co_return make_error(ErrorCode::kUnavailable, "page server {} restarts", store_.get_config().name);
+  SIDEDB_CO_TRY(stop_applying_log());
+  if (std::exchange(is_discarding_, true)) co_return make_restart_error();
+  ServerCheckpoint checkpoint = make_checkpoint(store_);
+  checkpoint.cluster_id = cluster_id_;
+  const ServerViewPointer view = store_.get_view();
+  const Status status = co_await run_blocking(checkpoint_pool_, [&]() -> Status {
+    SIDEDB_ASSIGN(const ServerCheckpoint rewound, rewind_checkpoint(directory_, *view, std::move(checkpoint), request));
+    SIDEDB_TRY(write_checkpoint(directory_, rewound));
+    return Ok{};
+  });
+  // After an error too, because the checkpoint may have been replaced.
+  spawn(restart_after_response(fmt::format("discarding the commits after LSN {}", request.position.lsn)));
+  co_return status;
 }
 
 }  // namespace sidedb

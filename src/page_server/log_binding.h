@@ -23,11 +23,17 @@ class LogBinding {
   // Thread-safe. Fails unless the server may answer a request of sender.
   Status check_sender(const LogIdentity& sender) const;
   void add_to_status(NodeStatus& status) const;
+  bool is_confirmed() const { return is_confirmed_; }
+
+  // See protocol/recovery_messages.h.
+  Task<Result<StoredDataSummary>> summarize_stored_data(SummarizeStoredData request);
+  Task<Result<CatalogPointer>> read_stored_catalog(ReadStoredCatalog request);
+  Status stop_applying_log() const;
   Task<Result<Ok>> discard_lost_commits(DiscardLostCommits request);
 
  private:
   FollowerState get_state() const { return {cluster_id_, {term_, lsn_}}; }
-  Status check_files_end_at(Lsn lsn) const;
+  Error make_restart_error() const;
 
   ReplicaStore& store_;
   DataDirectory& directory_;

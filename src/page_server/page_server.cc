@@ -28,6 +28,7 @@
 #include "page_server/scrubber.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/memory_pressure.h"
+#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -36,6 +37,8 @@ constexpr size_t kRangeThreadCount = 4;
 constexpr Duration kCacheBalanceInterval = 20ms;
 constexpr Duration kCacheResizeInterval = 100ms;
 constexpr Duration kCacheCollectionInterval = 1s;
+// The flush before a rewind never ends on a full disk.
+constexpr Duration kFinalFlushTimeout = 30s;
 // The second thread lets an export's flush overtake a large one.
 constexpr size_t kFlushThreadCount = 2;
 // The second thread transfers parts while the first verifies a file.
@@ -220,6 +223,9 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_shared_symbols);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::export_replica);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
+    add_method(foreground_server_, apply_loop, binding_, &LogBinding::summarize_stored_data);
+    add_method(foreground_server_, apply_loop, binding_, &LogBinding::read_stored_catalog);
+    add_method(foreground_server_, apply_loop, *this, &PageServer::stop_applying_log);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::discard_lost_commits);
     add_method(foreground_server_, apply_loop, *this, &PageServer::get_node_status);
     add_method(bulk_server_, scan_service_, &ScanService::scan_range);
@@ -278,7 +284,23 @@ class PageServer : public Node {
     }
   }
 
+  Task<Result<Ok>> stop_applying_log(StopApplyingLog request) {
+    if (request.flushes_memtables && binding_.is_confirmed()) {
+      const Lsn applied_lsn = store_.get_applied_lsn();
+      spawn(flusher_.flush_until(applied_lsn));
+      for (Backoff backoff({20ms, 20ms, kFinalFlushTimeout});
+           checkpointer_.get_flushed_lsn() < applied_lsn && !backoff.has_expired();) {
+        co_await backoff.wait_for_retry();
+      }
+    }
+    co_return binding_.stop_applying_log();
+  }
+
   Task<Result<ReplicaChanges>> poll_replica_changes(PollReplicaChanges request) {
+    // The controller then replaces the replicas, as those of a silent server.
+    if (!store_.has_log_contact()) {
+      co_return make_error(ErrorCode::kUnavailable, "page server {} does not reach the log", config_.name);
+    }
     Result<ReplicaChanges> changes = co_await metadata_service_.poll_replica_changes(request);
     if (changes) changes->is_disk_full = copier_.is_disk_full() || checkpointer_.is_unwritable();
     co_return changes;

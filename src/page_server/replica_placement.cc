@@ -79,6 +79,14 @@ std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const Ser
   return replicas;
 }
 
+std::vector<Replica> make_incomplete_replicas(const NodeName& server, const Catalog& catalog, Lsn lsn) {
+  std::vector<Replica> replicas;
+  visit_shards(server, catalog, lsn, [&](ReplicaMetadata metadata, const Shard& shard) {
+    replicas.push_back(make_replica(std::move(metadata), shard.range));
+  });
+  return replicas;
+}
+
 std::vector<ReplicaPointer> skip_mutations(const ServerView& view, Lsn applied_lsn, Lsn lsn) {
   std::vector<ReplicaPointer> replicas;
   for (const ReplicaPointer& previous : view.replicas) {
@@ -103,9 +111,9 @@ std::vector<ReplicaPointer> skip_catalog_changes(const NodeName& server, const S
                                                  const Catalog& catalog, Lsn lsn) {
   std::vector<ReplicaPointer> replicas = skip_mutations(view, applied_lsn, lsn);
   std::erase_if(replicas, [](const ReplicaPointer& replica) { return !replica->drop_lsn; });
-  visit_shards(server, catalog, lsn, [&](ReplicaMetadata metadata, const Shard& shard) {
-    replicas.push_back(std::make_shared<Replica>(make_replica(std::move(metadata), shard.range)));
-  });
+  for (Replica& replica : make_incomplete_replicas(server, catalog, lsn)) {
+    replicas.push_back(std::make_shared<Replica>(std::move(replica)));
+  }
   std::ranges::stable_sort(replicas, {}, [](const ReplicaPointer& replica) { return replica->map; });
   return replicas;
 }

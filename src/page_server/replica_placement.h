@@ -23,6 +23,9 @@ bool concerns_only_other_servers(const NodeName& server, const ServerView& view,
 std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const ServerView& view,
                                                const CatalogTransition& transition);
 
+// An incomplete replica without data for each shard of server in catalog, which follows the log after lsn.
+std::vector<Replica> make_incomplete_replicas(const NodeName& server, const Catalog& catalog, Lsn lsn);
+
 // The replicas of a server that cannot read the log between applied_lsn and lsn, but whose view reflects the catalog
 // changes there. Only those that may lack a mutation of that part become incomplete, and they keep their runs.
 std::vector<ReplicaPointer> skip_mutations(const ServerView& view, Lsn applied_lsn, Lsn lsn);

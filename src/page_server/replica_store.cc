@@ -8,6 +8,8 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kHistoryUpdateInterval = 100ms;
+// Less than the default of minimum_history_ms.
+constexpr Duration kLogContactTimeout = 3s;
 
 }  // namespace
 
@@ -99,12 +101,16 @@ void ReplicaStore::reset_catalog(Lsn lsn, CatalogPointer catalog) {
   catalog_history_ = CatalogHistory(lsn, catalog);
 }
 
+bool ReplicaStore::has_log_contact() const { return get_monotonic_time() < log_contact_time_ + kLogContactTimeout; }
+
 Task<> ReplicaStore::collect_history() {
   for (;;) {
-    retention_.update_horizon(get_applied_lsn(), get_monotonic_time());
+    // A log without a majority may have lost its last commits, and a rewind needs the versions that they replaced.
+    if (has_log_contact()) retention_.update_horizon(get_applied_lsn(), get_monotonic_time());
     history_horizon_ = retention_.get_horizon();
     const Lsn horizon = retention_.get_collection_horizon();
-    catalog_history_.discard_before(horizon);
+    // After such a loss and a restart, the flushed position may be the only one that the server can restore.
+    catalog_history_.discard_before(std::min(horizon, compute_flushed_lsn()));
     const auto is_expired = [&](const ReplicaPointer& replica) {
       return replica->drop_lsn && replica->drop_lsn <= horizon;
     };

@@ -60,6 +60,10 @@ class ReplicaStore {
   // Forgets the catalogs before lsn. The caller then replaces the replicas and advances the applied position. The
   // history horizon stays, because the copies bring the peers' history, which leases may still need.
   void reset_catalog(Lsn lsn, CatalogPointer catalog);
+  // Records that the log has delivered records, or that a majority of its nodes has responded.
+  void record_log_contact() { log_contact_time_ = get_monotonic_time(); }
+  // True for a few seconds after record_log_contact().
+  bool has_log_contact() const;
   // Advances the history horizon forever, and discards the catalogs and dropped maps that it passes.
   Task<> collect_history();
 
@@ -71,6 +75,7 @@ class ReplicaStore {
   HistoryRetention retention_;
   std::atomic<Lsn> history_horizon_ = retention_.get_horizon();
   LsnWatermark applied_;
+  TimePoint log_contact_time_ = get_monotonic_time();
   std::vector<Notifier*> listeners_;
   mutable std::mutex view_mutex_;  // for changing view_, and for reading it outside the apply loop
   ServerViewPointer view_;

@@ -102,11 +102,7 @@ std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set
 }  // namespace
 
 Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& checkers)
-    : shared_(shared),
-      loop_(loop),
-      checkers_(checkers),
-      lease_holder_(get_environment().draw_random()),
-      term_start_lsn_(shared.log.get_initial_catalog()->lsn) {
+    : shared_(shared), loop_(loop), checkers_(checkers), lease_holder_(get_environment().draw_random()) {
   spawn(watch_page_servers());
   spawn(drop_recent_versions());
   spawn(resize_row_cache());
@@ -186,7 +182,7 @@ Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServer
   std::set<NodeName> lagging_servers;
   for (const auto& [server, replica_count] : count_replicas_by_server(catalog)) {
     const std::optional<ServerProgress> progress = find_progress(servers, server);
-    const Lsn flushed_lsn = progress ? progress->flushed_lsn : term_start_lsn_;
+    const Lsn flushed_lsn = progress ? progress->flushed_lsn : shared_.log.get_initial_truncation_lsn();
     if (exceeds_retention_limit(flushed_lsn, commit_lsn, shared_.settings)) lagging_servers.insert(server);
   }
   const GetServerReport request{.shards_to_verify = list_shards_with_replica(catalog, lagging_servers)};

@@ -26,7 +26,6 @@ class Retention {
   LoopState& loop_;
   ConflictCheckers& checkers_;
   const uint64_t lease_holder_;
-  const Lsn term_start_lsn_;
   std::map<NodeName, TimePoint> response_times_;
   TimePoint next_eviction_time_;
   Lsn applied_lsn_;  // by every responsive server with a replica

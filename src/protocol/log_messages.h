@@ -39,6 +39,9 @@ struct LogNodeState {
   uint64_t rebuilt_incarnation = 0;
   uint64_t start_token = 0;      // random for each process; see CandidateReport
   uint64_t available_bytes = 0;  // that transactions may still add to the log after flushed
+  Term skipped_term;             // to which the last accepted loss of commits has raised the term
+  Lsn start_lsn;                 // of the retained log
+  uint64_t location_hash = 0;    // see runtime/log_locations.h
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;
@@ -67,6 +70,8 @@ struct LogCheckpoint {
   LogPosition position;
   CatalogPointer catalog = std::make_shared<Catalog>();
   std::shared_ptr<const RecordIntervals> record_times = std::make_shared<RecordIntervals>();
+  // The last position of each term before that of position, ascending. Terms before the first entry are unknown.
+  std::vector<LogPosition> earlier_term_ends;
 };
 
 // Requests to the RPC address.

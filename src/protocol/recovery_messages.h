@@ -1,27 +1,102 @@
-// The RPCs with which an operator recovers the page servers after the log has lost commits.
+// The RPCs of `sidedb log accept-data-loss`, which reconciles the log with page servers that have commits that it
+// lacks.
 #pragma once
 
-#include "common/member.h"
-#include "common/result.h"
+#include "catalog/catalog.h"
+#include "common/lsn_set.h"
 #include "protocol/log_entry.h"
 
 namespace sidedb {
 
-// For `sidedb log accept-data-loss`: makes the server forget the commits after position, which is in its last term.
-// The server restarts to do so, and success is kUnavailable. kObjectNotInPrerequisiteState if its files have them.
+// ---- For page servers, also before the log nodes have confirmed them ----
+
+// What the files of a replica hold.
+struct ReplicaSummary {
+  MapId map;
+  KeyRange range;
+  bool is_complete = false;  // it may have a corrupt page
+  Lsn flushed_lsn;
+  LsnSet collected_positions;  // at which the rows cannot be restored
+};
+
+struct StoredDataSummary {
+  // The last position of each term in the server's catalog history, ascending. The last is the server's position.
+  std::vector<LogPosition> term_ends;
+  std::vector<ReplicaSummary> replicas;  // sorted by map and key
+};
+
+struct SummarizeStoredData {
+  static constexpr std::string_view kMethod = "page.summarize_stored_data";
+  static constexpr bool kIsForAnyCluster = true;
+  static constexpr bool kHasLargeResponse = true;
+  using Response = StoredDataSummary;
+};
+
+// Succeeds if the server waits for the log's confirmation, and so changes no file. Otherwise it restarts the server.
+struct StopApplyingLog {
+  static constexpr std::string_view kMethod = "page.stop_applying_log";
+  static constexpr bool kIsForAnyCluster = true;
+  using Response = Ok;
+  bool flushes_memtables = false;  // before the restart
+};
+
+// After StopApplyingLog: durably gives the server the state at position, at which catalog is in effect, and restarts
+// it.
 struct DiscardLostCommits {
   static constexpr std::string_view kMethod = "page.discard_lost_commits";
   static constexpr bool kIsForAnyCluster = true;
   using Response = Ok;
   LogPosition position;
-  bool is_dry_run = false;  // only checks the files
+  CatalogPointer catalog = std::make_shared<Catalog>();
+  // Its other shards become incomplete, and are copied from peers.
+  std::vector<ShardId> kept_shards;
+  // The kept replicas continue with the log from here at the earliest, even if they lack mutations before it.
+  Lsn log_start_lsn;
 };
 
-// For a log node's bulk address, also while it recovers: the members at the end of its log, which may not be committed.
+// ---- For page servers, and for a log node's bulk address, also while it recovers ----
+
+// The catalog at lsn, a record boundary of the node's own history, which may not be committed. It omits labels.
+struct ReadStoredCatalog {
+  static constexpr std::string_view kMethod = "recovery.read_stored_catalog";
+  static constexpr bool kIsForAnyCluster = true;
+  static constexpr bool kHasLargeResponse = true;
+  using Response = CatalogPointer;
+  Lsn lsn;
+};
+
+// ---- For a log node's bulk address, also while it recovers ----
+
+// The members at the end of its log, which may not be committed.
 struct ReadStoredMembers {
   static constexpr std::string_view kMethod = "log.read_stored_members";
   static constexpr bool kIsForAnyCluster = true;
   using Response = Members;
+};
+
+struct StoredLogSummary {
+  Lsn start_lsn;
+  std::vector<LogPosition> term_ends;  // ascending; includes the known terms before start_lsn
+};
+
+struct SummarizeStoredLog {
+  static constexpr std::string_view kMethod = "log.summarize_stored_log";
+  static constexpr bool kIsForAnyCluster = true;
+  using Response = StoredLogSummary;
+};
+
+// ---- For a log node's RPC address, also while it recovers ----
+
+// Durably begins a term at position that is later than that of any absent log node, so that the other log nodes adopt
+// this log. kObjectNotInPrerequisiteState unless the log ends at expected_end.
+struct ContinueLog {
+  static constexpr std::string_view kMethod = "log.continue_log";
+  static constexpr bool kIsForAnyCluster = true;
+  using Response = Ok;
+  LogPosition expected_end;
+  LogPosition position;
+  Term latest_term;                       // among the page servers
+  std::optional<CatalogPointer> catalog;  // set if the log lacks position, and starts anew there
 };
 
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 #include "runtime/rpc.h"
 
 #include "runtime/frame_connection.h"
+#include "runtime/log_locations.h"
 #include "runtime/node.h"
 
 namespace sidedb {
@@ -15,6 +16,8 @@ constexpr Duration kTransferStallTimeout = 3s;
 constexpr size_t kMaximumCallsPerConnection = 65'536;
 // Of a connection's first frame, whose payload is Address::node_name. It has no response.
 constexpr uint32_t kReceiverMethodId = compute_method_id("node.name_receiver");
+// Of its next frame, whose payload is from encode_log_locations(). It has no response either.
+constexpr uint32_t kLocationsMethodId = compute_method_id("node.name_log_locations");
 
 NodeName own_node_name;
 
@@ -131,6 +134,8 @@ Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::stri
     session_ = std::make_shared<Session>(address_);
     if (!address_.node_name.empty())
       session_->connection->queue_frame({0, kReceiverMethodId, false, address_.node_name});
+    if (std::string locations = encode_log_locations(); !locations.empty())
+      session_->connection->queue_frame({0, kLocationsMethodId, false, std::move(locations)});
   }
   if (session_->connection->is_congested()) {
     return fail_call(make_error(ErrorCode::kUnavailable, "{}: the send queue is full", address_));
@@ -184,6 +189,10 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
   while (const Result<Frame> request = co_await connection->read_frame()) {
     if (request->method_id == kReceiverMethodId) {
       if (!own_node_name.empty() && request->payload != own_node_name) break;
+      continue;
+    }
+    if (request->method_id == kLocationsMethodId) {
+      if (follows_other_log_nodes(request->payload)) break;
       continue;
     }
     const auto handler = handlers_.find(request->method_id);

@@ -70,6 +70,25 @@ def test_a_copy_of_a_running_cluster_starts_no_node(cluster, tmp_path):
     assert all(node["pid"] for node in cluster.get_status()["nodes"])
 
 
+def test_a_copy_on_other_addresses_does_not_use_the_added_nodes_of_its_original(create_cluster, tmp_path):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    earlier_text = cluster.cluster_file.read_text()
+    run_program(SIDEDB, "node", "add", "--dir", cluster.directory, "--role", "scan_worker", "added")
+    cluster.stop()
+    copy = Cluster(shutil.copytree(cluster.directory, tmp_path / "copy"))
+    copy.cluster_file.write_text(earlier_text.replace("127.0.0.1", "127.0.0.2"))
+    cluster.start()
+    try:
+        copy.start()
+        assert copy.get_node("added")["state"] == "down"
+        assert (
+            "keep its data directory" in run_program(SIDEDB, "node", "remove", "--dir", copy.directory, "added").stdout
+        )
+    finally:
+        copy.stop()
+    assert cluster.get_node("added")["state"] == "up"
+
+
 def test_a_node_that_exits_during_the_command_is_started(create_cluster):
     cluster = create_cluster(*SMALL_CLUSTER)
     process_id = cluster.get_node("loader-1")["pid"]

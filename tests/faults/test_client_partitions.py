@@ -28,13 +28,13 @@ CLIENT_TIMEOUT = 60
 
 
 @contextlib.contextmanager
-def run_machines(directory):
+def run_machines(directory, added_nodes=SECOND_GATEWAY, options=("--page-servers=2", "--loaders=0")):
     """Yields a cluster with a machine for each node, and its network, in which this process is "test"."""
     enter_private_namespaces()
     cluster = Cluster(directory)
-    cluster.start("--page-servers=2", "--loaders=0", "--scan-workers=1")
+    cluster.start(*options, "--scan-workers=1")
     cluster.stop()
-    cluster.cluster_file.write_text(cluster.cluster_file.read_text() + SECOND_GATEWAY)
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text() + added_nodes)
     node_descriptions = cluster.get_status()["nodes"]
     names = [node["name"] for node in node_descriptions]
     network = Network(cluster.cluster_file, [*names, "client"])

@@ -202,7 +202,6 @@ def test_an_accepted_loss_is_final_and_includes_page_servers_that_the_file_lacks
     run_program(cluster.executable, "node", "add", "--role", "page_server", "--dir", cluster.directory)
     with cluster.connect_primary() as connection:
         connection.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)")
-    cluster.kill_node("controller-1")  # a page server cannot be rewound past a catalog change
     commit_without_log_3(cluster)
     commit_until_checkpointed(cluster)
     directory = get_data_directory(cluster, "log-1")
@@ -278,7 +277,6 @@ def test_nodes_discard_the_checkpoint_and_the_catalogs_of_an_accepted_loss(creat
     assert query_rows(cluster.connect_scan, "SELECT k FROM kept ORDER BY k") == [(1,), (5,)]
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="flushed versions cannot be removed")
 def test_an_accepted_loss_rewinds_page_servers_that_have_flushed_the_commit(create_cluster):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["flush_interval_ms=100"])
     directory = get_data_directory(cluster, "log-1")
@@ -288,13 +286,10 @@ def test_an_accepted_loss_rewinds_page_servers_that_have_flushed_the_commit(crea
     shutil.rmtree(directory)
     for name in ("log-1", "log-3", "page-1", "page-2", "primary-1"):
         cluster.start_node(name)
-    result = cluster.run_command("log accept-data-loss", check=False)
-    assert result.returncode == 0 or "cannot be rewound: page-1, page-2" in result.stderr
-    result.check_returncode()
+    cluster.run_command("log accept-data-loss")
     assert query_rows(cluster.connect_primary, "SELECT k FROM t") == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="only a new term can settle the log's end")
 def test_scans_continue_after_an_interrupted_election(create_cluster):
     cluster = start_cluster_with_row(
         create_cluster, "--log-nodes=1", "--standbys=0", settings=["primary.primary_lease_ms=999"]
@@ -330,6 +325,26 @@ def test_a_page_server_that_missed_the_restore_of_its_cluster_is_blocked(create_
         "does not contain"
         in wait_until(lambda: cluster.get_node("page-1")["blocked"], "it is blocked", timeout=30)["reason"]
     )
+
+
+def test_nodes_that_outlive_a_restore_of_all_directories_discard_their_caches(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    cluster.stop()
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    cluster.start()
+    cluster.kill_node("primary-1")  # a second election gives the abandoned history the greater term
+    cluster.start()
+    with cluster.connect_primary() as connection:
+        connection.execute("DROP TABLE t; CREATE VIEW t AS SELECT 2 AS k")
+    assert query_rows(cluster.connect_scan, "SELECT k FROM t") == [(2,)]
+    kill_nodes(cluster, "log_node", "page_server", "primary")
+    for directory in [*backup.glob("log-*"), *backup.glob("page-*")]:
+        shutil.rmtree(cluster.directory / "data" / directory.name)
+        directory.rename(cluster.directory / "data" / directory.name)
+    start_nodes(cluster)
+    for connect in (cluster.connect_scan, cluster.connect_primary):
+        assert query_rows(connect, "SELECT k FROM t") == [(1,)]
+    wait_for_controller_rounds(cluster)
 
 
 def test_page_servers_refuse_a_log_that_was_started_anew(create_cluster):

@@ -168,6 +168,20 @@ def test_a_paused_page_server_neither_stops_commits_nor_retains_the_log(create_c
     assert_rows(cluster, [(*row[:2], 10, *row[3:]) for row in OLD_ROWS])
 
 
+def test_the_lag_of_a_dead_page_server_counts_across_a_failover(create_cluster):
+    settings = ["log_retention_limit_bytes=4194304", "log_file_bytes=262144", "flush_interval_ms=100"]
+    cluster = create_cluster("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0", settings=settings)
+    insert = "INSERT INTO notes SELECT repeat('a', 100000) FROM generate_series(1, 30)"
+    run_psql(cluster.primary_url, "-c", "CREATE TABLE notes (body text)")
+    cluster.kill_node("page-1")
+    run_psql(cluster.primary_url, "-c", insert)
+    cluster.kill_node("primary-1")
+    cluster.start_node("primary-1")
+    wait_until(lambda: "end_lsn" in cluster.get_node("primary-1")["metrics"], "the primary is elected")
+    run_psql(cluster.primary_url, "-c", insert)
+    wait_until(lambda: cluster.get_node("page-1")["replicas"] == 0, "page-1 is evicted", timeout=20)
+
+
 def test_an_empty_directory_releases_the_log_that_a_corrupt_replica_retains(create_cluster):
     settings = ["log_retention_limit_bytes=1048576", "log_file_bytes=262144", "page_server_timeout_ms=3600000"]
     cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=settings)

@@ -133,10 +133,11 @@ TEST(AcceptedLossTest, NodeOfALaterTermThanTheSurvivingLogRestarts) {
     for (++start_count;; co_await sleep_for(1s))
       co_await restart_if_cluster_was_replaced(channels, make_term(5, 0), 1s);
   });
+  state.skipped_term = make_term(4, 0);
   state.committed.term = make_term(1000, 0);
   simulation.run_for(10s);
   EXPECT_EQ(start_count, 1);
-  state.committed.term = make_term(2 + kSkippedTermCount, 0);
+  state.committed.term = state.skipped_term = make_term(1001, 0);
   simulation.run_for(10s);
   EXPECT_GT(start_count, 1);
 }

@@ -106,6 +106,16 @@ class HistoryChecker {
     return writes;
   }
 
+  // True if lsn follows every write that was acknowledged before run began, and none that was requested after run had
+  // begun to read its input.
+  bool may_be_extract_position(Lsn lsn, const LoadRun& run) const {
+    return run.first_read_time != kNever && std::ranges::all_of(write_times_, [&](const auto& entry) {
+             const auto& [write_lsn, times] = entry;
+             return write_lsn <= lsn ? times.request_time <= run.first_read_time
+                                     : times.acknowledged_time >= run.begin_time;
+           });
+  }
+
   void replay_load(const LoggedWrite& write) {
     const LoadRecord& load = history_.loads.at(write.index);
     if (!logged_loads_.insert(write.index).second || load.was_refused ||
@@ -118,11 +128,13 @@ class HistoryChecker {
         report("load {} overwrote table {} key {} although its policy is fail", write.index, key.table, key.key);
       }
     }
-    const auto precedes_load = [&](const auto& entry) { return entry.second.acknowledged_time < load.begin_time; };
+    const auto has_taken_position = [&](const LoadRun& run) {
+      return may_be_extract_position(write.load_since_lsn, run);
+    };
     if (write.load_since_lsn > write.load_begin_lsn ||
-        std::any_of(write_times_.upper_bound(write.load_since_lsn), write_times_.end(), precedes_load)) {
-      report("extract position {} of load {} is not between its start and its BeginLoad", write.load_since_lsn,
-             write.index);
+        (load.policy == ConflictPolicy::kKeepNewer && std::ranges::none_of(load.runs, has_taken_position))) {
+      report("extract position {} of load {} is not between the start of a run and its first read",
+             write.load_since_lsn, write.index);
     }
     write_rows(list_load_writes(load, write.lsn), write.lsn,
                load.policy == ConflictPolicy::kKeepNewer ? write.load_since_lsn : write.lsn);

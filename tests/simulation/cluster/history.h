@@ -44,6 +44,12 @@ struct TransactionRecord {
   RowValues written_rows;
 };
 
+// One call of LoadDriver::run_load().
+struct LoadRun {
+  Duration begin_time{};
+  Duration first_read_time = kNever;  // of an input file
+};
+
 struct LoadRecord {
   ConflictPolicy policy = ConflictPolicy::kFail;
   LoadMode mode = LoadMode::kUpsert;
@@ -54,6 +60,7 @@ struct LoadRecord {
   Lsn acknowledged_lsn;          // zero if only abort_load() has reported the publish
   bool was_refused = false;      // with a permanent error
   std::set<LoadId> aborted_ids;  // of the runs whose abort_load() succeeded
+  std::vector<LoadRun> runs;
 };
 
 // A transaction or a publish, as a reader of the log saw it.

@@ -102,6 +102,7 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       history.loads.push_back(draw_load(workload));
     }
     LoadRecord& load = history.loads[*unfinished_load];
+    load.runs.push_back({events.get_time()});
     Result<LoadResult> result = co_await driver.run_load(
         {.inputs = write_input_files(load),
          .label = std::to_string(*unfinished_load),

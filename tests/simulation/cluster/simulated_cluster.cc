@@ -13,6 +13,7 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 180s;
+constexpr Duration kMembershipTimeout = 5s;
 constexpr Duration kMembershipPollInterval = 300ms;
 constexpr size_t kWritersPerPrimary = 3;
 // The files in use and the preallocated ones.
@@ -87,11 +88,17 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(Clust
   for (const NodeConfig& node : config_.nodes) add_node_machine(node.name);
   if (shape.replacement_count > 0) plan_replacements(shape.replacement_count);
   for (std::optional<size_t>& unfinished_load : unfinished_loads_) {
-    add_client(fmt::format("driver-{}", &unfinished_load - unfinished_loads_ + 1), [this, &unfinished_load] {
+    const std::string name = fmt::format("driver-{}", &unfinished_load - unfinished_loads_ + 1);
+    add_client(name, [this, &unfinished_load] {
       auto node = std::make_unique<DriverNode>();
       node->driver = LoadDriver::create(read_cluster_file());
       spawn(run_load_client(workload_, *node->driver, unfinished_load));
       return node;
+    });
+    simulation_->get_machine(name).get_disk().set_open_observer([this, &unfinished_load] {
+      if (!unfinished_load) return;
+      Duration& first_read_time = workload_.history.loads[*unfinished_load].runs.back().first_read_time;
+      first_read_time = std::min(first_read_time, workload_.events.get_time());
     });
   }
   add_client("analyst", [this] {
@@ -140,7 +147,13 @@ Task<Result<std::unique_ptr<Node>>> SimulatedCluster::boot_node(NodeName name) {
   if (config_.get_state(name) == MemberState::kRemoved) co_return std::make_unique<Node>();
   const ClusterConfig& cluster = read_cluster_file();
   start_following_membership(cluster);
-  while (!cluster.find_node(name)) co_await sleep_for(kMembershipPollInterval);
+  // As `sidedb serve`, an added node also starts while the log waits for an operator.
+  for (TimePoint read_time = get_monotonic_time() + kMembershipTimeout; !cluster.find_node(name);) {
+    co_await sleep_for(kMembershipPollInterval);
+    if (get_monotonic_time() < read_time) continue;
+    co_await read_stored_definition(cluster, name);
+    read_time = get_monotonic_time() + kMembershipTimeout;
+  }
   spawn(terminate_after_removal(cluster, name));
   const NodeConfig& node = *cluster.find_node(name);
   SIDEDB_CO_TRY(get_environment().get_file_system().create_directories(node.data_directory));

@@ -66,21 +66,9 @@ TEST_F(PageServerRecoveryTest, LogGapThatOnlyADroppedReplicaNeedsLosesNoOtherRep
   EXPECT_TRUE(call(kServerA, ReadRows{{{dropped_table, "key", {write_lsn, write_lsn}}}})->at(0).error);
 }
 
-TEST_F(PageServerRecoveryTest, RewoundServerKeepsItsReplicasIfTheLongerLogReturns) {
-  const Lsn short_end_lsn = write_rows(0, 10);
-  ASSERT_TRUE(log.append_record({}, {{MapId(9), VersionKind::kRow, "key of another server", ""}}));
-  ASSERT_TRUE(wait_until_flushed(kServerA));
-  truncate_log({kServerA});
-  get_machine(kServerB).kill();
-  log.set_unavailable(true);
-  ASSERT_TRUE(wait_until([&] { return call(kServerA, DiscardLostCommits{{Term(), short_end_lsn}}).is_ok(); }));
-  log.set_unavailable(false);
-  expect_model_contents(kServerA);
-}
-
 TEST_F(PageServerRecoveryTest, RewindIsRefusedAfterAMergeHasAppliedALostDeletion) {
   change_replicas(kTable, 0, {kServerB}, {});
-  const DiscardLostCommits request{{Term(), write_rows(0, 100)}};
+  const Lsn short_end_lsn = write_rows(0, 100);
   ASSERT_TRUE(wait_until_flushed(kServerA));
   write_rows(0, 60, VersionKind::kTombstone);
   ASSERT_TRUE(wait_until([&] { return get_metric(kServerA, "index_versions") == 40; }));
@@ -88,7 +76,7 @@ TEST_F(PageServerRecoveryTest, RewindIsRefusedAfterAMergeHasAppliedALostDeletion
   log.set_unavailable(true);
   restart_server(kServerA);
   simulation.run_for(1s);
-  EXPECT_TRUE(call(kServerA, request).has_error(ErrorCode::kObjectNotInPrerequisiteState));
+  EXPECT_TRUE(call(kServerA, SummarizeStoredData{})->replicas.at(0).collected_positions.contains(short_end_lsn));
 }
 
 TEST_F(PageServerRecoveryTest, CopyIsNotReportedCompleteBeforeACheckpoint) {

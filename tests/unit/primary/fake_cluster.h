@@ -17,6 +17,7 @@ class FakeCluster final : public LogWriter {
   // Starts a term after previous_term's log, or the first one.
   explicit FakeCluster(const FakeCluster* previous_term = nullptr);
 
+  Lsn get_initial_truncation_lsn() const override { return {}; }
   CatalogPointer get_initial_catalog() const override { return initial_catalog_; }
   Lsn append(std::string_view record) override;
   Lsn get_end_lsn() const override;

@@ -1,0 +1,206 @@
+#include "cluster_admin/page_server_rewinder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "cluster_admin/cluster_observer.h"
+#include "runtime/retry.h"
+
+namespace sidedb {
+namespace {
+
+// A request may scan the whole log, or rewrite many segments.
+constexpr Duration kRequestTimeout = 1h;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kRestartTimeout = 120s;
+
+Error add_refusal_hint(Error error) {
+  if (error.code != ErrorCode::kObjectNotInPrerequisiteState) return error;
+  error.hint =
+      "Start all page servers, or a log node that has a longer log. With --force, each shard keeps the rows that it "
+      "has, so the last transactions may be applied in part.";
+  return error;
+}
+
+Task<Result<RewindTarget>> read_log_target(RpcChannel& log_channel, LogPosition position) {
+  SIDEDB_CO_ASSIGN(const StoredLogSummary log, co_await log_channel.call(SummarizeStoredLog{}, kRequestTimeout));
+  SIDEDB_CO_ASSIGN(CatalogPointer catalog, co_await log_channel.call(ReadStoredCatalog{position.lsn}, kRequestTimeout));
+  RewindTarget target{position, std::move(catalog), log.start_lsn};
+  const auto later_end = std::ranges::upper_bound(log.term_ends, position.term, {}, &LogPosition::term);
+  if (later_end != log.term_ends.end()) target.next_term = later_end->term;
+  co_return target;
+}
+
+}  // namespace
+
+template <typename Request>
+Task<Result<typename Request::Response>> PageServerRewinder::call_server(NodeName name, Request request) {
+  RpcChannel& channel = channels_.get_channel(cluster_.find_node(name)->get_rpc_address());
+  const auto is_retried = [](const Error& error) {
+    return is_retryable(error.code) && error.code != ErrorCode::kDiskFull;
+  };
+  const RetryPolicy policy{kRetryInterval, kRetryInterval, kRestartTimeout, is_retried};
+  co_return co_await retry_with_backoff(policy, [&] { return channel.call(request, kRequestTimeout); });
+}
+
+Task<Status> PageServerRewinder::read_summaries() {
+  std::vector<NodeConfig> nodes;
+  for (const NodeConfig* node : cluster_.list_nodes(Role::kPageServer)) {
+    if (!servers_.contains(node->name)) nodes.push_back(*node);
+  }
+  const NodeStatuses statuses = co_await poll_node_statuses(nodes);
+  for (const auto& [name, status] : statuses) {
+    if (!status) continue;
+    const FollowerState state = FollowerState::read_from_status(*status);
+    // Logs in format 1 have no id yet, and neither have their page servers.
+    const bool is_member = cluster_id_ ? state.may_belong_to_cluster(cluster_id_) : !state.cluster_id;
+    if (!is_member) continue;
+    SIDEDB_CO_ASSIGN(servers_[name], co_await call_server(name, SummarizeStoredData{}));
+  }
+  co_return Ok{};
+}
+
+LogPosition PageServerRewinder::get_latest_position() const {
+  LogPosition latest;
+  for (const auto& [name, server] : servers_) latest = std::max(latest, server.term_ends.back());
+  return latest;
+}
+
+Task<Status> PageServerRewinder::check_shards_are_available(RpcChannel& log_channel, LogPosition log_end) {
+  if (is_forced_ || servers_.size() == cluster_.list_nodes(Role::kPageServer).size()) co_return Ok{};
+  SIDEDB_CO_ASSIGN(const RewindTarget target, co_await read_log_target(log_channel, log_end));
+  const Result<KeptShards> kept_shards = select_exact_replicas(target, servers_, /*ignores_absent_servers=*/false);
+  if (!kept_shards) co_return add_refusal_hint(kept_shards.get_error());
+  co_return Ok{};
+}
+
+Task<Result<LogPosition>> PageServerRewinder::find_common_position(RpcChannel& log_channel, LogPosition log_end) {
+  // If the servers are in a later term, the log may end with records that were never committed.
+  std::optional<LogPosition> position;
+  for (const auto& [name, server] : servers_) {
+    const auto term_end = std::ranges::find(server.term_ends, log_end.term, &LogPosition::term);
+    if (server.term_ends.back() > log_end && term_end != server.term_ends.end())
+      position = std::min(*term_end, log_end);
+  }
+  if (!position) {
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                         "the log ends at LSN {} in term {}, of which no page server has any history", log_end.lsn,
+                         log_end.term);
+  }
+  SIDEDB_CO_ASSIGN(const RewindTarget target, co_await read_log_target(log_channel, *position));
+  SIDEDB_CO_TRY(select_exact_replicas(target, servers_, is_forced_));
+  co_return *position;
+}
+
+Task<Result<CatalogPointer>> PageServerRewinder::read_server_catalog(Lsn lsn, LogPosition log_end) {
+  Result<CatalogPointer> catalog = make_error(ErrorCode::kUnavailable, "no page server has applied LSN {}", lsn);
+  for (auto server = servers_.begin(); server != servers_.end() && !catalog; ++server) {
+    const LogPosition position = server->second.term_ends.back();
+    if (position > log_end && position.lsn >= lsn)
+      catalog = co_await call_server(server->first, ReadStoredCatalog{lsn});
+  }
+  co_return catalog;
+}
+
+Task<std::optional<RewindTarget>> PageServerRewinder::find_later_target(LogPosition log_end) {
+  std::set<Lsn, std::greater<>> flushed_lsns;
+  for (const auto& [name, server] : servers_) {
+    flushed_lsns.insert(server.term_ends.back().lsn);
+    for (const ReplicaSummary& replica : server.replicas) flushed_lsns.insert(replica.flushed_lsn);
+  }
+  CatalogPointer catalog;
+  for (const Lsn lsn : flushed_lsns) {
+    if (!catalog || catalog->lsn > lsn) {
+      const Result<CatalogPointer> earlier_catalog = co_await read_server_catalog(lsn, log_end);
+      if (!earlier_catalog) break;
+      catalog = *earlier_catalog;
+    }
+    const RewindTarget target{{catalog->term, lsn}, catalog, lsn};
+    if (target.position <= log_end) break;
+    if (select_exact_replicas(target, servers_, is_forced_)) co_return target;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<RewindTarget>> PageServerRewinder::force_latest_target(LogPosition log_end) {
+  const LogPosition position = get_latest_position();
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await read_server_catalog(position.lsn, log_end));
+  const RewindTarget target{position, catalog, position.lsn};
+  is_consistent_ = false;
+  // This precedes the change of the log, because a server gives up each replica that is behind the log's start.
+  for (const KeptShards kept_shards = select_closest_replicas(target, servers_);
+       const auto& [name, shards] : kept_shards) {
+    SIDEDB_CO_TRY(co_await rewind_server(name, target, shards));
+  }
+  co_return target;
+}
+
+Task<Result<ContinueLog>> PageServerRewinder::prepare_continuation(RpcChannel& log_channel, LogPosition log_end) {
+  // Page servers that were added by lost commits may have the only replicas of a shard.
+  SIDEDB_CO_ASSIGN(const CatalogPointer latest_catalog,
+                   co_await read_server_catalog(get_latest_position().lsn, log_end));
+  cluster_.members.update_members(*latest_catalog->members);
+  SIDEDB_CO_TRY(co_await read_summaries());
+
+  // A flush collects history, so it is requested only if the log must move forward.
+  const StopApplyingLog stop_request{.flushes_memtables = !co_await find_common_position(log_channel, log_end)};
+  for (auto& [name, server] : servers_) {
+    if (server.term_ends.back() <= log_end) continue;
+    SIDEDB_CO_TRY(co_await call_server(name, stop_request));
+    SIDEDB_CO_ASSIGN(server, co_await call_server(name, SummarizeStoredData{}));
+  }
+  ContinueLog request{.expected_end = log_end, .position = log_end, .latest_term = latest_catalog->term};
+  if (get_latest_position() <= log_end) co_return request;  // no checkpoint had a lost commit
+
+  const Result<LogPosition> common_position = co_await find_common_position(log_channel, log_end);
+  if (!common_position.has_error(ErrorCode::kObjectNotInPrerequisiteState)) {
+    SIDEDB_CO_ASSIGN(request.position, common_position);
+    co_return request;
+  }
+  std::optional<RewindTarget> target = co_await find_later_target(log_end);
+  if (!target) {
+    if (!is_forced_) co_return add_refusal_hint(common_position.get_error());
+    SIDEDB_CO_ASSIGN(target, co_await force_latest_target(log_end));
+  }
+  request.position = target->position;
+  request.catalog = target->catalog;
+  co_return request;
+}
+
+Task<Result<std::vector<NodeName>>> PageServerRewinder::rewind_diverged_servers(RpcChannel& log_channel) {
+  SIDEDB_CO_ASSIGN(const StoredLogSummary log, co_await log_channel.call(SummarizeStoredLog{}, kRequestTimeout));
+  std::map<LogPosition, std::vector<NodeName>> names_by_divergence;
+  for (const auto& [name, server] : servers_) {
+    const std::optional<LogPosition> divergence = find_divergence(log, server);
+    if (!divergence) continue;
+    if (divergence->lsn >= log.start_lsn) {
+      names_by_divergence[*divergence].push_back(name);
+    } else {
+      spdlog::warn("{} has lost commits, and its replicas have been replaced; start it with an empty directory", name);
+    }
+  }
+  std::vector<NodeName> rewound_names;
+  for (const auto& [divergence, names] : names_by_divergence) {
+    SIDEDB_CO_ASSIGN(const RewindTarget target, co_await read_log_target(log_channel, divergence));
+    Result<KeptShards> kept_shards = select_exact_replicas(target, servers_, is_forced_);
+    if (!kept_shards) {
+      if (!is_forced_) co_return add_refusal_hint(kept_shards.get_error());
+      kept_shards = select_closest_replicas(target, servers_);
+      is_consistent_ = false;
+    }
+    for (const NodeName& name : names) {
+      SIDEDB_CO_TRY(co_await rewind_server(name, target, (*kept_shards)[name]));
+      rewound_names.push_back(name);
+    }
+  }
+  co_return rewound_names;
+}
+
+Task<Status> PageServerRewinder::rewind_server(NodeName name, const RewindTarget& target,
+                                               std::vector<ShardId> kept_shards) {
+  return call_server(std::move(name),
+                     DiscardLostCommits{target.position, target.catalog, std::move(kept_shards), target.log_start_lsn});
+}
+
+}  // namespace sidedb

@@ -1,0 +1,53 @@
+// The part of `sidedb log accept-data-loss` that concerns page servers: it finds a position that all shards can be
+// restored to, and rewinds the servers that are beyond it.
+#pragma once
+
+#include "cluster_admin/rewind_plan.h"
+#include "common/cluster_config.h"
+#include "runtime/rpc.h"
+
+namespace sidedb {
+
+// Belongs to one loop. log_channel leads to the bulk address of the node with the best log, which ends at log_end.
+class PageServerRewinder {
+ public:
+  // With is_forced, no shard makes a function refuse.
+  PageServerRewinder(const ClusterConfig& cluster, ClusterId cluster_id, bool is_forced)
+      : cluster_(cluster), cluster_id_(cluster_id), is_forced_(is_forced) {}
+
+  // Call it first. The other functions consider only the servers that have responded to it and belong to the cluster.
+  Task<Status> read_summaries();
+  LogPosition get_latest_position() const;
+
+  // If no server is beyond log_end: fails if a shard has only absent replicas, which may be.
+  Task<Status> check_shards_are_available(RpcChannel& log_channel, LogPosition log_end);
+  // Otherwise: stops those servers, and chooses the position from which the log continues.
+  Task<Result<ContinueLog>> prepare_continuation(RpcChannel& log_channel, LogPosition log_end);
+  // Returns the names of the servers that had commits which a later term of the log has replaced.
+  Task<Result<std::vector<NodeName>>> rewind_diverged_servers(RpcChannel& log_channel);
+
+  // False once an inexact replica was kept.
+  bool is_consistent() const { return is_consistent_; }
+
+ private:
+  // Repeats request while the server restarts.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_server(NodeName name, Request request);
+  // The last position that the log shares with the servers, if they can restore it.
+  Task<Result<LogPosition>> find_common_position(RpcChannel& log_channel, LogPosition log_end);
+  // The latest position after log_end that the servers can restore without the log.
+  Task<std::optional<RewindTarget>> find_later_target(LogPosition log_end);
+  Task<Result<CatalogPointer>> read_server_catalog(Lsn lsn, LogPosition log_end);
+  // Declares the closest replica of each shard to be complete at the latest position of any server.
+  Task<Result<RewindTarget>> force_latest_target(LogPosition log_end);
+  Task<Status> rewind_server(NodeName name, const RewindTarget& target, std::vector<ShardId> kept_shards);
+
+  const ClusterConfig& cluster_;
+  const ClusterId cluster_id_;
+  const bool is_forced_;
+  RpcChannelPool channels_;
+  StoredDataSummaries servers_;
+  bool is_consistent_ = true;
+};
+
+}  // namespace sidedb

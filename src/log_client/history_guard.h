@@ -1,0 +1,30 @@
+// Restarts a node whose caches come from commits that the log no longer has, as after a restore of all log directories.
+#pragma once
+
+#include "common/cluster_config.h"
+#include "protocol/log_entry.h"
+#include "runtime/environment.h"
+
+namespace sidedb {
+
+// Enables every HistoryGuard of this process, which must run a node without durable state, and reads the log once a
+// second on the current loop. cluster must live as long as the process.
+void start_guarding_history(const ClusterConfig& cluster);
+
+// The latest committed position that one LogReader has returned. Belongs to that reader's loop.
+class HistoryGuard {
+ public:
+  // Zero unless start_guarding_history() was called.
+  LogPosition get_position() const { return position_; }
+  void record_position(LogPosition committed);
+
+  // Fails if log_end, the greatest end among a majority of log nodes, precedes known_position, which get_position()
+  // returned before they were asked. Restarts the node if that lasts.
+  Status check_log_end(LogPosition log_end, LogPosition known_position);
+
+ private:
+  LogPosition position_;
+  std::optional<TimePoint> restart_time_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,207 @@
+"""`sidedb log accept-data-loss` with page servers that have stored commits which the surviving log lacks."""
+
+import shutil
+import time
+
+import pytest
+from support.cluster import wait_until
+
+from faults.scenario import wait_for_recovery
+from faults.test_log_recovery import (
+    SMALL_CLUSTER,
+    kill_nodes,
+    query_rows,
+    start_nodes,
+    wait_for_page_servers,
+    wait_until_blocked,
+)
+
+SHORT_HISTORY = ["minimum_history_ms=1", "read_lease_ms=500"]
+OLD_ROWS = [(key, key) for key in range(1, 6)]
+
+
+def execute(cluster, statement):
+    with cluster.connect_primary() as connection:
+        connection.execute(statement)
+
+
+def start_cluster_without_log_3(create_cluster, *settings):
+    """log-3 has stopped after the insertion of OLD_ROWS into the tables t and u."""
+    cluster = create_cluster(*SMALL_CLUSTER, "--standbys=0", settings=["flush_interval_ms=100", *settings])
+    for table in ("t", "u"):
+        execute(cluster, f"CREATE TABLE {table} (k int PRIMARY KEY, v int UNIQUE, note text)")
+        execute(cluster, f"INSERT INTO {table} SELECT k, k FROM generate_series(1, 5) k")
+    wait_until(
+        lambda: len({node["metrics"]["flush_lsn"] for node in cluster.list_nodes("log_node")}) == 1, "logs are equal"
+    )
+    cluster.kill_node("log-3")
+    return cluster
+
+
+def lose_log_majority(cluster, excluded_names=(), roles=("log_node", "page_server", "primary")):
+    """Restarts the nodes of roles: log-1 with an empty directory, and log-2 not at all."""
+    kill_nodes(cluster, *roles)
+    shutil.rmtree(cluster.directory / "data/log-1")
+    start_nodes(cluster, excluded_names=["log-2", *excluded_names])
+
+
+def load_rows(cluster, rows, *options):
+    path = cluster.directory / "rows.csv"
+    path.write_text("k,v\n" + "".join(f"{key},{value}\n" for key, value in rows))
+    return cluster.run_command("load", "--table=t", "--on-conflict=replace", *options, path)
+
+
+def assert_table_rows(cluster, table, expected_rows):
+    """On both endpoints, and through the index."""
+    for connect in (cluster.connect_primary, cluster.connect_scan):
+        assert query_rows(connect, f"SELECT k, v FROM {table} ORDER BY k") == expected_rows
+    for key, value in expected_rows:
+        assert query_rows(cluster.connect_primary, f"SELECT k FROM {table} WHERE v = {value}") == [(key,)]
+
+
+def assert_loss_is_final(cluster, expected_rows):
+    """The table t accepts a write, and keeps its rows when log-2 returns and all nodes restart."""
+    query_rows(cluster.connect_primary, "INSERT INTO t VALUES (0, 0) RETURNING k")
+    start_nodes(cluster)
+    wait_for_recovery(cluster)
+    cluster.stop()
+    cluster.start()
+    cluster.kill_node("log-3")
+    assert_table_rows(cluster, "t", [(0, 0), *expected_rows])
+
+
+def test_lost_writes_loads_splits_ddl_and_elections_are_undone(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000", "minimum_shard_bytes=65536")
+    shard_count = cluster.get_status()["shards"]
+    execute(cluster, "UPDATE t SET v = -v WHERE k < 3; DELETE FROM t WHERE k = 3")
+    cluster.kill_node("primary-1")
+    cluster.start_node("primary-1")
+    query_rows(cluster.connect_primary, "SELECT 1")
+    load_rows(cluster, [(4, -4)], "--mode=update")
+    execute(cluster, "INSERT INTO t SELECT k, k, md5(k::text) FROM generate_series(10, 20000) k")
+    wait_until(lambda: cluster.get_status()["shards"] > shard_count, "t is split")
+    execute(cluster, "DROP TABLE u; CREATE TABLE lost AS SELECT 1 AS k; ALTER TABLE t DROP COLUMN v")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    lose_log_majority(cluster, excluded_names=["primary-1"])
+
+    assert "Rewound page servers: page-1, page-2" in cluster.run_command("log accept-data-loss").stdout
+    cluster.start_node("log-2")  # the longer log returns before any election
+    cluster.start()
+    assert_table_rows(cluster, "u", OLD_ROWS)
+    assert query_rows(cluster.connect_primary, "SELECT to_regclass('lost')") == [(None,)]
+    assert_loss_is_final(cluster, OLD_ROWS)
+
+
+def wait_for_collection_and_flush(cluster):
+    """Requires SHORT_HISTORY and a flush interval that never ends. A page server flushes when it starts."""
+    wait_for_page_servers(cluster, "history_horizon_lsn")
+    execute(cluster, "COMMENT ON TABLE t IS 'causes a checkpoint with the new horizon'")
+    time.sleep(1.5)
+    kill_nodes(cluster, "page_server")
+    start_nodes(cluster, excluded_names=["log-3"])
+    wait_for_page_servers(cluster, "flushed_lsn")
+
+
+@pytest.mark.parametrize("keeps_memtables", [False, True])
+def test_the_log_moves_forward_if_the_replaced_versions_were_collected(create_cluster, keeps_memtables):
+    cluster = start_cluster_without_log_3(create_cluster, *SHORT_HISTORY, "flush_interval_ms=3600000")
+    execute(cluster, "UPDATE t SET v = -v; DROP TABLE u; CREATE TABLE u AS SELECT 7 AS k, 7 AS v")
+    wait_for_collection_and_flush(cluster)
+    execute(cluster, "DELETE FROM t WHERE k = 5")
+    wait_for_page_servers(cluster, "applied_lsn")
+    lose_log_majority(cluster, roles=["log_node", "primary", *([] if keeps_memtables else ["page_server"])])
+
+    assert "Only page servers had the commits" in cluster.run_command("log accept-data-loss").stdout
+    assert_table_rows(cluster, "u", [(7, 7)])
+    assert_loss_is_final(cluster, [(key, -key) for key in range(1, 5 if keeps_memtables else 6)])
+
+
+def test_shards_without_a_common_position_are_kept_only_with_force(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, *SHORT_HISTORY, "flush_interval_ms=3600000")
+    execute(cluster, "UPDATE t SET v = -v")
+    wait_for_collection_and_flush(cluster)
+    # t is stored only as of before this transaction, and u is gone by then.
+    execute(cluster, "DELETE FROM t WHERE k = 5; DROP TABLE u")
+    wait_until(
+        lambda: all(node["metrics"]["replica_count"] == 2 for node in cluster.list_nodes("page_server")),
+        "u is collected",
+    )
+    time.sleep(1.5)  # for a checkpoint
+    lose_log_majority(cluster)
+
+    result = cluster.run_command("log accept-data-loss", check=False)
+    assert result.returncode == 1 and 'of table "t" cannot be restored' in result.stderr
+    assert "applied in part" in cluster.run_command("log accept-data-loss", "--force").stdout
+    assert_loss_is_final(cluster, [(key, -key) for key in range(1, 6)])
+
+
+def test_page_servers_that_were_down_are_rewound_by_a_repeated_command(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000")
+    execute(cluster, "UPDATE t SET v = -v")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    lose_log_majority(cluster, excluded_names=["page-1", "page-2"])
+    assert "page-1 does not respond" in cluster.run_command("log accept-data-loss", check=False).stderr
+    cluster.run_command("log accept-data-loss", "--force")
+    for name in ("page-1", "page-2"):
+        cluster.start_node(name)
+        wait_until_blocked(cluster, name)
+        assert f"Rewound page servers: {name}." in cluster.run_command("log accept-data-loss").stdout
+        assert_table_rows(cluster, "t", OLD_ROWS)
+    assert_loss_is_final(cluster, OLD_ROWS)
+
+
+def test_page_servers_keep_their_history_while_the_log_has_no_majority(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, "read_lease_ms=500")
+    log_end_lsn = cluster.get_status()["commit_lsn"]
+    execute(cluster, "UPDATE t SET v = -v")
+    wait_for_page_servers(cluster, "applied_lsn")
+    kill_nodes(cluster, "log_node", "primary")
+    time.sleep(6)  # longer than minimum_history_ms
+    assert all(node["metrics"]["history_horizon_lsn"] <= log_end_lsn for node in cluster.list_nodes("page_server"))
+
+
+def test_a_diverged_page_server_behind_the_start_of_the_log_is_blocked(create_cluster):
+    cluster = start_cluster_without_log_3(
+        create_cluster, "minimum_history_ms=600000", "log_file_bytes=262144", "log_retention_limit_bytes=1048576"
+    )
+    execute(cluster, "UPDATE t SET v = -v")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    lose_log_majority(cluster, excluded_names=["page-1", "page-2"])
+    shutil.rmtree(cluster.directory / "data/page-2")
+    cluster.start_node("page-2")
+    cluster.run_command("log accept-data-loss")
+
+    def has_truncated_log():
+        query_rows(cluster.connect_primary, "UPDATE u SET note = repeat('x', 20000) RETURNING k")
+        return all(cluster.get_node(name)["metrics"]["start_lsn"] > 100000 for name in ("log-1", "log-3"))
+
+    wait_until(has_truncated_log, "the log starts after the position of page-1")
+    cluster.start_node("page-1")
+    assert (
+        "does not contain" in wait_until(lambda: cluster.get_node("page-1")["blocked"], "it is blocked", 20)["reason"]
+    )
+
+
+def test_a_loss_is_final_although_the_absent_node_has_the_term_of_earlier_accepted_losses(create_cluster, tmp_path):
+    cluster = create_cluster(*SMALL_CLUSTER, "--standbys=0")
+    execute(cluster, "CREATE TABLE keyless (k int)")
+
+    def insert_without_node(absent_name, key):
+        start_nodes(cluster, excluded_names=[absent_name])
+        cluster.run_command("log accept-data-loss")
+        query_rows(cluster.connect_primary, f"INSERT INTO keyless VALUES ({key}), ({key}) RETURNING k")
+        cluster.start_node(absent_name)
+        wait_until(lambda: cluster.get_node(absent_name)["state"] == "up", f"{absent_name} is up")
+
+    cluster.stop()
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup", ignore=shutil.ignore_patterns("log-3"))
+    for key in (1, 2):
+        insert_without_node("log-1", key)
+        cluster.stop()
+    for directory in backup.iterdir():
+        shutil.rmtree(cluster.directory / "data" / directory.name)
+        directory.rename(cluster.directory / "data" / directory.name)
+    insert_without_node("log-3", 3)
+    cluster.stop()
+    cluster.start()
+    assert query_rows(cluster.connect_scan, "SELECT k FROM keyless") == [(3,), (3,)]
