@@ -7,6 +7,7 @@
 #include "bench/booking_client.h"
 #include "bench/final_verifier.h"
 #include "bench/timeline_sampler.h"
+#include "common/diagnostics.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -44,10 +45,10 @@ class ProgressPrinter {
       const uint64_t committed_count = client_.get_committed_count();
       const uint64_t rate =
           (committed_count - std::exchange(previous_count, committed_count)) * 1000 / interval.count();
-      fmt::print(stderr, "{:5.0f} s {:>8} transactions/s  {}{}", night_.get_time(), fmt::group_digits(rate), step_,
-                 is_terminal ? "\033[K\r" : "\n");
+      print_diagnostic("{:5.0f} s {:>8} transactions/s  {}{}", night_.get_time(), fmt::group_digits(rate), step_,
+                       is_terminal ? "\033[K\r" : "\n");
     }
-    if (is_terminal) fmt::print(stderr, "\033[K");
+    if (is_terminal) print_diagnostic("\033[K");
   }
 
   const NightState& night_;

@@ -3,6 +3,7 @@
 #include "bench/network_benchmark.h"
 #include "bench/night_report.h"
 #include "cli/load_command.h"
+#include "common/diagnostics.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {
@@ -32,7 +33,7 @@ Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) 
                             format_latency_chart(night)));
   }
   std::fflush(stdout);
-  fmt::print(stderr, "The report with latency over time is {}\n", report_path);
+  print_diagnostic("The report with latency over time is {}\n", report_path);
   if (night.wrong_answers.count == 0) return Ok{};
   return make_error(ErrorCode::kDataCorrupted, "{} wrong answers; the first: {}", night.wrong_answers.count,
                     night.wrong_answers.first_message);

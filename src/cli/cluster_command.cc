@@ -4,6 +4,7 @@
 #include "cli/credentials_command.h"
 #include "cli/local_cluster_layout.h"
 #include "cli/node_process.h"
+#include "common/diagnostics.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {
@@ -25,16 +26,15 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
   if (!std::filesystem::exists(directory.get_cluster_path())) {
     SIDEDB_TRY(create_cluster_directory(directory, options));
   } else if (has_layout_options) {
-    fmt::print(stderr,
-               "warning: {} exists and decides the nodes, ports and settings; the other options have no effect\n",
-               directory.get_cluster_path());
+    print_diagnostic("warning: {} exists and decides the nodes, ports and settings; the other options have no effect\n",
+                     directory.get_cluster_path());
   }
   SIDEDB_ASSIGN(const ClusterConfig cluster, open_cluster(directory.get_cluster_path()));
   if (cluster.credentials_directory.empty()) {
-    fmt::print(stderr,
-               "warning: this cluster has no credentials, so every local user has full access; stop it and run "
-               "\"sidedb credentials create --cluster {}\"\n",
-               directory.get_cluster_path());
+    print_diagnostic(
+        "warning: this cluster has no credentials, so every local user has full access; stop it and run "
+        "\"sidedb credentials create --cluster {}\"\n",
+        directory.get_cluster_path());
   }
   SIDEDB_TRY(start_nodes(directory, cluster.nodes, true));
   fmt::print("{} nodes are up; the cluster file is {}\n  transactions: psql '{}'\n  scans:        psql '{}'\n",

@@ -2,6 +2,7 @@
 
 #include <sysexits.h>
 
+#include "common/diagnostics.h"
 #include "runtime/log_locations.h"
 #include "runtime/socket_network.h"
 
@@ -11,9 +12,9 @@ namespace {
 int report_status(const Status& status) {
   if (status) return EXIT_SUCCESS;
   const Error& error = status.get_error();
-  fmt::print(stderr, "error: {}\n", error.message);
-  if (!error.detail.empty()) fmt::print(stderr, "detail: {}\n", error.detail);
-  if (!error.hint.empty()) fmt::print(stderr, "hint: {}\n", error.hint);
+  print_diagnostic("error: {}\n", error.message);
+  if (!error.detail.empty()) print_diagnostic("detail: {}\n", error.detail);
+  if (!error.hint.empty()) print_diagnostic("hint: {}\n", error.hint);
   return is_retryable(error.code) ? EX_TEMPFAIL : EXIT_FAILURE;
 }
 

@@ -6,6 +6,7 @@
 
 #include "cli/load_arguments.h"
 #include "cli/load_progress_display.h"
+#include "common/diagnostics.h"
 
 namespace sidedb {
 namespace {
@@ -47,13 +48,13 @@ void print_text_result(const std::string& label, const LoadResult& result, std::
 Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments& arguments) {
   SIDEDB_CO_ASSIGN(LoadOptions options, make_load_options(arguments, is_interrupted));
   const std::string label = arguments.label.value_or(generate_load_label());
-  if (!arguments.label) fmt::print(stderr, "label: {}\n", label);
+  if (!arguments.label) print_diagnostic("label: {}\n", label);
   options.label = label;
   LoadProgressDisplay display;
   options.report_progress = [&](const LoadProgress& progress) { display.show_progress(progress); };
   options.report_notice = [&](std::string_view notice) {
     display.clear_line();
-    fmt::print(stderr, "notice: {}\n", notice);
+    print_diagnostic("notice: {}\n", notice);
   };
   cancel_on_signals();
 

@@ -5,6 +5,8 @@
 
 #include <cmath>
 
+#include "common/diagnostics.h"
+
 namespace sidedb {
 namespace {
 
@@ -64,17 +66,17 @@ void LoadProgressDisplay::show_progress(const LoadProgress& progress) {
   if (!progress.delay_reason.empty() && progress.delay_reason != reported_delay_reason_ &&
       now >= next_delay_report_time_) {
     clear_line();
-    fmt::print(stderr, "waiting: {}\n", progress.delay_reason);
+    print_diagnostic("waiting: {}\n", progress.delay_reason);
     reported_delay_reason_ = progress.delay_reason;
     next_delay_report_time_ = now + kDelayReportInterval;
   }
   if (is_terminal_) {
-    fmt::print(stderr, "{}{:.{}}", kClearLine, format_bar(progress, now - work_start_time_), get_terminal_width() - 1);
+    print_diagnostic("{}{:.{}}", kClearLine, format_bar(progress, now - work_start_time_), get_terminal_width() - 1);
   }
 }
 
 void LoadProgressDisplay::clear_line() const {
-  if (is_terminal_) fmt::print(stderr, "{}", kClearLine);
+  if (is_terminal_) print_diagnostic("{}", kClearLine);
 }
 
 }  // namespace sidedb

@@ -10,6 +10,7 @@
 
 #include "cli/command.h"
 #include "cli/node_process.h"
+#include "common/switch_settings.h"
 #include "runtime/core_affinity.h"
 #include "runtime/file_descriptor.h"
 
@@ -61,14 +62,13 @@ NodeConfig make_node(const NodeName& name, Role role, size_t node_count) {
 Status apply_override(ClusterConfig& cluster, const std::string& setting_override) {
   const std::pair<std::string_view, std::string_view> assignment = absl::StrSplit(setting_override, '=');
   const std::vector<std::string_view> path = absl::StrSplit(assignment.first, '.');
-  int64_t value = 0;
   bool has_match = false;
-  if (path.size() <= 2 && absl::SimpleAtoi(assignment.second, &value)) {
+  if (path.size() <= 2) {
     for (NodeConfig& node : cluster.nodes) {
       // A standby needs the primary's settings when it takes over.
       const Role role = node.role == Role::kStandby ? Role::kPrimary : node.role;
       if (path.size() == 2 && path.front() != format_role(role)) continue;
-      SIDEDB_TRY(assign_setting(node.settings, path.back(), value));
+      SIDEDB_TRY(assign_setting_from_text(node.settings, path.back(), assignment.second));
       has_match = true;
     }
   }
@@ -129,6 +129,13 @@ Task<Result<size_t>> choose_next_port(const ClusterConfig& cluster) {
 }
 
 }  // namespace
+
+Status assign_setting_from_text(Settings& settings, std::string_view name, std::string_view text) {
+  if (is_switch_setting(name) && (text == "true" || text == "false"))
+    return assign_setting(settings, name, text == "true" ? 1 : 0);
+  int64_t value = 0;
+  return assign_setting(settings, name, absl::SimpleAtoi(text, &value) ? value : -1);
+}
 
 Result<ClusterConfig> plan_local_cluster(const LocalClusterOptions& options) {
   ClusterConfig cluster;

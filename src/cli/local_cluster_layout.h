@@ -21,4 +21,7 @@ Result<ClusterConfig> plan_local_cluster(const LocalClusterOptions& options);
 // One more node for a local cluster. An empty name or a zero port selects an unused one.
 Result<NodeConfig> plan_local_node(const ClusterConfig& cluster, Role role, NodeName name, uint16_t port);
 
+// Sets a setting from the VALUE of a --set option.
+Status assign_setting_from_text(Settings& settings, std::string_view name, std::string_view text);
+
 }  // namespace sidedb

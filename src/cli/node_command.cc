@@ -1,12 +1,12 @@
 #include "cli/node_command.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include "cli/cluster_directory.h"
 #include "cli/local_cluster_layout.h"
 #include "cli/node_process.h"
 #include "cluster_admin/membership_editor.h"
+#include "common/diagnostics.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {
@@ -34,6 +34,20 @@ struct NodeArguments {
 
 using NodeAction = Status (*)(const ClusterConfig&, MembershipEditor&, const NodeArguments&);
 
+Result<NodeConfig> apply_node_options(NodeConfig node, const NodeArguments& arguments) {
+  if (!arguments.zone.empty()) node.zone = arguments.zone;
+  if (!arguments.data_directory.empty()) node.data_directory = arguments.data_directory;
+  if (!arguments.import_directories.empty()) node.import_directories = arguments.import_directories;
+  const std::filesystem::path base_directory = std::filesystem::absolute(arguments.get_cluster_path()).parent_path();
+  node.data_directory = (base_directory / node.data_directory).lexically_normal();
+  for (std::string& directory : node.import_directories) directory = (base_directory / directory).lexically_normal();
+  for (const std::string& setting_override : arguments.setting_overrides) {
+    const std::pair<std::string_view, std::string_view> assignment = absl::StrSplit(setting_override, '=');
+    SIDEDB_TRY(assign_setting_from_text(node.settings, assignment.first, assignment.second));
+  }
+  return node;
+}
+
 // Settings and import directories default to those of another node of the role.
 Result<NodeConfig> define_new_node(const ClusterConfig& cluster, const NodeArguments& arguments) {
   const Role role = *parse_role(arguments.role);
@@ -53,19 +67,19 @@ Result<NodeConfig> define_new_node(const ClusterConfig& cluster, const NodeArgum
     node.settings.first_core = node.settings.core_count = 0;
     node.import_directories = peers.front()->import_directories;
   }
-  node.zone = arguments.zone;
-  if (!arguments.data_directory.empty()) node.data_directory = arguments.data_directory;
-  if (!arguments.import_directories.empty()) node.import_directories = arguments.import_directories;
-  const std::filesystem::path base_directory = std::filesystem::absolute(arguments.get_cluster_path()).parent_path();
-  node.data_directory = (base_directory / node.data_directory).lexically_normal();
-  for (std::string& directory : node.import_directories) directory = (base_directory / directory).lexically_normal();
-  for (const std::string& setting_override : arguments.setting_overrides) {
-    const std::pair<std::string_view, std::string_view> assignment = absl::StrSplit(setting_override, '=');
-    int64_t value = 0;
-    SIDEDB_TRY(
-        assign_setting(node.settings, assignment.first, absl::SimpleAtoi(assignment.second, &value) ? value : -1));
+  if (const NodeConfig* existing = cluster.find_node(node.name)) {
+    SIDEDB_ASSIGN(const NodeConfig unchanged,
+                  apply_node_options(*existing, {arguments.directory, arguments.cluster_path}));
+    SIDEDB_ASSIGN(const NodeConfig changed, apply_node_options(*existing, arguments));
+    if (existing->get_rpc_address() == node.get_rpc_address() &&
+        format_cluster_config({{changed}}) != format_cluster_config({{unchanged}})) {
+      return make_error(
+          ErrorCode::kDuplicateObject,
+          "{} exists with another zone, directory or setting; only its entry in the cluster file can change them",
+          node.name);
+    }
   }
-  return node;
+  return apply_node_options(std::move(node), arguments);
 }
 
 Result<NodeConfig> define_node(const ClusterConfig& cluster, const NodeArguments& arguments) {
@@ -110,7 +124,7 @@ Task<Status> wait_until_drained(const ClusterConfig& cluster, MembershipEditor& 
       co_return make_error(ErrorCode::kQueryCanceled, "\"sidedb node add\" has made {} active again", name);
     }
     if (work.empty()) co_return Ok{};
-    if (std::exchange(printed_work, work) != work) fmt::print(stderr, "{} {}\n", name, work);
+    if (std::exchange(printed_work, work) != work) print_diagnostic("{} {}\n", name, work);
   }
 }
 

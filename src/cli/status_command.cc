@@ -47,6 +47,12 @@ Json describe_replica_count(const NodeConfig& node, const ClusterSummary& summar
   return summary.replica_counts.contains(node.name) ? summary.replica_counts.at(node.name) : 0;
 }
 
+uint64_t sum_metric(const ClusterSummary& summary, const std::string& metric) {
+  uint64_t sum = 0;
+  for (const auto& [node, status] : summary.statuses) sum += status ? status->get_metric(metric) : 0;
+  return sum;
+}
+
 Json describe_wait(const Result<NodeStatus>& status) {
   if (!status || !status->wait) return {};
   return {{"reason", status->wait->reason}, {"waiting_for", status->wait->awaited_nodes}};
@@ -85,6 +91,9 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
           {"stable_primary_url", cluster.format_stable_primary_url()},
           {"commit_lsn", summary.commit_lsn.value},
           {"log_bytes_appended", summary.end_lsn.value},
+          {"compactions", sum_metric(summary, "compactions")},
+          {"received_compactions", sum_metric(summary, "received_compactions")},
+          {"pending_compactions", sum_metric(summary, "pending_compactions")},
           {"stored_bytes", summary.stored_bytes},
           {"staged_bytes", summary.staged_bytes},
           {"shards", summary.shard_count ? Json(*summary.shard_count) : Json()},

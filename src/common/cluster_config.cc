@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "common/connection_url.h"
+#include "common/switch_settings.h"
 
 namespace sidedb {
 namespace {
@@ -20,9 +21,6 @@ namespace {
 constexpr std::array<std::string_view, 8> kRoleNames{"primary",    "standby", "log_node", "page_server",
                                                      "controller", "gateway", "loader",   "scan_worker"};
 constexpr auto kSettingNames = boost::pfr::names_as_array<Settings>();
-// The settings that are either on or off.
-constexpr std::array<std::string_view, 4> kSwitchNames{"disable_isolation", "disable_read_confirmation",
-                                                       "force_distribution", "log_disks_can_roll_back"};
 // A longer duration, as for "never", is reduced to these 31 years, so that its multiples fit 64 bits of nanoseconds.
 constexpr int64_t kMaximumMilliseconds = 1'000'000'000'000;
 constexpr int64_t kMaximumThreadCount = 4096;
@@ -35,7 +33,7 @@ Status parse_settings(const toml::node& node, Settings& settings) {
   if (!node.is_table()) return make_config_error(node, "settings must be a table");
   for (const auto& [key, value] : *node.as_table()) {
     std::optional<int64_t> number = value.value_exact<int64_t>();
-    if (value.is_boolean() && std::ranges::count(kSwitchNames, key.str()) > 0) number = value.ref<bool>() ? 1 : 0;
+    if (value.is_boolean() && is_switch_setting(key.str())) number = value.ref<bool>() ? 1 : 0;
     const Status status = assign_setting(settings, key.str(), number.value_or(-1));
     if (!status) return make_config_error(value, status.get_error().message);
   }

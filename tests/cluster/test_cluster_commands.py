@@ -89,6 +89,24 @@ def test_a_copy_on_other_addresses_does_not_use_the_added_nodes_of_its_original(
     assert cluster.get_node("added")["state"] == "up"
 
 
+def test_status_has_the_totals_of_compactions(cluster):
+    assert {"compactions", "received_compactions", "pending_compactions"} <= cluster.get_status().keys()
+
+
+def test_a_failed_write_to_standard_error_keeps_the_exit_code(tmp_path):
+    with open("/dev/full", "w") as full_file:
+        assert subprocess.run([SIDEDB, "status", "--cluster", tmp_path / "missing"], stderr=full_file).returncode == 1
+
+
+def test_a_repeated_addition_must_have_the_same_options(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER, settings=["disable_isolation=false"])
+    addition = [SIDEDB, "node", "add", "--dir", cluster.directory, "--role=page_server", "added"]
+    for _ in range(2):
+        run_program(*addition, "--zone=east", "--set=disable_isolation=true")
+    for option in ("--zone=west", "--set=disable_isolation=false"):
+        assert "exists with another" in run_program(*addition, option, check=False).stderr
+
+
 def test_a_node_that_exits_during_the_command_is_started(create_cluster):
     cluster = create_cluster(*SMALL_CLUSTER)
     process_id = cluster.get_node("loader-1")["pid"]
