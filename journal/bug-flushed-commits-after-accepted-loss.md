@@ -17,6 +17,9 @@ The log begins a new term before any server is rewound. So a longer log cannot r
 commits, and a repeated command finds the servers that remain, also those that were down. A checkpoint that moves the log
 forward has that new term, because its position may lie inside an entry of a returning log.
 
+That term also deposes a running primary. A model tester had found that one outlived the command if the only log node had been
+restored, and brought the lost commits back.
+
 A page server now collects no history while it has no contact with the log, and keeps the catalogs since its flushed position.
 
 **Not possible.** A page server keeps 5 s of history and flushes every 15 to 30 s. If the surviving log is older and the page

@@ -15,6 +15,13 @@ The primary also keeps truncating, behind all page servers, while a catalog chan
 and that a large catalog's checkpoint did not fit into it. The reserve now holds against all three. Nothing is
 refused before 30 s any more, so a disk that is full for a moment fails no transaction.
 
+**Third attempt.** A model tester of the fault promises found two more ways to a log that never recovers:
+
+- Each restart began a new file and repeated the last write, so twelve restarts used up the reserve. A node that is short of
+  space now trims its earlier files to their contents, and repeats the write only if the flush mark does not prove its sync.
+- Full page servers filled the log, which then refused the `DROP TABLE` that would free them. Commits that drop a map may now
+  use 1 MiB of the reserve, counted anew in each term and whenever there is space again.
+
 **Rejected.** Letting log nodes ask the page servers for the truncation position. After a restart they would still lack
 the space to recover and to learn the commit position.
 

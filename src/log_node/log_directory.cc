@@ -52,6 +52,7 @@ Result<LogDirectory::WriteEvidence> LogDirectory::open_files(
     absl::FunctionRef<void(ScannedEntry, const std::shared_ptr<const LogFile>&)> visit_entry) {
   SIDEDB_TRY(file_system_.create_directories(path_));
   SIDEDB_TRY(file_system_.sync_directory(path_));
+  SIDEDB_TRY(measure_free_space());
   WriteEvidence evidence;
   SIDEDB_ASSIGN(evidence.mark, mark_.recover_record());
   std::map<uint64_t, uint64_t> file_sizes;  // by sequence number
@@ -68,14 +69,17 @@ Result<LogDirectory::WriteEvidence> LogDirectory::open_files(
     }
     SIDEDB_TRY(file);
     SIDEDB_ASSIGN(const uint64_t size, (*file)->file->get_size());
-    bool has_entries = false;
+    uint64_t used_size = 0;
     SIDEDB_ASSIGN(const ScanSummary summary, scan_log_file(**file, 0, size, [&](ScannedEntry scanned) {
-                    has_entries = true;
+                    used_size = compute_write_end(scanned);
                     visit_entry(std::move(scanned), *file);
                   }));
     evidence.tail.append_summary(summary);
     file_sizes[name->sequence] = size;
-    (has_entries ? full_files_ : obsolete_files_).push_back({*file, size});
+    if (used_size > 0 && used_size < size && !summary.has_unreadable_tail && is_space_short()) {
+      trimmable_files_.push_back({*file, used_size});
+    }
+    (used_size > 0 ? full_files_ : obsolete_files_).push_back({*file, size});
   }
   if (!evidence.mark) return evidence;
   for (const auto& [sequence, size] : evidence.mark->file_sizes) {
@@ -223,6 +227,8 @@ Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
     }
   }
   SIDEDB_CO_TRY(co_await run_blocking(maintenance_pool_, [this] { return mark_files(); }));
+  if (!trimmable_files_.empty())
+    SIDEDB_CO_TRY(co_await run_blocking(maintenance_pool_, [this] { return trim_files(); }));
   for (; !obsolete_files_.empty(); obsolete_files_.pop_front()) {
     SIDEDB_CO_TRY(co_await run_blocking(maintenance_pool_, [&] { return release_file(obsolete_files_.front()); }));
   }
@@ -249,6 +255,24 @@ Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
 size_t LogDirectory::get_spare_file_limit() const {
   if (free_bytes_ < checkpoint_bytes_) return 0;
   return get_monotonic_time() < file_switch_time_ + kIdleTime ? kMaximumSpareFiles : kMaximumIdleSpareFiles;
+}
+
+bool LogDirectory::is_space_short() const {
+  return free_bytes_ < 2 * kRecoveryReserve * minimum_file_bytes_ + checkpoint_bytes_;
+}
+
+// Nothing is appended to the files of an earlier process, and by now the flush mark no longer has their sizes.
+Status LogDirectory::trim_files() {
+  for (const AllocatedFile& trimmed : std::exchange(trimmable_files_, {})) {
+    {
+      const std::scoped_lock lock(mutex_);
+      const auto file = std::ranges::find(full_files_, trimmed.file, &AllocatedFile::file);
+      if (file == full_files_.end()) continue;
+      file->size = trimmed.size;
+    }
+    SIDEDB_TRY(trimmed.file->file->truncate(trimmed.size));
+  }
+  return Ok{};
 }
 
 Status LogDirectory::release_file(const AllocatedFile& obsolete) {

@@ -59,6 +59,8 @@ class LogDirectory {
   uint64_t get_disk_bytes() const;
   // The bytes that can still be written before only the space for recovery is left. Thread-safe.
   uint64_t get_available_bytes() const;
+  // True if restarts must not take space for good. Thread-safe.
+  bool is_space_short() const;
   // Keeps this much more space free, for the next checkpoint. Thread-safe.
   void reserve_checkpoint_space(uint64_t size_bytes) { checkpoint_bytes_ = size_bytes; }
 
@@ -104,6 +106,7 @@ class LogDirectory {
   Status measure_free_space();
   Status check_free_space(uint64_t required_bytes);
   size_t get_spare_file_limit() const;  // requires mutex_
+  Status trim_files();
   Status release_file(const AllocatedFile& obsolete);
   Task<Status> preallocate_file(LogFileName name, uint64_t size);
   Status add_spare_file(AllocatedFile spare);
@@ -120,6 +123,7 @@ class LogDirectory {
   uint64_t next_sequence_ = 1;
   uint64_t next_file_bytes_;
   std::deque<AllocatedFile> obsolete_files_;
+  std::vector<AllocatedFile> trimmable_files_;  // of full_files_, with the size that their writes take
 
   // Used by write_entries().
   AlignedBuffer write_buffer_;

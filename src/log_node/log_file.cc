@@ -99,6 +99,10 @@ size_t compute_write_size(const LogEntries& entries) {
   return round_up_to_block(size);
 }
 
+uint64_t compute_write_end(const ScannedEntry& scanned) {
+  return round_up_to_block(scanned.offset + get_stored_size(scanned.entry) + sizeof(WriteTrailer));
+}
+
 std::string_view encode_log_write(const LogEntries& entries, uint64_t salt, uint64_t offset, AlignedBuffer& buffer) {
   const size_t total_bytes = compute_write_size(entries);
   if (buffer.get_span().size() < total_bytes) buffer = AlignedBuffer(2 * total_bytes);

@@ -55,6 +55,9 @@ size_t get_stored_size(const LogEntry& entry);
 // The bytes that a write of entries occupies: a multiple of kBlockSize.
 size_t compute_write_size(const LogEntries& entries);
 
+// The offset at which a write ends whose last entry is scanned.
+uint64_t compute_write_end(const ScannedEntry& scanned);
+
 // Encodes entries as one write at offset, which is a block boundary. Returns a part of buffer, which grows if needed.
 std::string_view encode_log_write(const LogEntries& entries, uint64_t salt, uint64_t offset, AlignedBuffer& buffer);
 

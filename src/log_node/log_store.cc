@@ -78,7 +78,9 @@ Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {
   advance_commit(start);
 
   // The last write may be readable without being durable, and if its fsync failed, another fsync would not help. So it
-  // is written again, and the node's recovery ends only after that.
+  // is written again, and the node's recovery ends only after that. The flush mark proves the fsync, which saves the
+  // space for that copy on a full disk.
+  if (directory_.is_space_short() && evidence.mark && evidence.mark->position == history_.get_end()) co_return result;
   batch_ = cache_.list_entries(start.lsn, std::numeric_limits<size_t>::max());
   unwritten_entries_.assign(batch_.begin(), batch_.end());
   for (const LogEntryPointer& entry : batch_) appended_bytes_ += entry->bytes.size();

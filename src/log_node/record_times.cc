@@ -10,13 +10,28 @@ using Level = std::deque<RecordInterval>;
 // 50 hours of seconds, which is more than the tombstone horizon allows.
 constexpr size_t kIntervalsPerLevel = 180'000;
 constexpr std::array<int64_t, 3> kIntervalMicroseconds = {1, 1000, 1'000'000};
-// A record takes its time before its position, so times are slightly out of order. Beyond this, a clock was set back.
-constexpr int64_t kMaximumDisorderMicroseconds = 10'000'000;
+// The clocks of two primaries differ, and earlier releases took a record's time before its position. So times are
+// slightly out of order. Beyond this, a clock was set back.
+constexpr int64_t kMaximumDisorderMicroseconds = 1'000'000;
+// If it was set back by more than this, the readings before were wrong.
+constexpr int64_t kMaximumRepeatedMicroseconds = 3'600'000'000;
+
+// Makes the times from time up to the latest one uncertain, because the clock shows them for the second time.
+void merge_repeated_times(Level& level, Lsn lsn, int64_t time) {
+  RecordInterval merged{lsn, time, level.back().last_time};
+  for (; !level.empty() && level.back().last_time > time; level.pop_back()) {
+    merged.first_time = std::min(merged.first_time, level.back().first_time);
+  }
+  level.push_back(merged);
+}
 
 void add_to_level(Level& level, int64_t interval_microseconds, Lsn begin_lsn, Lsn lsn, int64_t time) {
   if (!level.empty() && lsn <= level.back().lsn) return;
-  if (!level.empty() && level.back().last_time - kMaximumDisorderMicroseconds > time) {
+  const int64_t step_microseconds = level.empty() ? 0 : level.back().last_time - time;
+  if (step_microseconds > kMaximumRepeatedMicroseconds) {
     while (!level.empty() && level.back().last_time > time) level.pop_back();
+  } else if (step_microseconds > kMaximumDisorderMicroseconds) {
+    return merge_repeated_times(level, lsn, time);
   }
   const RecordInterval previous = level.empty() ? RecordInterval{} : level.back();
   time = std::max(time, previous.last_time);

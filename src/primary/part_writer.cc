@@ -5,7 +5,6 @@
 #include "catalog/transaction_part.h"
 #include "primary/log_space.h"
 #include "runtime/detachable_section.h"
-#include "runtime/wall_clock.h"
 
 namespace sidedb {
 namespace {
@@ -15,7 +14,6 @@ std::string build_part_record(const TransactionPart& part) {
   std::string record;
   begin_log_record(record);
   append_transaction_part(record, part);
-  finish_log_record(record, get_unix_microseconds());
   return record;
 }
 
@@ -56,7 +54,7 @@ Task<Status> PartWriter::write_part(std::string_view bytes) {
   SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, queued_bytes + bytes.size()));
   // Several large transactions take turns, so that together they delay others no more than one does.
   const Semaphore::Permit permit = co_await shared_.part_permits.acquire();
-  const std::string record = build_part_record({.start_lsn = start_lsn_, .offset = size_bytes_, .bytes = bytes});
+  std::string record = build_part_record({.start_lsn = start_lsn_, .offset = size_bytes_, .bytes = bytes});
   SIDEDB_CO_ASSIGN(const Lsn lsn, shared_.sequencer.append_record({.record = record}));
   if (!start_lsn_) start_lsn_ = Lsn(lsn.value - record.size());
   size_bytes_ += bytes.size();
@@ -71,7 +69,7 @@ void PartWriter::append_final_part(std::string& record) const {
 
 void PartWriter::discard_parts() {
   if (!start_lsn_) return;
-  const std::string record = build_part_record({.start_lsn = start_lsn_, .is_final = true});
+  std::string record = build_part_record({.start_lsn = start_lsn_, .is_final = true});
   SIDEDB_CHECK(shared_.sequencer.append_record({.record = record}));
 }
 

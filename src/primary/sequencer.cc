@@ -7,6 +7,9 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumConditionCommits = 32;
+constexpr uint64_t kUsableReserveBytes = uint64_t{1} << 20;
+// The space that a sync of one small record takes on a log disk.
+constexpr uint64_t kMinimumWriteBytes = 4096;
 
 bool is_large_commit(const WriteSet& writes) { return writes.estimate_memory_bytes() > uint64_t{1} << 20; }
 
@@ -46,6 +49,14 @@ Status Sequencer::check_log_space(uint64_t record_bytes) const {
   return error;
 }
 
+bool Sequencer::try_use_log_reserve(uint64_t record_bytes) {
+  const std::scoped_lock lock(append_mutex_);
+  const uint64_t used_bytes = used_reserve_bytes_ + record_bytes + kMinimumWriteBytes;
+  if (used_bytes > kUsableReserveBytes) return false;
+  used_reserve_bytes_ = used_bytes;
+  return true;
+}
+
 Result<Lsn> Sequencer::append_record(AppendRequest request) {
   const std::scoped_lock lock(append_mutex_);
   const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + request.record.size());
@@ -66,6 +77,9 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   } else {
     visible_lsn_ = lsn;
   }
+  // The time follows the visibility, so an extract that begins after that time has the commit.
+  finish_log_record(request.record, get_unix_microseconds());
+  if (used_reserve_bytes_ > 0 && has_log_space(0)) used_reserve_bytes_ = 0;
   // Last, because from here on a scan may read the commit, and every later snapshot must then include it.
   const Lsn appended_lsn = log_.append(request.record);
   SIDEDB_CHECK(appended_lsn == lsn, "record has LSN {} instead of {}", appended_lsn, lsn);
@@ -75,7 +89,6 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
 Result<Lsn> Sequencer::append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch) {
   std::string record;
   begin_log_record(record, changes);
-  finish_log_record(record, get_unix_microseconds());
   return append_record({.record = record, .changes = changes, .controller_epoch = controller_epoch});
 }
 

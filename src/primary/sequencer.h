@@ -18,7 +18,7 @@ struct AppendCondition {
 
 // A transaction's record, or one that has only catalog changes.
 struct AppendRequest {
-  std::string_view record;
+  std::string& record;                        // the sequencer calls finish_log_record()
   std::span<const CatalogChange> changes;     // those in record
   std::span<const MapStatePointer> new_maps;  // the private maps that changes create
   WriteSetPointer writes;                     // if set, its recent versions are inserted
@@ -57,6 +57,9 @@ class Sequencer {
   }
   // kDiskFull unless has_log_space().
   Status check_log_space(uint64_t record_bytes) const;
+  // For a record that frees space on page servers, without which the log may never be truncated. Returns true for a few
+  // small ones after the last append that had space.
+  bool try_use_log_reserve(uint64_t record_bytes);
 
   // Fails, without any effect, only if request.changes do not apply or request.condition fails. If there are too many
   // commits to check under the mutex, that is kPreconditionFailed.
@@ -101,6 +104,7 @@ class Sequencer {
 
   alignas(64) mutable SpinningMutex append_mutex_;
   std::deque<WriteSetPointer> commits_;
+  uint64_t used_reserve_bytes_ = 0;
   const std::shared_ptr<const void> removal_guard_ = std::make_shared<bool>();  // copied only under append_mutex_
   std::atomic<uint64_t> small_commit_bytes_ = 0;
   std::atomic<uint64_t> large_commit_bytes_ = 0;

@@ -10,7 +10,6 @@
 #include "primary/part_writer.h"
 #include "primary/sequence_rollback.h"
 #include "runtime/detachable_section.h"
-#include "runtime/wall_clock.h"
 #include "types/big_endian.h"
 
 namespace sidedb {
@@ -38,6 +37,10 @@ constexpr Duration kSlowMessageInterval = 1s;  // for each loop
 
 TableLockMode get_lock_mode(const AdvisoryLock& lock) {
   return lock.is_shared ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
+}
+
+bool drops_map(const Catalog& committed, const Catalog& changed) {
+  return std::ranges::any_of(committed.maps, [&](const auto& entry) { return !changed.find_map(entry.first); });
 }
 
 }  // namespace
@@ -229,6 +232,11 @@ bool Session::needs_parts() const {
 
 Task<Status> Session::wait_for_log_backlog() {
   const TracedWait wait(owner_.get_trace(), DelayCause::kLog);
+  if (catalog_.has_changes() && drops_map(*shared_.sequencer.get_catalog().catalog, *catalog_.get_catalog()) &&
+      !shared_.sequencer.has_log_space(estimate_commit_bytes()) &&
+      shared_.sequencer.try_use_log_reserve(estimate_commit_bytes())) {
+    co_return Ok{};
+  }
   while (is_log_backlogged()) {
     SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, estimate_commit_bytes()));
     SIDEDB_CO_TRY(owner_.check_interrupt());
@@ -243,7 +251,6 @@ Status Session::append_commit_record() {
   std::string& record = loop_.record_buffer;
   const CatalogCommit catalog_commit = begin_commit_record(record);
   if (writes) writes->prepare_commit(record);
-  finish_log_record(record, get_unix_microseconds());
   const Result<Lsn> lsn =
       shared_.sequencer.append_record({record, catalog_commit.changes, catalog_commit.new_maps, writes, &owner_});
   if (record.capacity() > kMaximumRetainedBufferBytes) std::string().swap(record);
@@ -264,7 +271,6 @@ Task<Status> Session::append_commit_record_in_steps() {
     parts.append_final_part(record);
   }
   if (writes) co_await writes->prepare_commit_in_steps(has_parts ? nullptr : &record);
-  finish_log_record(record, get_unix_microseconds());
   const AppendRequest request{record, catalog_commit.changes, catalog_commit.new_maps, writes, &owner_};
   Result<Lsn> lsn = Lsn();
   if (reads_) {

@@ -6,7 +6,7 @@ import time
 import pytest
 from support.cluster import wait_until
 
-from faults.scenario import wait_for_recovery
+from faults.scenario import pause_node, wait_for_recovery
 from faults.test_log_recovery import (
     SMALL_CLUSTER,
     kill_nodes,
@@ -148,6 +148,23 @@ def test_page_servers_that_were_down_are_rewound_by_a_repeated_command(create_cl
         assert f"Rewound page servers: {name}." in cluster.run_command("log accept-data-loss").stdout
         assert_table_rows(cluster, "t", OLD_ROWS)
     assert_loss_is_final(cluster, OLD_ROWS)
+
+
+def test_a_running_primary_gives_up_the_commits_that_a_restored_single_log_lacks(create_cluster, tmp_path):
+    cluster = create_cluster(*SMALL_CLUSTER, "--log-nodes=1", "--standbys=0", settings=["minimum_history_ms=600000"])
+    execute(cluster, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)")
+    directory = cluster.directory / "data/log-1"
+    with pause_node(cluster, "log-1"):
+        backup = shutil.copytree(directory, tmp_path / "backup")
+    query_rows(cluster.connect_primary, "UPDATE t SET v = 2 RETURNING k")
+    wait_for_page_servers(cluster, "applied_lsn")
+    kill_nodes(cluster, "log_node")
+    shutil.rmtree(directory)
+    backup.rename(directory)
+    cluster.start_node("log-1")
+    assert "is lost" in cluster.run_command("log accept-data-loss").stdout
+    query_rows(cluster.connect_primary, "INSERT INTO t VALUES (3, 3) RETURNING k")
+    assert_table_rows(cluster, "t", [(1, 1), (3, 3)])
 
 
 def test_page_servers_keep_their_history_while_the_log_has_no_majority(create_cluster):

@@ -14,6 +14,7 @@ from faults.injector.namespaces import can_create_namespaces
 
 DISK_BYTES = 100 << 20
 ROW_BYTES = 100_000
+LOG_NODES = ("log-1", "log-2", "log-3")
 
 
 def try_statement(connection, statement):
@@ -43,7 +44,7 @@ def try_insert(cluster, row_count):
 
 def fill_and_release_log(directory):
     """Needs a mount namespace of its own."""
-    for name in ("log-1", "log-2", "log-3"):
+    for name in LOG_NODES:
         run_program(
             "mount", "--mkdir", "--types=tmpfs", f"--options=size={DISK_BYTES}", "tmpfs", directory / "data" / name
         )
@@ -66,7 +67,14 @@ def fill_and_release_log(directory):
         for statement in ("INSERT INTO counters VALUES (1)", "SELECT setval('numbers', 1)"):
             with cluster.connect_primary() as connection:
                 assert not all(try_statement(connection, statement) for _ in range(2000))
+        with cluster.connect_primary() as connection:
+            assert try_statement(connection, "TRUNCATE counters") and try_statement(connection, "DROP TABLE counters")
         cluster.stop()
+        for _ in range(20):
+            for name in LOG_NODES:
+                cluster.start_node(name)
+            wait_until(lambda: all(node["state"] == "up" for node in cluster.list_nodes("log_node")), "recovery", 20)
+            cluster.stop()
         cluster.start()
         wait_until(lambda: try_insert(cluster, 100), "the log is truncated")
         with cluster.connect_primary() as connection:

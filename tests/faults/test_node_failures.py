@@ -168,6 +168,30 @@ def test_a_paused_page_server_neither_stops_commits_nor_retains_the_log(create_c
     assert_rows(cluster, [(*row[:2], 10, *row[3:]) for row in OLD_ROWS])
 
 
+def test_a_commit_with_a_slow_validation_has_the_time_at_which_it_became_visible(create_cluster):
+    cluster = create_cluster("--page-servers=1", "--loaders=1", "--scan-workers=0", "--standbys=0")
+    with cluster.connect_primary() as connection, cluster.connect_primary() as writer:
+        connection.execute(
+            "CREATE TABLE prices (id int PRIMARY KEY, price int); CREATE TABLE bookings (id int PRIMARY KEY)"
+        )
+        writer.execute(
+            "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM bookings WHERE id < 10; INSERT INTO prices VALUES (1, 200)"
+        )
+        connection.execute("INSERT INTO bookings VALUES (30)")
+        wait_until(
+            lambda: cluster.get_node("primary-1")["metrics"]["recent_version_bytes"] == 0, "validation needs page-1"
+        )
+        with pause_node(cluster, "page-1"):
+            writer.pgconn.send_query(b"COMMIT")
+            connection.execute("SELECT pg_sleep(0.3)")
+            (extract_time,) = connection.execute("SELECT clock_timestamp()::text").fetchone()
+        assert writer.pgconn.get_result().status == psycopg.pq.ExecStatus.COMMAND_OK
+        assert writer.pgconn.get_result() is None
+        options = ["--table=prices", "--on-conflict=keep-newer", f"--since={extract_time}"]
+        cluster.run_command("load", *options, "-", input="id,price\n1,100\n")
+        assert connection.execute("SELECT price FROM prices").fetchall() == [(200,)]
+
+
 def test_the_lag_of_a_dead_page_server_counts_across_a_failover(create_cluster):
     settings = ["log_retention_limit_bytes=4194304", "log_file_bytes=262144", "flush_interval_ms=100"]
     cluster = create_cluster("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0", settings=settings)

@@ -71,5 +71,14 @@ TEST(RecordTimesTest, AClockThatIsSetBackMakesItsRecordsUncertain) {
   EXPECT_EQ(find_bounds(times, 300 * kSecond), make_bounds(5, 5));
 }
 
+TEST(RecordTimesTest, TimesThatAClockRepeatsAreUncertain) {
+  RecordTimes times;
+  uint64_t lsn = 0;
+  for (const int64_t seconds : {100, 130, 140, 120, 125, 150}) times.add_record(Lsn(++lsn), 1, seconds * kSecond);
+  EXPECT_EQ(find_bounds(times, 110 * kSecond), make_bounds(1, 1));
+  EXPECT_EQ(find_bounds(times, 127 * kSecond), make_bounds(1, 5));
+  EXPECT_EQ(find_bounds(times, 145 * kSecond), make_bounds(5, 5));
+}
+
 }  // namespace
 }  // namespace sidedb
