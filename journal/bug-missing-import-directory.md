@@ -1,12 +1,19 @@
-# A missing import directory made replace-table delete rows
+# An unmounted volume made replace-table delete rows
 
-A model that read the code found it. With `--on-workers`, a loader whose import directory was absent contributed no
-files, and `replace-table` succeeded without their rows.
+A model that read the code found it. With `--on-workers`, a loader whose import directory was absent or an empty mount point
+contributed no files, and `replace-table` succeeded without their rows.
 
-Cause: A missing directory counted as empty.
+**Cause.** Nothing distinguished such a directory from one that has no input.
 
-Fix: `replace-table` fails if a loader has none of the directories to which a name applies. Other modes still accept
-that, since only some machines may have a directory. An empty mount point, or one missing directory of several, still
-counts as empty.
+**Fix.** Each loader reports an import directory that does not exist, and any directory without entries that the search for a name
+meets. `replace-table` then fails, and the other modes print a notice. An absolute name is checked only against its own
+import directory.
 
-Test: `test_replace_table_fails_if_a_loader_lacks_its_import_directory`.
+**Failed attempt.** The first fix refused only a loader with none of its import directories. That left empty mount points,
+and one missing directory of several.
+
+**Costs and limits.** A directory that is empty on purpose needs an entry, such as `.keep`, before `replace-table` runs. A mount point
+with files below the mount looks mounted. Without `--on-workers`, every name must match a file, but an empty subdirectory is accepted.
+
+**Tests.** `test_replace_table_fails_if_a_loader_lacks_its_import_directory` and
+`test_replace_table_fails_if_one_of_several_volumes_may_be_unmounted`.

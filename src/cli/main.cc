@@ -23,6 +23,34 @@ void raise_open_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// CLI11 splits a value in brackets as a list, unless each of its characters is doubled.
+std::string escape_brackets(std::string_view value) {
+  if (!value.starts_with('[') || !value.ends_with(']')) return std::string(value);
+  std::string escaped;
+  for (const char character : value) escaped.append(2, character);
+  return escaped;
+}
+
+// The arguments in a form that CLI11 takes literally, in the reverse order that it expects.
+std::vector<std::string> escape_arguments(std::span<char*> arguments) {
+  std::vector<std::string> escaped;
+  for (const std::string_view argument : arguments) {
+    const size_t separator = argument.starts_with("--") ? argument.find('=') : std::string_view::npos;
+    if (separator == std::string_view::npos) {
+      escaped.push_back(escape_brackets(argument));
+    } else if (separator + 1 < argument.size()) {
+      escaped.push_back(std::string(argument.substr(0, separator + 1)) +
+                        escape_brackets(argument.substr(separator + 1)));
+    } else {
+      // After "--name=", CLI11 would take the next argument as the value.
+      escaped.emplace_back(argument.substr(0, separator));
+      escaped.emplace_back();
+    }
+  }
+  std::ranges::reverse(escaped);
+  return escaped;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -44,7 +72,7 @@ int main(int argc, char** argv) {
   sidedb::add_status_command(application);
   sidedb::add_url_command(application);
   try {
-    application.parse(argc, argv);
+    application.parse(escape_arguments({argv + 1, argv + argc}));
   } catch (const CLI::ParseError& error) {
     return application.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
   }

@@ -13,12 +13,19 @@
 
 namespace sidedb {
 
+// Served on the loader's first port.
+struct GetImportDirectories {
+  static constexpr std::string_view kMethod = "loader.get_import_directories";
+  using Response = std::vector<std::string>;
+};
+
 // The matching files inside the loader's import directories.
 struct ListImportFiles {
   static constexpr std::string_view kMethod = "loader.list_import_files";
   using Response = std::vector<InputFile>;
   std::string pattern;
   ReadOptions options;
+  bool requires_all_volumes = false;  // as check_volumes_are_mounted()
 };
 
 // Decodes an imported file, keeps its text until the load is no longer open, and returns the completed description.

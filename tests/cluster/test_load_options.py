@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+import subprocess
 
 import pytest
 from support.loading import run_failing_load, run_load
@@ -41,6 +42,20 @@ CASES = {
     "short_compact_date": make_date_case(["%Y%m%d", "%y%m%d"], "240115", ['("2024-01-15 00:00:00")']),
     "compact_date_without_zero": make_date_case(["%d%m%Y"], "1022024", "does not match"),
     "iso_date_beside_compact_format": make_date_case(["%y%m%d"], "2024-01-15", ['("2024-01-15 00:00:00")']),
+    "minutes_without_hour": make_date_case(["%d/%m/%Y %M:%S"], "01/02/2024 10:30", "no hour"),
+    "hour_with_flag": make_date_case(["%d/%m/%Y %-H:%M"], "01/02/2024 9:30", ['("2024-02-01 09:30:00")']),
+    "format_in_brackets": make_date_case(["[%d/%m/%Y]"], "[01/02/2024]", ['("2024-02-01 00:00:00")']),
+    "date_arrays": Case(
+        "days date[]",
+        {"a.csv": 'days\n"[0:1]={2024-03-04,NULL}"\n{}\n', "b.jsonl": '{"days": ["2024-05-06"]}'},
+        ["--date-format=%Y-%d-%m"],
+        ['("[0:1]={2024-04-03,NULL}")', "({2024-06-05})", "({})"],
+    ),
+    "wrong_byte_order": Case("id int", {"a.csv": "K\0\n\0001\0\n\0"}, ["--encoding=utf-16be", "--columns=id"], "order"),
+    "empty_null_text": Case("a text, b text", {"a.csv": "a,b\n,x\n"}, ["--null="], ["(,x)"]),
+    "empty_label": Case("id int", {"a.csv": "id\n1\n"}, ["--label", ""], "--label: the value is empty"),
+    "empty_since": Case("id int", {"a.csv": "id\n1\n"}, ["--since", ""], "--since: the value is empty"),
+    "ignored_name_in_brackets": Case("id int", {"a.csv": "id,[v]\n1,2\n"}, ["--ignore-column", "[v]"], ["(1)"]),
     "typed_parquet_values": Case(
         "day date, day_text date, price numeric, price_text numeric",
         {"a.parquet": "SELECT DATE '2024-01-02' AS day, '2024-02-01' AS day_text, 2.5 AS price, '2,5' AS price_text"},
@@ -144,11 +159,43 @@ def test_replace_table_fails_if_a_loader_lacks_its_import_directory(create_clust
         primary.execute("CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts VALUES (2)")
         message = run_failing_load(cluster, "--mode=replace-table", *arguments)
         assert "volume of import_directories does not exist on loader-1" in message
-        run_load(cluster, *arguments)
+        assert "the load lacks its files" in cluster.run_command("load", *arguments).stderr
         assert primary.execute("SELECT id FROM parts ORDER BY id").fetchall() == [(1,), (2,)]
         (cluster.directory / "volume").mkdir()
+        assert "volume is empty on loader-1" in run_failing_load(cluster, "--mode=replace-table", *arguments)
+        (cluster.directory / "volume/.keep").touch()
         run_load(cluster, "--mode=replace-table", *arguments)
         assert primary.execute("SELECT id FROM parts").fetchall() == [(1,)]
+
+
+def test_replace_table_fails_if_one_of_several_volumes_may_be_unmounted(create_cluster):
+    cluster = create_cluster("--loaders=1", "--scan-workers=1")
+    cluster.stop()
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("[ 'import' ]", "[ 'first', 'second' ]"))
+    cluster.start()
+    first, second = cluster.directory / "first", cluster.directory / "second"
+    (first / "night").mkdir(parents=True)
+    (first / "night/a.csv").write_text("id\n1\n")
+    arguments = [cluster, "--table=parts", "--mode=replace-table", "--on-workers"]
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts VALUES (2)")
+        assert "second of import_directories does not exist" in run_failing_load(*arguments, "night")
+        for mount_point in (second, second / "night"):
+            mount_point.mkdir()
+            for pattern in (".", "night", "night/", "night/a.csv", "night/*.csv", "*/a.csv"):
+                assert f"{mount_point} is empty" in run_failing_load(*arguments, pattern)
+        assert primary.execute("TABLE parts").fetchall() == [(2,)]
+        assert run_load(*arguments, first / "night")["rows"] == 1
+        (second / "night").rename(second / "unrelated")
+        assert run_load(*arguments, "night")["rows"] == 1
+
+
+def test_a_full_standard_error_does_not_change_the_exit_code(cluster):
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE unreported (id int PRIMARY KEY)")
+    command = cluster.build_command("load", "--table=unreported", "-")
+    with open("/dev/full", "w") as stderr:
+        assert [subprocess.run(command, input=b"id\n1\n", stderr=stderr).returncode for _ in range(2)] == [0, 1]
 
 
 def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster):

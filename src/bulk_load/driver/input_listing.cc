@@ -87,27 +87,40 @@ Task<Status> add_imported_file(const ClusterConfig& cluster, std::vector<ListedF
   co_return Ok{};
 }
 
+// A volume that may be unmounted fails a replace-table load. For the other modes, it sets volume_notice.
+Task<Result<Files>> list_group_files(const LoaderGroup& group, LoadMode mode, ListImportFiles request,
+                                     std::string& volume_notice) {
+  request.requires_all_volumes = true;
+  Result<Files> files = co_await call_group(group, request);
+  if (!files.has_error(ErrorCode::kConfigFileError)) co_return files;
+  const std::string cause =
+      fmt::format("{} on {}; if a volume is not mounted there", files.get_error().message, group.front()->name);
+  if (mode == LoadMode::kReplaceTable) {
+    Error error =
+        make_error(ErrorCode::kConfigFileError, "{}, replace-table would delete the rows of its files", cause);
+    error.hint = "Mount the volume. If the directory is meant to have no input, create a file named .keep in it.";
+    co_return error;
+  }
+  volume_notice = cause + ", the load lacks its files";
+  request.requires_all_volumes = false;
+  co_return co_await call_group(group, request);
+}
+
 Task<Status> add_imported_files(const ClusterConfig& cluster, LoadMode mode, const std::string& table,
-                                const ListImportFiles& request, std::vector<ListedFile>& listed_files) {
+                                const ListImportFiles& request, std::vector<ListedFile>& listed_files,
+                                std::string& volume_notice) {
   const std::vector<LoaderGroup> groups = group_loaders(cluster);
   if (groups.empty()) {
     co_return make_error(ErrorCode::kConfigFileError, "--on-workers needs a loader with import_directories");
   }
   std::vector<Task<Result<Files>>> listings;
   listings.reserve(groups.size());
-  for (const LoaderGroup& group : groups) listings.push_back(call_group(group, request));
+  for (const LoaderGroup& group : groups) listings.push_back(list_group_files(group, mode, request, volume_notice));
   std::vector<Result<Files>> results = co_await wait_for_all(std::move(listings));
 
   // Equal paths keep their order, so the row ranges of a Parquet file stay together.
   std::multimap<std::filesystem::path, std::pair<std::shared_ptr<InputFile>, const LoaderGroup*>> files_by_path;
   for (size_t i = 0; i < groups.size(); ++i) {
-    if (results[i].has_error(ErrorCode::kConfigFileError)) {
-      // The machine may never have had the directory, or its volume may not be mounted.
-      if (mode != LoadMode::kReplaceTable) continue;
-      co_return make_error(ErrorCode::kConfigFileError,
-                           "{} on {}, so replace-table could delete the rows of its files; mount or create it",
-                           results[i].get_error().message, groups[i].front()->name);
-    }
     SIDEDB_CO_TRY(results[i]);
     for (InputFile& file : *results[i]) {
       const auto shared_file = std::make_shared<InputFile>(std::move(file));
@@ -156,6 +169,7 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
   const LoadOptions& options = context.options;
   const ClusterConfig& cluster = context.resources.clients.get_cluster();
   std::vector<ListedFile> files;
+  std::string volume_notice;
   for (size_t i = 0; i < options.inputs.size(); ++i) {
     const LoadInput& input = options.inputs[i];
     if (streams[i]) {
@@ -165,11 +179,12 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
     for (const std::string& pattern : input.patterns) {
       const ListImportFiles request{pattern, options.read_options};
       Task<Status> listing = options.is_on_workers
-                                 ? add_imported_files(cluster, options.mode, input.table, request, files)
+                                 ? add_imported_files(cluster, options.mode, input.table, request, files, volume_notice)
                                  : add_local_files(context.resources.file_pool, input.table, request, files);
       SIDEDB_CO_TRY(co_await listing);
     }
   }
+  if (!volume_notice.empty()) context.report_notice(volume_notice);
   if (files.empty()) co_return make_error(ErrorCode::kInvalidParameterValue, "the load has no input files");
   co_return files;
 }

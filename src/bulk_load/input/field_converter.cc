@@ -48,7 +48,8 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const Inp
       conversion.spelling = Spelling::kDeclared;
     }
     if (is_array_type(column.type.id) && (file.parquet_rows || file.syntax.format == FileFormat::kJsonLines)) {
-      conversion.spelling = Spelling::kJsonArray;
+      conversion.spelling =
+          conversion.spelling == Spelling::kDeclared ? Spelling::kDeclaredJsonArray : Spelling::kJsonArray;
     }
     choose_fast_path(conversion);
     converter.conversions_.push_back(conversion);
@@ -191,6 +192,11 @@ Result<Cell> FieldConverter::parse_other_spelling(const Conversion& conversion, 
   if (conversion.spelling == Spelling::kJsonArray) {
     append_array_literal(standard_text, conversion.type.id, text);
   } else {
+    std::string literal;
+    if (conversion.spelling == Spelling::kDeclaredJsonArray) {
+      append_array_literal(literal, conversion.type.id, text);
+      text = literal;
+    }
     SIDEDB_TRY(rewrite_spelling(layout_.value_format, conversion.type.id, text, standard_text));
   }
   return parse_cell(conversion.type, standard_text, time_zone_, arena);

@@ -23,7 +23,7 @@ class FieldConverter {
 
  private:
   static constexpr uint32_t kNoField = UINT32_MAX;
-  enum class Spelling : uint8_t { kStandard, kDeclared, kJsonArray };
+  enum class Spelling : uint8_t { kStandard, kDeclared, kJsonArray, kDeclaredJsonArray };
   // The values that need no parse_cell(); see canonical_values.h.
   enum class FastPath : uint8_t { kNone, kText, kInteger, kDecimal, kBoolean, kDate, kTimestamp, kTimestampTz, kUuid };
   // A copy of what convert_fields() needs for most fields, in few cache lines.

@@ -146,6 +146,12 @@ Status read_header(std::string& head, InputFile& input, const ReadOptions& optio
     return Error{ErrorCode::kBadCopyFileFormat, "the header is not UTF-8 text", "",
                  fmt::format("{} Of binary formats, only Parquet, gzip and zstd are read.", kEncodingHint)};
   }
+  // In a wrong byte order or width, a whole file is one line. With --columns, no unknown name would reveal that.
+  if (!input.encoding.empty() && !options.columns.empty() && std::ranges::none_of(head, absl::ascii_isascii)) {
+    return Error{ErrorCode::kBadCopyFileFormat,
+                 fmt::format("as {}, the input has no line terminator or other ASCII character", input.encoding), "",
+                 "Check --encoding. Without a byte order mark, name the order, as in utf-16le."};
+  }
   if (rest.starts_with('{') && !options.format) {
     return Error{ErrorCode::kBadCopyFileFormat, "the header starts with \"{\"", "",
                  "For JSON Lines, pass --format jsonl."};

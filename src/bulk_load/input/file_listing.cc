@@ -126,16 +126,17 @@ Result<std::optional<ImportPath>> resolve_import_path(FileSystem& file_system, c
                     path.native());
 }
 
-// Fails if pattern applies to some of import_directories and none of those exists.
-Status check_import_directory_exists(FileSystem& file_system, const Path& pattern,
-                                     std::span<const std::string> import_directories) {
-  Status status = Ok{};
-  for (const std::string& directory : import_directories) {
-    if (pattern.is_absolute() && !get_path_below(pattern, directory)) continue;
-    if (!file_system.resolve_path(directory).has_error(ErrorCode::kUndefinedFile)) return Ok{};
-    status = make_error(ErrorCode::kConfigFileError, "{} of import_directories does not exist", directory);
+// Fails if path, or its closest ancestor that exists, is an empty directory inside import_directories.
+Status check_directory_has_entries(FileSystem& file_system, Path path,
+                                   std::span<const std::string> import_directories) {
+  while (path.has_relative_path() && file_system.resolve_path(path).has_error(ErrorCode::kUndefinedFile)) {
+    path = path.parent_path();
   }
-  return status;
+  SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, path, import_directories));
+  if (!import_path) return Ok{};
+  const auto names = file_system.list_directory(path);
+  if (!names || !names->empty()) return Ok{};
+  return make_error(ErrorCode::kConfigFileError, "directory {} is empty", import_path->resolved_path);
 }
 
 Status check_file_is_unchanged(File& file, const InputFile& input) {
@@ -221,8 +222,27 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
       }
     }
   }
-  if (files.empty()) SIDEDB_TRY(check_import_directory_exists(file_system, pattern, import_directories));
   return files;
+}
+
+Status check_volumes_are_mounted(FileSystem& file_system, const std::string& pattern,
+                                 std::span<const std::string> import_directories) {
+  const auto may_list = [&](const Path& path) -> Result<bool> {
+    SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, path, import_directories));
+    SIDEDB_TRY(check_directory_has_entries(file_system, path, import_directories));
+    return import_path.has_value();
+  };
+  // Any other pattern is relative, or may lead into a directory through a symbolic link.
+  const bool names_directory =
+      std::ranges::any_of(import_directories, [&](const Path& root) { return !!get_path_below(pattern, root); });
+  for (const std::string& directory : import_directories) {
+    if (names_directory && !get_path_below(pattern, directory)) continue;
+    if (file_system.resolve_path(directory).has_error(ErrorCode::kUndefinedFile)) {
+      return make_error(ErrorCode::kConfigFileError, "{} of import_directories does not exist", directory);
+    }
+    SIDEDB_TRY(expand_pattern(file_system, Path(directory) / pattern, may_list));
+  }
+  return Ok{};
 }
 
 Result<std::unique_ptr<File>> open_local_file(FileSystem& file_system, const InputFile& input) {

@@ -12,10 +12,14 @@ Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const s
 
 // Like list_local_files(), but nothing outside import_directories is listed or read, and a relative pattern applies to
 // each of them. A symbolic link that leads out of them is kInsufficientPrivilege.
-// kConfigFileError if none of the directories to which pattern applies exists.
 Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const std::string& pattern,
                                                  const ReadOptions& options,
                                                  std::span<const std::string> import_directories);
+
+// kConfigFileError if list_import_files() may miss files because a volume is not mounted: an import directory to which
+// pattern applies does not exist, or a directory in which it searches has no entry at all.
+Status check_volumes_are_mounted(FileSystem& file_system, const std::string& pattern,
+                                 std::span<const std::string> import_directories);
 
 // Fails if the file's size or modification time has changed since it was listed, and so does each read after such a
 // change.

@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "bulk_load/input/input_errors.h"
+#include "types/array_format.h"
 #include "types/datetime.h"
 
 namespace sidedb {
@@ -22,7 +23,12 @@ constexpr int kMinimumYear = 1000;
 size_t count_leading_digits(std::string_view text) { return std::min(text.find_first_not_of(kDigits), text.size()); }
 
 bool has_directive(std::string_view format, std::string_view letters) {
-  return std::ranges::any_of(letters, [&](char letter) { return absl::StrContains(format, std::string{'%', letter}); });
+  for (size_t offset = format.find('%'); offset != std::string_view::npos; offset = format.find('%', offset + 1)) {
+    offset = format.find_first_not_of("_-^#0123456789EO", offset + 1);  // flags, a width and a modifier
+    if (offset == std::string_view::npos) return false;
+    if (absl::StrContains(letters, format[offset])) return true;
+  }
+  return false;
 }
 
 // The lengths of text's digit sequences that are longer than a day, a month or a part of a time.
@@ -114,6 +120,22 @@ Status rewrite_datetime(const ValueFormat& value_format, std::string& text) {
   return Ok{};
 }
 
+Status rewrite_datetime_array(const ValueFormat& value_format, std::string& text) {
+  SIDEDB_ASSIGN(const Value array, parse_text_array(TypeId::kTextArray, text, TimeZone()));
+  ArrayReader reader(array.get_string());
+  ArrayBuilder builder;
+  while (!reader.is_at_end()) {
+    const Cell cell = reader.read_cell();
+    std::string element(cell.bytes);
+    if (cell.kind == CellKind::kBytes) SIDEDB_TRY(rewrite_datetime(value_format, element));
+    builder.append_cell({cell.kind, 0, element});
+  }
+  SIDEDB_ASSIGN(const Value rewritten, builder.build_array(reader.get_dimensions()));
+  text.clear();
+  append_text_array(text, TypeId::kTextArray, rewritten.get_string(), {});
+  return Ok{};
+}
+
 }  // namespace
 
 Result<TimeZone> load_time_zone_or_utc(std::string_view name) {
@@ -135,6 +157,10 @@ Status check_value_format(const ValueFormat& format) {
       return make_error(ErrorCode::kInvalidParameterValue,
                         "--date-format {:?} lacks a year, a month or a day; an example is %d/%m/%Y", date_format);
     }
+    if (has_directive(date_format, "MS") && !has_directive(date_format, "HIklRTXrc")) {
+      return make_error(ErrorCode::kInvalidParameterValue, "--date-format {:?} has minutes or seconds, but no hour",
+                        date_format);
+    }
     // strptime() would read these and then ignore them.
     if (has_directive(date_format, "Z") || has_directive(date_format, "p") != has_directive(date_format, "Il")) {
       return make_error(ErrorCode::kInvalidParameterValue,
@@ -147,13 +173,14 @@ Status check_value_format(const ValueFormat& format) {
 }
 
 bool has_declared_spelling(const ValueFormat& format, TypeId type) {
-  if (is_datetime_type(type)) return !format.date_formats.empty();
+  if (is_datetime_type(is_array_type(type) ? get_element_type(type) : type)) return !format.date_formats.empty();
   return format.has_decimal_comma && is_number_type(type) && !is_integer_type(type);
 }
 
 Status rewrite_spelling(const ValueFormat& format, TypeId type, std::string_view text, std::string& output) {
   output = text;
   if (is_datetime_type(type)) return rewrite_datetime(format, output);
+  if (is_array_type(type)) return rewrite_datetime_array(format, output);
   if (absl::StrContains(text, '.')) {
     return make_error(ErrorCode::kInvalidTextRepresentation, "with --decimal-comma, a number cannot have a point");
   }
