@@ -12,7 +12,11 @@ that the client tries another.
 too; a shorter timeout would fail the scans that are merely queued. A batch that meets damage is repeated from the row
 blocks of its range. If every replica reports damage, the client returns `XX001`.
 
-**Costs and limits.** The 30 s of retries start once the silence is noticed, so a scan of paused replicas fails after
-about 45 s.
+**Second attempt.** At first the 30 s of retries started once the silence was noticed, so a scan of paused replicas failed after
+45 s. They now count from the request's start or its last answered probe, and the probes of a retry end at that deadline.
+The final error names a server that failed; before, it could come from one that never had the shard.
+
+**Costs and limits.** The primary's reads of paused replicas also give up 10 s earlier. A request is retried for at least 5 s, since
+its own process may have been paused.
 
 **Tests.** `PageClientTest`, `CorruptRowBlockFailsNoScanOfOtherKeysInItsStripe`.

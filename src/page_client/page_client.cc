@@ -19,17 +19,31 @@ struct RequestClass {
   RpcChannelPool channels;
 };
 
-// True if a later attempt on the same servers, or under a newer shard map, may succeed.
+bool is_history_missing(const Error& error) { return has_reason(error, kHistoryMissing); }
+
+// True if a later attempt on the same servers, or on others, may succeed.
 bool is_transient(const Error& error) {
   return is_server_failure(error) || error.code == ErrorCode::kWrongServer || error.code == ErrorCode::kDataCorrupted ||
-         error.code == ErrorCode::kIoError || error.code == ErrorCode::kInsufficientResources;
+         error.code == ErrorCode::kIoError || error.code == ErrorCode::kInsufficientResources ||
+         is_history_missing(error);
 }
 
-constexpr RetryPolicy kRetryPolicy{1ms, 100ms, 30s, is_transient};
+constexpr RetryPolicy kRetryPolicy{1ms, 100ms, std::nullopt, is_transient};
+// A request fails once no server has worked on it for this long.
+constexpr Duration kUnavailabilityTimeout = 30s;
+// The first failure may come late because this process was paused.
+constexpr Duration kMinimumRetryPeriod = 5s;
 // A bulk request may be queued for minutes. It is given up earlier if its server does not answer a probe.
 constexpr Duration kProbeInterval = 5s;
+// For a probe that starts at or after the deadline of its request.
+constexpr Duration kMinimumProbeTimeout = 250ms;
 
-bool is_history_missing(const Error& error) { return has_reason(error, kHistoryMissing); }
+// Shared by all attempts of one request.
+struct RequestTimes {
+  TimePoint start_time = get_monotonic_time();
+  TimePoint progress_time = start_time;  // the last at which a server is known to have worked on the request
+  std::optional<TimePoint> deadline;     // set before the first retry
+};
 
 // Of the errors of several servers, the one with the greatest rank tells the most.
 int rank_error(const Error& error) {
@@ -134,8 +148,9 @@ class RoutingPageClient final : public PageClient {
   Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) override {
     const CatalogPointer known_catalog = last_catalog_;
     const auto request = std::make_shared<const GetCatalogAt>(lsn, known_catalog->lsn);
-    SIDEDB_CO_ASSIGN(const CatalogUpdate update, co_await retry_transient_errors([&](const Error*) {
-                       return call_hedged(foreground_, list_servers(), catalog_affinity_, request);
+    SIDEDB_CO_ASSIGN(const CatalogUpdate update,
+                     co_await retry_transient_errors([&](const Error*, RequestTimes& times) {
+                       return call_hedged(foreground_, list_servers(), catalog_affinity_, request, times);
                      }));
     SIDEDB_CO_ASSIGN(last_catalog_, update.apply_to(known_catalog));
     co_return last_catalog_;
@@ -221,16 +236,19 @@ class RoutingPageClient final : public PageClient {
   // The attempts of one request on several servers. They may outlive the caller.
   template <typename Request>
   struct Attempts {
+    RequestTimes times;
     Notifier attempt_ended;
     size_t pending_count = 0;
     size_t missing_history_count = 0;  // of answers with kHistoryMissing
     size_t damaged_count = 0;          // of answers with kReplicaDamaged
     std::optional<ResultOf<Request>> best_result;
+    std::optional<Error> server_failure;
 
     void end_attempt(ResultOf<Request> result) {
       --pending_count;
       missing_history_count += !result && is_history_missing(result.get_error());
       damaged_count += !result && has_reason(result.get_error(), kReplicaDamaged);
+      if (!result && is_server_failure(result.get_error())) server_failure = result.get_error();
       if (!is_decided() &&
           (!best_result || result || rank_error(result.get_error()) > rank_error(best_result->get_error()))) {
         best_result = std::move(result);
@@ -244,17 +262,24 @@ class RoutingPageClient final : public PageClient {
     }
   };
 
-  // Calls the function that on_silence refers to, unless it has been destroyed, once server misses a probe.
-  Task<> watch_server(const NodeConfig& server, std::weak_ptr<std::function<void(const Error&)>> on_silence) {
-    for (;;) {
-      co_await sleep_for(kProbeInterval);
-      if (on_silence.expired()) co_return;
+  // Takes whether a server has answered a probe.
+  using ProbeHandler = std::function<void(bool)>;
+
+  // Probes server until it misses a probe or handler is destroyed. The first probe ends by about deadline.
+  Task<> watch_server(const NodeConfig& server, std::optional<TimePoint> deadline,
+                      std::weak_ptr<ProbeHandler> handler) {
+    for (bool has_answered = true; has_answered; deadline.reset()) {
+      const Duration remaining_time = deadline ? *deadline - get_monotonic_time() : 2 * kProbeInterval;
+      const Duration timeout = std::clamp(remaining_time, kMinimumProbeTimeout, kProbeInterval);
+      co_await sleep_for(std::clamp(remaining_time - timeout, Duration::zero(), kProbeInterval));
+      if (handler.expired()) co_return;
       const RenewReadLease probe;  // releases a lease that does not exist
-      const auto response =
-          co_await foreground_.channels.get_channel(server.get_rpc_address()).call(probe, kProbeInterval);
-      if (!response.has_error(ErrorCode::kTimeout)) continue;
-      if (const auto function = on_silence.lock()) (*function)(response.get_error());
-      co_return;
+      // The call keeps its full timeout, because timeouts close the connection, which other reads share.
+      const auto call =
+          start_task(foreground_.channels.get_channel(server.get_rpc_address()).call(probe, kProbeInterval));
+      const auto response = co_await call.wait_for(timeout);
+      has_answered = response && (*response || !is_server_failure(response->get_error()));
+      if (const auto function = handler.lock()) (*function)(has_answered);
     }
   }
 
@@ -269,13 +294,18 @@ class RoutingPageClient final : public PageClient {
     const PageServers& servers = get_page_servers();
     if (const auto node = servers.find(server); node != servers.end()) {
       RpcChannel& channel = request_class.channels.get_channel((node->second->*request_class.get_address)());
-      std::shared_ptr<std::function<void(const Error&)>> on_silence;
-      if (&request_class != &foreground_) {
-        on_silence = std::make_shared<std::function<void(const Error&)>>([&](const Error& error) {
+      std::shared_ptr<ProbeHandler> probe_handler;
+      const std::optional<TimePoint> deadline = attempts->times.deadline;
+      if (&request_class != &foreground_ || deadline) {
+        probe_handler = std::make_shared<ProbeHandler>([&](bool has_answered) {
+          if (has_answered) {
+            attempts->times.progress_time = get_monotonic_time();
+            return;
+          }
           has_ended = true;
-          attempts->end_attempt(error);
+          attempts->end_attempt(make_error(ErrorCode::kTimeout, "page server {} does not respond", server));
         });
-        spawn(watch_server(*node->second, on_silence));
+        spawn(watch_server(*node->second, deadline, probe_handler));
       }
       result = co_await send_request(channel, *request, request_class.attempt_timeout);
     } else {
@@ -288,12 +318,12 @@ class RoutingPageClient final : public PageClient {
 
   // Asks each server at most once, moving on after a failure or the hedge delay. Returns the first success; otherwise
   // the error of the greatest rank, kSnapshotTooOld if all servers of the cluster lack the history, or
-  // kDataCorrupted if each of servers needs a corrupt page.
+  // kDataCorrupted if each of servers needs a corrupt page. Advances times.progress_time.
   template <typename Request>
   Task<ResultOf<Request>> call_hedged(RequestClass& request_class, std::vector<NodeName> servers, uint64_t affinity,
-                                      std::shared_ptr<const Request> request) {
+                                      std::shared_ptr<const Request> request, RequestTimes& times) {
     if (servers.empty()) co_return make_error(ErrorCode::kUnavailable, "no page server is a known member");
-    const auto attempts = std::make_shared<Attempts<Request>>();
+    const auto attempts = std::make_shared<Attempts<Request>>(times);
     servers = request_class.selector.order_servers(std::move(servers), affinity, get_monotonic_time());
     for (size_t i = 0; !attempts->is_decided() && (i < servers.size() || attempts->pending_count > 0); ++i) {
       if (i < servers.size()) spawn(run_attempt(request_class, servers[i], request, attempts));
@@ -303,26 +333,38 @@ class RoutingPageClient final : public PageClient {
         co_await attempts->attempt_ended.wait_for(request_class.attempt_timeout);
       }
     }
-    if (attempts->missing_history_count == servers.size() && servers.size() == get_page_servers().size()) {
+    times = attempts->times;
+    const bool has_asked_all_servers = servers.size() == get_page_servers().size();
+    if (attempts->missing_history_count == servers.size() && has_asked_all_servers) {
       co_return make_error(ErrorCode::kSnapshotTooOld, "no page server has the history of the snapshot: {}",
                            attempts->best_result->get_error().message);
     }
     if (attempts->damaged_count == servers.size()) {
       co_return Error{ErrorCode::kDataCorrupted, attempts->best_result->get_error().message};
     }
+    // The servers that answered lack the shard, so the cause is one that did not.
+    if (attempts->best_result->has_error(ErrorCode::kWrongServer) && attempts->server_failure &&
+        (has_asked_all_servers || attempts->missing_history_count == 0)) {
+      Error error = *attempts->server_failure;
+      error.message += "; " + attempts->best_result->get_error().message;
+      co_return error;
+    }
     // An error is copied, because attempts that end later still examine it.
     if (!*attempts->best_result) co_return *attempts->best_result;
     co_return *std::move(attempts->best_result);
   }
 
-  // attempt takes the previous attempt's error, or null.
-  template <typename Attempt, typename AttemptTask = std::invoke_result_t<Attempt, const Error*>>
+  // attempt takes the previous attempt's error, or null, and the request's times.
+  template <typename Attempt, typename AttemptTask = std::invoke_result_t<Attempt, const Error*, RequestTimes&>>
   static AttemptTask retry_transient_errors(Attempt attempt) {
-    auto result = co_await attempt(nullptr);
-    for (Backoff backoff(kRetryPolicy); backoff.should_retry(result);) {
+    RequestTimes times;
+    auto result = co_await attempt(nullptr, times);
+    if (result) co_return result;
+    times.deadline = std::max(times.progress_time + kUnavailabilityTimeout, get_monotonic_time() + kMinimumRetryPeriod);
+    for (Backoff backoff(kRetryPolicy); backoff.should_retry(result) && get_monotonic_time() < *times.deadline;) {
       co_await backoff.wait_for_retry();
       const Error error = result.get_error();
-      result = co_await attempt(&error);
+      result = co_await attempt(&error, times);
     }
     co_return result;
   }
@@ -332,20 +374,24 @@ class RoutingPageClient final : public PageClient {
   Task<ResultOf<Request>> call_shard(RequestClass& request_class, Request request, FindShard find_shard,
                                      uint64_t affinity_offset = 0) {
     bool asks_all_servers = false;
-    co_return co_await retry_transient_errors([&](const Error* previous_error) -> Task<ResultOf<Request>> {
-      const CatalogPointer catalog = co_await catalog_source_(request.map, previous_error != nullptr);
-      const ShardMap* map = catalog->find_map(request.map);
-      if (!map) co_return make_error(ErrorCode::kUndefinedTable, "table or index with id {} was dropped", request.map);
-      const auto attempt = std::make_shared<Request>(request);
-      const Shard* shard = find_shard(*map, *attempt);
-      // No later catalog has a dropped map, so only the servers know where its shards are now. The servers that a
-      // scan's old catalog names may all be gone.
-      asks_all_servers |= previous_error && (is_history_missing(*previous_error) ||
-                                             (std::same_as<Request, ScanRange> && is_server_failure(*previous_error)));
-      std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
-      co_return co_await call_hedged<Request>(request_class, std::move(servers),
-                                              get_affinity(*shard, request) + affinity_offset, attempt);
-    });
+    co_return co_await retry_transient_errors(
+        [&](const Error* previous_error, RequestTimes& times) -> Task<ResultOf<Request>> {
+          const CatalogPointer catalog = co_await catalog_source_(request.map, previous_error != nullptr);
+          const ShardMap* map = catalog->find_map(request.map);
+          if (!map)
+            co_return make_error(ErrorCode::kUndefinedTable, "table or index with id {} was dropped", request.map);
+          const auto attempt = std::make_shared<Request>(request);
+          const Shard* shard = find_shard(*map, *attempt);
+          // No later catalog has a dropped map, so only the servers know where its shards are now. The servers that a
+          // scan's old catalog names may all be gone.
+          constexpr bool kIsScanRequest =
+              std::same_as<Request, ScanRange> || std::same_as<Request, ExportRows> || std::same_as<Request, SampleMap>;
+          asks_all_servers |= previous_error && (is_history_missing(*previous_error) ||
+                                                 (kIsScanRequest && is_server_failure(*previous_error)));
+          std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
+          co_return co_await call_hedged<Request>(request_class, std::move(servers),
+                                                  get_affinity(*shard, request) + affinity_offset, attempt, times);
+        });
   }
 
   const ClusterConfig& cluster_;

@@ -6,6 +6,7 @@ import time
 import pytest
 from psycopg import errors
 from support.cluster import wait_until
+from support.loading import write_csv
 
 ROW_COUNT = 300
 SETTINGS = ["flush_interval_ms=300", "page_server_timeout_ms=2000"]
@@ -99,3 +100,18 @@ def test_lost_history_is_refused_without_a_stall(create_cluster):
             reader.execute("SELECT count(*) FROM dropped")
         assert refusal.value.sqlstate == SNAPSHOT_TOO_OLD
         assert time.monotonic() - start_time < 25  # the retries of an unavailable shard take 30 s
+
+
+def test_snapshot_of_a_table_that_loaders_rewrote_survives_a_move_and_a_drop(create_cluster):
+    cluster = create_cluster("--standbys=0", settings=[*SETTINGS, "replica_count=1"])
+    row_count = 20_001  # the primary rewrites a smaller table itself
+    path = write_csv(cluster.directory / "rows.csv", [[number] for number in range(row_count)], ["id"])
+    with cluster.connect_primary() as writer, cluster.connect_scan() as reader:
+        writer.execute("CREATE TABLE rewritten (id int PRIMARY KEY)")
+        cluster.run_command("load", "--table=rewritten", path)
+        writer.execute("ALTER TABLE rewritten ALTER id TYPE text")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM rewritten")
+        (holder,) = (node["name"] for node in cluster.list_nodes("page_server") if node["replicas"])
+        cluster.run_command("node drain", holder)
+        writer.execute("DROP TABLE rewritten")
+        assert reader.execute("SELECT count(id) FROM rewritten").fetchone() == (row_count,)
