@@ -11,7 +11,8 @@ that the transaction has locked: the load could otherwise undo a value that the 
 existing parents conflict with new references.
 
 A blocked publish passes its turn on after 500 ms, or twice its warmup, and a queued one keeps its position across timeouts.
-A load whose driver has died no longer renews its reservation of a table; that was found by reading, and has no test.
+A load whose driver has died no longer renews its reservation of a table; that was found by reading, and
+`PublishQueueTest.OnlyANewSealRenewsTheReservationOfATable` shows it.
 
 **Test:** `PublishTest.BlockedLoadsDoNotStarveALoadOfOtherKeys`, and `test_open_inserts_of_other_unique_values_do_not_block_a_load`
 and the next one in `tests/cluster/test_load_constraints.py`.

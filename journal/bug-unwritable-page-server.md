@@ -13,4 +13,5 @@ replicas. It still serves reads. A load is told that the server is unavailable.
 copied, because the planner needed a complete one. And a failure of only the segments went unnoticed; any failed write
 is now followed by a test write in their directory.
 
-**Tests.** `LastReplicaIsCopiedFromAServerThatCannotWrite`, `test_a_page_server_that_cannot_write_is_replaced`.
+**Tests.** `LastReplicaIsCopiedFromAServerThatCannotWrite`, `test_a_page_server_that_cannot_write_is_replaced`,
+`test_a_page_server_that_can_write_checkpoints_but_no_segments_is_replaced`.

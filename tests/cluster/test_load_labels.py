@@ -139,6 +139,25 @@ def test_copy_under_a_published_label_must_send_the_same_data(cluster, primary, 
     assert read_rows(primary, table) == [(1, 5)]
 
 
+def test_a_label_that_another_role_has_published_fails_the_load(cluster, primary, table, tmp_path):
+    primary.execute(f"CREATE ROLE {table}_role; CREATE TABLE {table}_other (id int PRIMARY KEY, price int)")
+    primary.execute(f"GRANT INSERT ON {table}_other TO {table}_role")
+    data = "1\t5\n"
+    with cluster.connect_scan() as scan:
+        scan.execute(f"SET sidedb.load_label = '{table}'; SET ROLE {table}_role")
+        with scan.cursor().copy(f"COPY {table}_other FROM STDIN") as copy:
+            copy.write(data)
+        scan.execute("RESET ROLE")
+        with (
+            pytest.raises(psycopg.errors.DuplicateObject, match="into other tables"),
+            scan.cursor().copy(f"COPY {table} FROM STDIN") as copy,
+        ):
+            copy.write(data)
+    (tmp_path / "a.tsv").write_text(data)
+    arguments = ["--label", table, "--table", table, "--no-header", tmp_path / "a.tsv"]
+    assert "into other tables" in run_failing_load(cluster, *arguments)
+
+
 def test_copies_of_an_imported_file_must_agree_in_every_byte(create_cluster):
     cluster = create_cluster("--loaders=2", "--scan-workers=1")
     cluster.stop()

@@ -1,11 +1,12 @@
 """Page servers keep their replicas, and the log that those need, across restarts and disk errors."""
 
 import contextlib
+import resource
 import time
 from pathlib import Path
 
 import pytest
-from support.cluster import wait_until
+from support.cluster import run_program, wait_until
 from support.loading import run_load, write_csv
 
 
@@ -76,4 +77,22 @@ def test_a_page_server_that_cannot_write_is_replaced(create_cluster):
     with cluster.connect_primary() as primary:
         primary.execute("INSERT INTO accounts VALUES (2)")
     wait_until(lambda: cluster.get_node(server["name"])["replicas"] == 0, "its replica has moved")
+    wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "the table has all its copies")
+
+
+def test_a_page_server_that_can_write_checkpoints_but_no_segments_is_replaced(create_cluster):
+    cluster = create_cluster("--page-servers=3", settings=["flush_interval_ms=200"])
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE accounts (id int)")
+        name = next(node["name"] for node in cluster.list_nodes("page_server") if node["replicas"])
+        cluster.kill_node(name)
+        # Python ignores SIGXFSZ. The node inherits that, so its writes beyond RLIMIT_FSIZE fail.
+        run_program(cluster.executable, "cluster", "start", "--dir", cluster.directory, name, restore_signals=False)
+        wait_until(lambda: cluster.get_node(name)["state"] == "up", "the server has caught up")
+        server = cluster.get_node(name)
+        limit_bytes = 4095  # a segment has at least 4,096 bytes
+        resource.prlimit(server["pid"], resource.RLIMIT_FSIZE, (limit_bytes, limit_bytes))
+        primary.execute("INSERT INTO accounts VALUES (1)")
+    assert Path(server["data_directory"], "checkpoint").stat().st_size < limit_bytes
+    wait_until(lambda: cluster.get_node(name)["replicas"] == 0, "its replica has moved")
     wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "the table has all its copies")
