@@ -7,10 +7,12 @@ delete it. The page server's memory peaked at 39 GiB.
 
 **Cause.** A record is limited to 64 MiB, but each load may fill other columns.
 
-**Fix.** Before it confirms an `update` load, a page server applies it to those of its rows that end a page of over
-512 KiB, and refuses one that would grow beyond `memory_bytes`. Tables without such rows are not read.
+**Fix.** Before it confirms an `update` load, a page server adds up the values of each large row, of the load, and of the other
+`update` loads that it has confirmed. It refuses a row that would grow beyond 128 MiB, the limit of any other loaded row, or beyond a
+smaller `memory_bytes`. It finds such rows by the sizes of their pages and in its memtables, so other tables are not read.
 
-**Costs and limits.** The check sees neither unflushed rows nor other unpublished loads. A row below the limit still takes
-several times its size in memory; that is open.
+**Failed attempt.** The first check allowed up to 448 MiB, and saw neither unflushed rows nor concurrent loads.
 
-**Tests.** `tests/cluster/test_large_rows.py`.
+**Costs and limits.** A server checks one `update` load at a time. A transaction may still grow the row between the check and the publish.
+
+**Tests.** `tests/cluster/test_large_rows.py`, `test_an_update_load_that_makes_a_stored_row_too_large_is_refused`.

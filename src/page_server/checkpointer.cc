@@ -87,7 +87,9 @@ std::vector<std::string> Checkpointer::list_unused_files() const {
 }
 
 void Checkpointer::record_file_ranges() {
-  std::erase_if(file_ranges_, [&](const auto& entry) { return !tracked_files_.contains(entry.first); });
+  std::erase_if(file_ranges_, [&](const auto& entry) {
+    return !tracked_files_.contains(entry.first) && !orphan_files_.contains(entry.first);
+  });
   for (const ServerViewPointer view = store_.get_view(); const ReplicaPointer& replica : view->replicas) {
     for (const RunPointer& run : replica->contents.runs) {
       for (const SegmentPointer& segment : run->segments) {
@@ -99,6 +101,8 @@ void Checkpointer::record_file_ranges() {
 
 Task<Status> Checkpointer::remove_files_of_removed_shards() {
   std::vector<std::string> file_names = list_unused_files();
+  std::ranges::copy_if(orphan_files_, std::back_inserter(file_names),
+                       [&](const std::string& file_name) { return !is_file_in_use(file_name); });
   std::erase_if(file_names, [&, view = store_.get_view()](const std::string& file_name) {
     const auto found = file_ranges_.find(file_name);
     if (found == file_ranges_.end()) return true;
@@ -106,7 +110,10 @@ Task<Status> Checkpointer::remove_files_of_removed_shards() {
     return !std::ranges::all_of(view->find_overlapping_replicas(map, range), &Replica::is_abandoned);
   });
   SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] { return directory_.remove_files(file_names); }));
-  for (const std::string& file_name : file_names) tracked_files_.erase(file_name);
+  for (const std::string& file_name : file_names) {
+    tracked_files_.erase(file_name);
+    orphan_files_.erase(file_name);
+  }
   co_return Ok{};
 }
 

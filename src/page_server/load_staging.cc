@@ -14,9 +14,10 @@ constexpr Duration kCollectionInterval = 200ms;
 // How long RowRead::staged_load keeps working after the publish.
 constexpr Duration kPublishedRetention = 5s;
 constexpr uint64_t kMinimumQueuedPartBytes = 16 * kUploadPartBytes;
-// Between these, an update load may grow a row to memory_bytes. They are the limits of a record and of a transaction.
+// Between these, an update load may grow a row to memory_bytes. They are the limits of a record before and after its
+// conversion.
 constexpr uint64_t kMinimumRowLimitBytes = uint64_t{64} << 20;
-constexpr uint64_t kMaximumRowLimitBytes = uint64_t{448} << 20;
+constexpr uint64_t kMaximumRowLimitBytes = uint64_t{128} << 20;
 // A read needs a block of each run. The rewrite of deferred runs is urgent from half of this number on.
 constexpr ptrdiff_t kMaximumDeferredRunCount = 12;
 // That rewrite takes precedence over merges, so its outputs can accumulate too.
@@ -37,12 +38,15 @@ Status validate_manifest(const LoadManifest& manifest) {
   return Ok{};
 }
 
+bool is_open_update_load(const Catalog& catalog, LoadId load) {
+  const OpenLoad* open = catalog.find_open_load(load);
+  return open != nullptr && open->begin.mode == LoadMode::kUpdate;
+}
+
 // Fails if load would add a deferred run to a replica that has too many.
 Status check_deferred_run_count(const ServerView& view, LoadId load) {
   const OpenLoad* open = view.catalog->find_open_load(load);
-  if (open == nullptr || (open->begin.mode != LoadMode::kUpdate && open->begin.mode != LoadMode::kReplaceTable)) {
-    return Ok{};
-  }
+  if (open == nullptr || open->begin.mode == LoadMode::kUpsert) return Ok{};
   for (const ReplicaPointer& replica : view.replicas) {
     const ptrdiff_t run_count = std::ranges::count_if(replica->contents.runs, &SortedRun::is_deferred);
     const bool is_behind =
@@ -152,16 +156,18 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
   SIDEDB_CO_ASSIGN(const StagedLoadPointer staged, co_await get_open_load(load, request.catalog_lsn));
   const Semaphore::Permit permit = co_await staged->prepare_mutex.acquire();
   SIDEDB_CO_ASSIGN(const std::vector<const LoadObject*> objects, list_required_objects(request.manifest));
-  for (const LoadObject* object : objects) {
-    const std::string file_name = make_object_file_name(load, object->name);
-    if (!staged->segments.contains(file_name)) SIDEDB_CO_TRY(co_await fetch_object(*staged, load, *object));
-    SIDEDB_CO_TRY(check_object_summary(*staged->segments.at(file_name), *object));
-  }
-  SIDEDB_CO_TRY(co_await check_updated_rows(request.manifest, *staged));
+  SIDEDB_CO_TRY(co_await fetch_missing_objects(*staged, load, objects));
   const uint64_t manifest_hash = compute_manifest_hash(request.manifest);
   const std::string file_name = make_manifest_file_name(load, manifest_hash);
-  // The confirmation after the seal must not fail for this reason, which would cause another seal.
-  if (!staged->file_names.contains(file_name)) SIDEDB_CO_TRY(check_deferred_run_count(*store_.get_view(), load));
+  Semaphore::Permit update_permit;
+  // A confirmation after the seal must not fail for these reasons, which would cause another seal.
+  if (!staged->file_names.contains(file_name)) {
+    SIDEDB_CO_TRY(check_deferred_run_count(*store_.get_view(), load));
+    if (is_open_update_load(*store_.get_view()->catalog, load)) {
+      update_permit = co_await update_mutex_.acquire();
+      SIDEDB_CO_TRY(co_await check_updated_rows(request.manifest, *staged));
+    }
+  }
   staged->file_names.insert({file_name, file_name + ".tmp"});
   SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] {
     return write_metadata_file(directory_.get_file_system(), directory_.get_path(file_name), kPageServerFormatVersion,
@@ -174,7 +180,7 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
 Task<Status> LoadStaging::check_updated_rows(const LoadManifest& manifest, const StagedLoad& staged) {
   const ServerViewPointer view = store_.get_view();
   const OpenLoad* load = view->catalog->find_open_load(manifest.load);
-  if (load == nullptr || load->begin.mode != LoadMode::kUpdate) co_return Ok{};
+  if (load == nullptr) co_return Ok{};
   const PreparedLoadPointer prepared = make_prepared_load(staged, manifest);
   const uint64_t limit_bytes =
       std::clamp(store_.get_config().settings.memory_bytes, kMinimumRowLimitBytes, kMaximumRowLimitBytes);
@@ -183,8 +189,15 @@ Task<Status> LoadStaging::check_updated_rows(const LoadManifest& manifest, const
       if (replica->state != ReplicaState::kComplete || std::ranges::count(load->begin.tables, replica->map) == 0)
         continue;
       SIDEDB_ASSIGN(SortedRun run, prepared->make_run(replica->map, replica->contents.range, {Lsn(1), Lsn(1)}));
-      const Status status =
-          check_row_growth(replica->contents, std::make_shared<SortedRun>(std::move(run)), limit_bytes);
+      std::vector<RunPointer> pending_updates;
+      for (const auto& [id, other] : view->catalog->open_loads) {
+        if (id == manifest.load || other.begin.mode != LoadMode::kUpdate) continue;
+        // A load that is not prepared yet will be checked against this one.
+        const auto pending = prepared_loads_.make_staged_run(*view->catalog, id, replica->map, replica->contents.range);
+        if (pending && !(*pending)->segments.empty()) pending_updates.push_back(*pending);
+      }
+      const Status status = check_row_growth(replica->contents, pending_updates,
+                                             std::make_shared<SortedRun>(std::move(run)), limit_bytes);
       if (!status) return store_.report_read_error(status.get_error());
     }
     return Ok{};
@@ -227,6 +240,29 @@ Result<std::vector<const LoadObject*>> LoadStaging::list_required_objects(const 
   return objects;
 }
 
+Task<Status> LoadStaging::fetch_missing_objects(StagedLoad& staged, LoadId load,
+                                                std::span<const LoadObject* const> objects) {
+  const std::map<std::string, SegmentPointer> segments = staged.segments;
+  co_await run_blocking(pool_, [&] {
+    for (const auto& [file_name, segment] : segments) {
+      const Result<FileStamp> stamp = directory_.get_file_system().get_file_stamp(segment->get_path());
+      if (stamp.has_error(ErrorCode::kUndefinedFile)) store_.report_damaged_file(file_name, stamp.get_error().message);
+    }
+    return Ok{};
+  });
+  const auto damaged_files = co_await run_on_loop(
+      apply_loop_, [&]() -> Task<std::set<std::string>> { co_return store_.get_damaged_staged_files(); });
+  for (const LoadObject* object : objects) {
+    const std::string file_name = make_object_file_name(load, object->name);
+    if (!staged.segments.contains(file_name) || damaged_files.contains(file_name)) {
+      SIDEDB_CO_TRY(co_await fetch_object(staged, load, *object));
+      apply_loop_.post([this, file_name] { store_.get_damaged_staged_files().erase(file_name); });
+    }
+    SIDEDB_CO_TRY(check_object_summary(*staged.segments.at(file_name), *object));
+  }
+  co_return Ok{};
+}
+
 Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object) {
   const NodeConfig& config = store_.get_config();
   std::vector<const NodeConfig*> peers = cluster_.list_nodes(Role::kPageServer);
@@ -249,6 +285,14 @@ Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const Lo
                   std::to_string(object.name.task)};
 }
 
+std::vector<SegmentPointer> LoadStaging::list_segments() const {
+  std::vector<SegmentPointer> segments;
+  for (const auto& [load, staged] : loads_) {
+    std::ranges::copy(std::views::values(staged->segments), std::back_inserter(segments));
+  }
+  return segments;
+}
+
 Task<> LoadStaging::collect_closed_loads() {
   for (;;) {
     const Lsn applied_lsn = store_.get_applied_lsn();
@@ -260,6 +304,12 @@ Task<> LoadStaging::collect_closed_loads() {
     });
     co_await sleep_for(kCollectionInterval);
   }
+}
+
+void LoadStaging::discard_load(LoadId load) {
+  const auto entry = loads_.find(load);
+  if (entry != loads_.end() && entry->second.use_count() == 1)
+    spawn(collect_load(load, loads_.extract(entry).mapped()));
 }
 
 Task<> LoadStaging::collect_load(LoadId load, StagedLoadPointer staged) {
@@ -313,7 +363,7 @@ void LoadStaging::update_upload_bytes(StagedLoad& staged, Upload& upload) {
 }
 
 void LoadStaging::add_segment(StagedLoad& staged, SegmentPointer segment) {
-  if (!staged.segments.emplace(get_file_name(*segment), segment).second) return;
+  if (!staged.segments.insert_or_assign(get_file_name(*segment), segment).second) return;
   staged.counted_bytes += segment->get_summary().size_bytes;
   staged_bytes_ += segment->get_summary().size_bytes;
 }

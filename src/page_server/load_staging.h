@@ -21,11 +21,15 @@ class LoadStaging {
   Status recover_files(const std::vector<std::string>& file_names);
   // Never returns.
   Task<> collect_closed_loads();
+  // For an abort that is committed but not applied. Does nothing while a request uses the load.
+  void discard_load(LoadId load);
 
   Task<Status> upload_part(UploadPart request);
   Task<Status> finish_upload(FinishUpload request);
   Task<Status> prepare_load(PrepareLoad request);
   Task<Result<GetLoadKeyFilters::Response>> get_key_filters(GetLoadKeyFilters request);
+
+  std::vector<SegmentPointer> list_segments() const;
 
   // Thread-safe.
   uint64_t get_staged_bytes() const { return staged_bytes_; }
@@ -59,6 +63,8 @@ class LoadStaging {
 
   // The objects that overlap this server's shards. kReplicaBehind if one of its replicas is incomplete.
   Result<std::vector<const LoadObject*>> list_required_objects(const LoadManifest& manifest) const;
+  // Fetches the objects whose files this server has not received, has lost or knows to be damaged.
+  Task<Status> fetch_missing_objects(StagedLoad& staged, LoadId load, std::span<const LoadObject* const> objects);
   Task<Status> fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object);
   Task<Status> check_updated_rows(const LoadManifest& manifest, const StagedLoad& staged);
   Task<> collect_load(LoadId load, StagedLoadPointer staged);
@@ -71,7 +77,8 @@ class LoadStaging {
   FileTransfer& transfer_;
   EventLoop& apply_loop_;
   Executor& pool_;
-  Semaphore pool_slots_;  // keeps the pool's queue short, so that scans get their share
+  Semaphore pool_slots_;       // keeps the pool's queue short, so that scans get their share
+  Semaphore update_mutex_{1};  // held from check_updated_rows() until its load is in prepared_loads_
   MemoryQuota queued_parts_;
   std::map<LoadId, StagedLoadPointer> loads_;
   std::atomic<uint64_t> staged_bytes_ = 0;

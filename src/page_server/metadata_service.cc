@@ -122,8 +122,11 @@ bool MetadataService::lacks_sealed_load(const Catalog& catalog, const Replica& r
   if (catalog.open_loads.empty() || is_joining(catalog, replica)) return false;
   return std::ranges::any_of(catalog.open_loads, [&](const auto& entry) {
     const auto& [id, load] = entry;
-    return load.seal_lsn && std::ranges::count(load.begin.tables, map.table) > 0 &&
-           !prepared_loads_.make_staged_run(catalog, id, replica.map, replica.contents.range);
+    if (!load.seal_lsn || std::ranges::count(load.begin.tables, map.table) == 0) return false;
+    const Result<RunPointer> run = prepared_loads_.make_staged_run(catalog, id, replica.map, replica.contents.range);
+    return !run || std::ranges::any_of((*run)->segments, [&](const SegmentPointer& segment) {
+      return store_.get_damaged_staged_files().contains(get_file_name(*segment));
+    });
   });
 }
 

@@ -21,6 +21,7 @@
 #include "page_server/log_applier.h"
 #include "page_server/merge_receiver.h"
 #include "page_server/metadata_service.h"
+#include "page_server/replica_abandonment.h"
 #include "page_server/replica_copier.h"
 #include "page_server/replica_exporter.h"
 #include "page_server/row_service.h"
@@ -200,7 +201,7 @@ class PageServer : public Node {
     SIDEDB_TRY(bulk_server_.listen(config_.get_bulk_address(), {&executors_.bulk_loop}));
     SIDEDB_TRY(repair_server_.listen(config_.get_repair_address(), {&executors_.repair_loop}));
     executors_.apply_loop.post(
-        [this, create_log_reader = std::move(create_log_reader)] { spawn(start_tasks(create_log_reader())); });
+        [this, create_log_reader = std::move(create_log_reader)] { spawn(start_tasks(create_log_reader)); });
     spawn_on(executors_.bulk_loop, [this] { return resize_cache(); });
     return Ok{};
   }
@@ -246,14 +247,17 @@ class PageServer : public Node {
     add_method(repair_server_, transfer_, &FileTransfer::serve_file_part);
   }
 
-  Task<> start_tasks(std::unique_ptr<LogReader> log_reader) {
-    applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, binding_, std::move(log_reader));
+  Task<> start_tasks(LogReaderFactory create_log_reader) {
+    applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, binding_, create_log_reader());
     co_await applier_->wait_for_confirmation();
     spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
     spawn_on(executors_.repair_loop, [this] { return sweeper_.sweep_indexes(); });
     spawn(applier_->follow_log());
     spawn(store_.collect_history());
     spawn(balance_cache());
+    spawn(abandon_aborted_loads(store_, flusher_, create_log_reader(), [this](LoadId load) {
+      executors_.bulk_loop.post([this, load] { staging_.discard_load(load); });
+    }));
     spawn(checkpointer_.write_checkpoints());
     spawn(flusher_.flush_due_replicas());
     spawn(copier_.restore_replicas());
@@ -264,7 +268,10 @@ class PageServer : public Node {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
     }
     spawn(warm_sealed_loads(store_, prepared_loads_, executors_.merge_output_pool));
-    spawn(scrub_segments(store_, *directory_, checkpointer_, executors_.compaction_pool));
+    spawn(scrub_segments(store_, *directory_, checkpointer_, executors_.compaction_pool, [this] {
+      return run_on_loop(executors_.bulk_loop,
+                         [this]() -> Task<std::vector<SegmentPointer>> { co_return staging_.list_segments(); });
+    }));
   }
 
   Task<> resize_cache() {

@@ -61,4 +61,23 @@ Task<> abandon_removed_replicas(ReplicaStore& store, const Flusher& flusher, Log
   }
 }
 
+Task<> abandon_aborted_loads(ReplicaStore& store, const Flusher& flusher, std::unique_ptr<LogReader> log_reader,
+                             std::function<void(LoadId)> discard_load) {
+  for (;; co_await sleep_for(kPollInterval)) {
+    const CatalogPointer applied_catalog = store.get_view()->catalog;
+    if (applied_catalog->open_loads.empty() || !flusher.is_blocked_by_full_disk()) continue;
+    const Result<CatalogPointer> catalog = co_await read_latest_catalog(*log_reader);
+    if (!catalog || (*catalog)->lsn < applied_catalog->lsn) continue;
+    for (const auto& [id, load] : applied_catalog->open_loads) {
+      if ((*catalog)->find_open_load(id)) continue;
+      const std::string& label = load.begin.label;
+      const Result<LabelPage> labels = co_await log_reader->read_labels((*catalog)->lsn, label, 1, kLogRequestTimeout);
+      // An expired label may have been published.
+      if (!labels || (is_generated_label(label) && label <= labels->last_expired_label)) continue;
+      const PublishedLoad* published = labels->find_load(label);
+      if (published == nullptr || published->id != id) discard_load(id);
+    }
+  }
+}
+
 }  // namespace sidedb

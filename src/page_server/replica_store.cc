@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "page_server/data_directory.h"
 #include "protocol/page_server_messages.h"
 
 namespace sidedb {
@@ -41,6 +42,9 @@ Error ReplicaStore::make_behind_error(Lsn lsn) const {
 void ReplicaStore::report_damaged_file(std::string file_name, std::string reason) {
   apply_loop_.post([this, file_name = std::move(file_name), reason = std::move(reason)] {
     const ServerViewPointer view = view_;
+    if (view->catalog->find_open_load(parse_load_id(file_name)) && damaged_staged_files_.insert(file_name).second) {
+      spdlog::warn("the staged file {} is damaged: {}", file_name, reason);
+    }
     for (const ReplicaPointer& replica : view->replicas) {
       if (replica->state != ReplicaState::kComplete || !replica->find_segment(file_name)) continue;
       spdlog::warn("the replica of shard {} is damaged: {}", replica->shard, reason);
@@ -73,6 +77,11 @@ void ReplicaStore::replace_replicas(std::vector<ReplicaPointer> replicas) {
     const std::scoped_lock lock(view_mutex_);
     view_.swap(view);  // the previous view is destroyed outside the lock
   }
+  std::erase_if(damaged_staged_files_, [&](const std::string& file_name) {
+    if (view_->catalog->find_open_load(parse_load_id(file_name))) return false;
+    report_damaged_file(file_name, fmt::format("{} was damaged before its publish", file_name));
+    return true;
+  });
   for (Notifier* listener : listeners_) listener->notify();
 }
 

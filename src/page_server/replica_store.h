@@ -1,6 +1,8 @@
 // The in-memory state of a page server. Only the apply loop changes it; other threads read immutable views.
 #pragma once
 
+#include <set>
+
 #include "common/cluster_config.h"
 #include "page_server/catalog_history.h"
 #include "page_server/history_retention.h"
@@ -33,7 +35,8 @@ class ReplicaStore {
   // kReplicaBehind if lsn is not applied within timeout.
   Task<Status> wait_until_applied(Lsn lsn, Duration timeout);
   Error make_behind_error(Lsn lsn) const;
-  // Marks the complete replicas that use the file as damaged.
+  // Marks the complete replicas that use the file as damaged. For the file of an open load, that happens at its
+  // publish.
   void report_damaged_file(std::string file_name, std::string reason);
   // Reports the damage that error describes, if any, and returns the error for a client, which can try another replica.
   Error report_read_error(const Error& error);
@@ -45,6 +48,8 @@ class ReplicaStore {
   Lsn get_catalog_position() const { return std::max(recovered_position_, get_applied_lsn()); }
   CatalogHistory& get_catalog_history() { return catalog_history_; }
   HistoryRetention& get_retention() { return retention_; }
+  // The files of open loads that were reported as damaged. Whoever replaces one erases it.
+  std::set<std::string>& get_damaged_staged_files() { return damaged_staged_files_; }
   // The position after which a restart must replay the log, if the current state were durable.
   Lsn compute_flushed_lsn() const;
 
@@ -79,6 +84,7 @@ class ReplicaStore {
   std::vector<Notifier*> listeners_;
   mutable std::mutex view_mutex_;  // for changing view_, and for reading it outside the apply loop
   ServerViewPointer view_;
+  std::set<std::string> damaged_staged_files_;
 };
 
 }  // namespace sidedb

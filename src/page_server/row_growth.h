@@ -5,8 +5,10 @@
 
 namespace sidedb {
 
-// kProgramLimitExceeded if updates, the staged run of an update load, would grow a row in the runs of contents beyond
-// limit_bytes. It reads only rows of several MiB. Blocks.
-Status check_row_growth(const ShardView& contents, const RunPointer& updates, uint64_t limit_bytes);
+// kProgramLimitExceeded if updates, the staged run of an update load, would grow a row of contents beyond limit_bytes.
+// Any of pending_updates, the staged runs of other update loads, may be published first. It reads only rows of several
+// MiB. Blocks.
+Status check_row_growth(const ShardView& contents, std::span<const RunPointer> pending_updates,
+                        const RunPointer& updates, uint64_t limit_bytes);
 
 }  // namespace sidedb

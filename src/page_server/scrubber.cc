@@ -9,13 +9,16 @@ constexpr int kMaximumPauseFactor = 6;
 constexpr int kPausePerScrubbingTime = 20;
 
 // It does not keep a segment's disk space in use after a compaction has replaced the segment.
-std::map<std::string, std::weak_ptr<const Segment>> list_segments(const ServerView& view) {
+std::map<std::string, std::weak_ptr<const Segment>> list_segments(const ReplicaStore& store,
+                                                                  const std::vector<SegmentPointer>& staged_segments) {
   std::map<std::string, std::weak_ptr<const Segment>> segments;
-  for (const ReplicaPointer& replica : view.replicas) {
+  const ServerViewPointer view = store.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
     for (const RunPointer& run : replica->contents.runs) {
       for (const SegmentPointer& segment : run->segments) segments.emplace(get_file_name(*segment), segment);
     }
   }
+  for (const SegmentPointer& segment : staged_segments) segments.emplace(get_file_name(*segment), segment);
   return segments;
 }
 
@@ -29,11 +32,12 @@ Task<bool> scrub_segment(ReplicaStore& store, DataDirectory& directory, Executor
   co_return status.is_ok();
 }
 
-Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool) {
+Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool,
+                      StagedSegmentLister list_staged_segments) {
   for (;;) {
     co_await sleep_for(std::chrono::milliseconds(store.get_config().settings.scrub_interval_ms));
     co_await checkpointer.verify_checkpoint();
-    const auto segments = list_segments(*store.get_view());
+    const auto segments = list_segments(store, co_await list_staged_segments());
     for (const auto& [file_name, weak_segment] : segments) {
       SegmentPointer segment = weak_segment.lock();
       if (!segment) continue;

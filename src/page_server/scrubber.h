@@ -8,8 +8,11 @@ namespace sidedb {
 // Verifies segment on pool. If it is corrupt, marks the replicas that use it as damaged and returns false.
 Task<bool> scrub_segment(ReplicaStore& store, DataDirectory& directory, Executor& pool, const Segment& segment);
 
-// Verifies the checkpoint and all segments on pool, slowly, with a pause of scrub_interval_ms before each pass. Never
-// returns.
-Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool);
+using StagedSegmentLister = std::function<Task<std::vector<SegmentPointer>>()>;
+
+// Verifies the checkpoint and all segments, staged ones too, on pool, slowly, with a pause of scrub_interval_ms before
+// each pass. Never returns.
+Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool,
+                      StagedSegmentLister list_staged_segments);
 
 }  // namespace sidedb

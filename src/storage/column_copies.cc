@@ -7,11 +7,16 @@ namespace sidedb {
 namespace {
 
 constexpr uint64_t kNarrowStringBytesPerRow = 2;
+// Of one column in one stripe. It exceeds what the default policy copies, and keeps large values from being buffered.
+constexpr uint64_t kMaximumCopyBytes = 4 << 20;
 
 }  // namespace
 
 void ColumnCopyWriter::add_page(std::span<const ChunkLocation> chunks, std::string_view chunk_bytes) {
-  for (const auto& [column, offset, size] : chunks) open_columns_[column].bytes += chunk_bytes.substr(offset, size);
+  for (const auto& [column, offset, size] : chunks) {
+    if (column == kKeyColumn || size <= kMaximumCopyBytes)
+      open_columns_[column].bytes += chunk_bytes.substr(offset, size);
+  }
   for (auto& [id, column] : open_columns_) {
     column.end_offsets.resize(open_page_count_);  // a new column is absent from the earlier pages
     column.end_offsets.push_back(column.bytes.size());
@@ -25,7 +30,7 @@ std::vector<ColumnId> ColumnCopyWriter::choose_columns(const StripeMetadata& str
   uint64_t total_bytes = block_bytes + open_columns_.at(kKeyColumn).bytes.size();
   std::vector<const ColumnStatistics*> wide_columns;
   for (const ColumnStatistics& statistics : stripe.columns) {
-    if (find_constant(stripe, statistics.column)) continue;
+    if (find_constant(stripe, statistics.column) || statistics.size_bytes > kMaximumCopyBytes) continue;
     const bool is_narrow = (statistics.kind_mask & get_kind_bit(CellKind::kBytes)) == 0 ||
                            statistics.size_bytes <= row_count * kNarrowStringBytesPerRow;
     if (is_narrow && policy_.copies_narrow_columns) {

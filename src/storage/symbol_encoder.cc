@@ -124,6 +124,11 @@ void SymbolEncoder::compress_values(std::span<const std::string_view> values, st
                                     std::span<int64_t> code_counts) {
   encode_values(values, code_counts);
   pack_symbol_codes(codes_, packed_codes);
+  // Each column has its own encoder, so together they would keep three times the size of the largest row.
+  constexpr size_t kMaximumRetainedInputBytes = 4 << 20;
+  if (padded_input_.size() <= kMaximumRetainedInputBytes) return;
+  std::string().swap(padded_input_);
+  codes_ = std::vector<uint16_t>();
 }
 
 std::string_view SymbolEncoder::encode_string(std::string_view value) {

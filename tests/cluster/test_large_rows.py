@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from support.cluster import wait_until
-from support.loading import run_failing_load, run_load, write_csv
+from support.loading import get_load_state, lock_row, run_failing_load, run_load, start_load, wait_for_load, write_csv
 
 MEMORY_BYTES = 64 << 20
 VALUE = "x" * (15 << 20)
@@ -20,16 +20,38 @@ def small_cluster(create_cluster):
     return cluster
 
 
-def test_update_loads_cannot_grow_a_row_without_a_limit(small_cluster):
-    def list_arguments(*columns):
-        path = write_csv(small_cluster.import_directory / "wide.csv", [[1, *[VALUE] * len(columns)]], ["id", *columns])
-        return [small_cluster, "--table=wide", "--mode=update", path]
+def list_arguments(cluster, *columns):
+    path = write_csv(cluster.import_directory / f"{columns[0]}.csv", [[1, *[VALUE] * len(columns)]], ["id", *columns])
+    return [cluster, "--table=wide", "--mode=update", path]
 
-    run_load(*list_arguments("c0", "c1", "c2"))
-    run_load(*list_arguments("c2", "c3"))
-    assert "would grow a row" in run_failing_load(*list_arguments("c4"))
+
+def test_update_loads_cannot_grow_a_row_without_a_limit(small_cluster):
+    run_load(*list_arguments(small_cluster, "c0", "c1", "c2"))
+    run_load(*list_arguments(small_cluster, "c2", "c3"))
+    assert "would grow a row" in run_failing_load(*list_arguments(small_cluster, "c4"))
     with small_cluster.connect_scan() as connection:
         assert connection.execute("SELECT length(c3), c4 FROM wide").fetchall() == [(len(VALUE), None)]
+
+
+def test_concurrent_update_loads_cannot_grow_a_row_without_a_limit(small_cluster):
+    with (
+        lock_row(small_cluster, "wide", 1) as blocker,
+        start_load(*list_arguments(small_cluster, "c0", "c1", "c2"), "--label=first") as load,
+    ):
+        wait_until(lambda: get_load_state(small_cluster, "first") == "sealed", "the load is sealed")
+        assert "would grow a row" in run_failing_load(*list_arguments(small_cluster, "c3", "c4"), "--dry-run")
+        run_load(*list_arguments(small_cluster, "c2", "c3"), "--dry-run")
+        blocker.rollback()
+        wait_for_load(load)
+
+
+def test_an_update_load_cannot_grow_an_unflushed_row_without_a_limit(create_cluster):
+    settings = [f"page_server.memory_bytes={1 << 30}", "flush_interval_ms=600000", f"log_file_bytes={64 << 20}"]
+    cluster = create_cluster("--page-servers=1", "--log-nodes=1", settings=settings)
+    with cluster.connect_primary() as connection:
+        connection.execute(f"CREATE TABLE wide (id int PRIMARY KEY, {', '.join(f'c{n} text' for n in range(9))})")
+        connection.execute("INSERT INTO wide VALUES (1" + f", repeat('x', {len(VALUE)})" * 6 + ")")
+    assert "would grow a row" in run_failing_load(*list_arguments(cluster, "c6", "c7", "c8"))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a page server holds several copies of a row at once")

@@ -32,7 +32,6 @@ def test_a_row_that_padding_makes_too_large_is_refused(cluster, tmp_path):
     assert "line 2: the row exceeds" in run_failing_load(cluster, "--table=wide", path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="loaders do not know the size of the stored row")
 def test_an_update_load_that_makes_a_stored_row_too_large_is_refused(cluster, tmp_path):
     names = [f"note_{index}" for index in range(14)]
     with cluster.connect_primary() as primary:

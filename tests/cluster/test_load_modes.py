@@ -136,6 +136,19 @@ def test_since_a_timestamp_keeps_exactly_the_later_writes(cluster, primary, tabl
     assert generations == ([(1, 7)] if mode == "delete" else [(0, 1), (1, 7)])
 
 
+def test_delete_of_a_key_without_a_row_does_not_hide_it_from_keep_newer(cluster, primary, table, tmp_path):
+    deleted_id, earlier_deleted_id, cached_id, uncached_id = ids = [1, 2, 5000, 5001]
+    primary.execute(f"DELETE FROM {table} WHERE id IN ({earlier_deleted_id}, {cached_id})")
+    (since_lsn,) = primary.execute("SELECT sidedb_current_lsn()").fetchone()
+    run_load(cluster, "--table", table, "--mode=delete", write_csv(tmp_path / "a.csv", [[n] for n in ids], ["id"]))
+    path = write_csv(tmp_path / "b.csv", generate_items(ids, 1))
+    run_load(cluster, "--table", table, "--on-conflict=keep-newer", f"--since={since_lsn}", path)
+    with cluster.connect_scan() as scan:
+        for connection in (primary, scan):
+            rows = connection.execute(f"SELECT id FROM {table} WHERE id = ANY(%s) ORDER BY id", [ids]).fetchall()
+            assert rows == [(n,) for n in ids if n != deleted_id]
+
+
 def test_an_update_that_could_break_the_schema_is_refused(cluster, primary, table, tmp_path):
     def update_columns(*headers):
         paths = [write_csv(tmp_path / f"{name}.csv", [(1, None)], ["id", name]) for name in headers]

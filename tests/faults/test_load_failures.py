@@ -129,6 +129,46 @@ def test_damaged_uploads_are_repaired_from_the_other_replica(create_cluster):
     assert_rows(cluster, NEW_ROWS)
 
 
+def list_new_segments(cluster, old_files, server):
+    paths = [path for path in list_load_files(cluster) - old_files if path.match(f"{server}/*/*.segment")]
+    assert paths
+    return paths
+
+
+def test_damaged_uploads_are_repaired_while_the_publish_waits(create_cluster):
+    settings = ["scrub_interval_ms=200", "publish_timeout_ms=1000"]
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=settings)
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, blocker):
+        paths = list_new_segments(cluster, old_files, "page-1")
+        flipped_bytes = [(path, *flip_byte(path, random.Random(1))) for path in paths]
+        wait_until(lambda: not any(has_byte(*flipped) for flipped in flipped_bytes), "the files are repaired")
+        wait_for_recovery(cluster)
+        destroy_node(cluster, "page-2")
+        blocker.rollback()
+        wait_for_load(load)
+    assert_rows(cluster, NEW_ROWS)
+
+
+def test_uploads_that_all_replicas_lose_while_the_publish_waits_are_built_again(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["publish_timeout_ms=1000"])
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, blocker):
+        known_files = list_load_files(cluster)
+        with pause_node(cluster, "page-1"), pause_node(cluster, "page-2"):
+            for path in list_new_segments(cluster, old_files, "page-*"):
+                path.unlink()
+        wait_until(
+            lambda: any(path.suffix == ".segment" for path in list_load_files(cluster) - known_files),
+            "loaders upload other segments",
+        )
+        blocker.rollback()
+        wait_for_load(load)
+    cluster.stop()
+    cluster.start()
+    assert_rows(cluster, NEW_ROWS)
+
+
 def test_sequence_values_of_a_load_are_not_repeated_after_a_restart(create_cluster):
     cluster = create_cluster("--loaders=1", "--scan-workers=1")
     run_psql(cluster.primary_url, "-c", "CREATE TABLE events (id bigserial PRIMARY KEY, name text)")

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kPrepareTimeout = 10s;
 constexpr Duration kRetryInterval = 100ms;
+// The replicas confirm their files again before a publish that comes this long after the last confirmation.
+constexpr Duration kConfirmationLifetime = 1s;
 // Keeps the seal record small.
 constexpr size_t kMaximumKeyBoundBytes = 64;
 // The longest time for which the log or the primary may be unreachable.
@@ -68,6 +70,11 @@ class PublishStage {
     }
     if (context_.options.is_dry_run) co_return LoadResult{LoadState::kValidated, row_count};
 
+    if (get_monotonic_time() > confirmation_time_ + kConfirmationLifetime) {
+      // Only objects without an intact copy invalidate the seal. A server that is down still has its files.
+      const Status status = co_await prepare_replicas(*catalog);
+      if (!checked_seal_lsn_) co_return status.get_error();
+    }
     SIDEDB_CO_TRY(context_.check_is_running());
     context_.enter_phase(LoadPhase::kPublishing);
     context_.has_proposed_publish = true;
@@ -160,12 +167,14 @@ class PublishStage {
       if (status.has_error(ErrorCode::kUndefinedFile)) {
         uint32_t task = 0;
         if (absl::SimpleAtoi(status.get_error().detail, &task)) build_stage_.discard_objects(task);
+        checked_seal_lsn_ = {};
         result = Error{ErrorCode::kLoadNotSealed, status.get_error().message};
       } else if (!status) {
         result = status;
         if (!is_retryable(status.get_error().code) || status.has_error(ErrorCode::kDiskFull)) break;
       }
     }
+    confirmation_time_ = get_monotonic_time();
     co_return result;
   }
 
@@ -183,7 +192,8 @@ class PublishStage {
   ClusterClients& clients_;
   BuildStage& build_stage_;
   LoadManifest manifest_;
-  Lsn checked_seal_lsn_;  // a seal of manifest_ that has passed the checks
+  Lsn checked_seal_lsn_;         // a seal of manifest_ that has passed the checks
+  TimePoint confirmation_time_;  // the end of the last prepare_replicas()
   int outdated_check_count_ = 0;
   std::optional<TimePoint> unavailable_since_;
 };

@@ -12,7 +12,7 @@ void apply_loaded_row(const AppliedPublish& publish, RowPointer loaded_row, Visi
     if (version.row) version = {RowPointer(update_row_columns(*version.row, *loaded_row)), publish.stamp};
   } else if (publish.mode == LoadMode::kReplaceTable && !loaded_row) {
     if (version.row) version = {nullptr, make_replacement_stamp(publish.stamp.visibility)};
-  } else {
+  } else if (loaded_row || version.row) {
     version = {std::move(loaded_row), publish.stamp};
   }
 }

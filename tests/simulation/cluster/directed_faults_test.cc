@@ -56,9 +56,15 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
   void start_cluster_with_delayed_seal(size_t page_server_count) {
     adjust_settings_ = [](Settings& settings) { settings.load_lease_ms = 60'000; };
     start_cluster(page_server_count);
-    ASSERT_TRUE(cluster_->wait_for_event(kSealRequest, kEventTimeout));
-    for (const char* driver : {"driver-1", "driver-2"}) get_simulation().get_network().block_link(driver, "primary-1");
-    get_simulation().run_for(200ms);
+    // The workload may abort the load meanwhile.
+    for (;;) {
+      ASSERT_TRUE(cluster_->wait_for_event(kSealRequest, kEventTimeout));
+      for (const char* driver : {"driver-1", "driver-2"})
+        get_simulation().get_network().block_link(driver, "primary-1");
+      get_simulation().run_for(200ms);
+      if (!cluster_->get_workload().catalog->open_loads.empty()) return;
+      get_simulation().get_network().heal();
+    }
   }
 
   // is_done may run the simulation.

@@ -96,7 +96,7 @@ class HistoryChecker {
     std::set<size_t> tables;
     for (const auto& [key, value] : load.rows) {
       tables.insert(key.table);
-      if (load.mode == LoadMode::kUpdate && !get_value(key, lsn)) continue;
+      if ((load.mode == LoadMode::kUpdate || load.mode == LoadMode::kDelete) && !get_value(key, lsn)) continue;
       writes[key] = load.mode == LoadMode::kDelete ? std::nullopt : value;
     }
     for (const auto& [key, history] : keys_) {

@@ -301,6 +301,24 @@ TEST_F(PageServerCorruptionTest, FileWithTheContentsOfAnotherSegmentIsReplacedAt
   expect_model_contents(kServerA);
 }
 
+TEST_F(PageServerScrubTest, ReplicaWithADamagedFileOfASealedLoadIsNoCompleteCopy) {
+  const TestLoad load = begin_load(0, 800);
+  stage_load(load);
+  append_change(SealLoad{load.manifest.load, compute_manifest_hash(load.manifest), log.get_catalog().lsn});
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  corrupt_file(kServerA, "-0-0-0.segment");
+  ASSERT_TRUE(wait_until([&] { return !is_complete(kServerA); }));
+  ASSERT_TRUE(prepare_load(kServerA, load));
+  EXPECT_TRUE(is_complete(kServerA));
+
+  corrupt_file(kServerA, "-0-0-0.segment");
+  ASSERT_TRUE(wait_until([&] { return !is_complete(kServerA); }));
+  publish_load(load);
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  get_machine(kServerB).kill();
+  expect_model_contents(kServerA);
+}
+
 TEST_F(PageServerScrubTest, RepairsAPageThatNobodyReads) {
   fill_table_and_truncate_log();
   corrupt_file(kServerA, "-0-0-0.segment");

@@ -20,9 +20,12 @@ class FakeLog::Reader : public LogReader {
     co_return sidedb::summarize_placement(*log_.records_.rbegin()->second.catalog, servers);
   }
 
-  Task<Result<LabelPage>> read_labels(Lsn /*minimum_lsn*/, std::string /*first_label*/, uint32_t /*limit*/,
+  Task<Result<LabelPage>> read_labels(Lsn /*minimum_lsn*/, std::string first_label, uint32_t /*limit*/,
                                       Duration /*timeout*/) override {
-    co_return Error{ErrorCode::kInternalError, "page servers read no labels"};
+    LabelPage page;
+    if (const PublishedLoad* load = log_.get_catalog().find_published_load(first_label))
+      page.loads[first_label] = *load;
+    co_return page;
   }
 
   Task<Result<LsnBounds>> find_lsn_at_time(Lsn /*minimum_lsn*/, int64_t /*unix_microseconds*/,

@@ -156,6 +156,37 @@ TEST_F(PageServerLoadTest, AbortRemovesAllFilesAndRefusesLateUploads) {
   EXPECT_TRUE(list_files(kServerA, "").empty());
 }
 
+TEST_F(PageServerLoadTest, AbortFreesAFullDiskThatBlocksTheLog) {
+  const TestLoad aborted = begin_load(0, 200'000);
+  const TestLoad published = begin_load(10'000, 100);
+  for (const TestLoad* load : {&aborted, &published}) stage_load(*load);
+  get_machine(kServerB).kill();
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes());
+  for (uint64_t round = 0; round < 50; ++round) write_rows(round * 100, 100);
+  const Lsn publish_lsn = publish_load(published);
+  simulation.run_for(10s);
+  ASSERT_LT(get_metric(kServerA, "applied_lsn"), publish_lsn.value);
+  append_change(AbortLoad{aborted.manifest.load});
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerLoadTest, EvictedServerFreesItsFullDiskOfALoadAfterTheLogWasTruncated) {
+  const TestLoad load = begin_load(0, 2000);
+  stage_load(load);
+  publish_load(load);
+  ASSERT_TRUE(wait_until_unstaged(kServerA));
+  get_machine(kServerA).kill();
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes());
+  for (const MapId map : {kTable, kIndex}) change_replicas(map, 0, {kServerB}, {});
+  ASSERT_TRUE(wait_until_flushed(kServerB));
+  truncate_log({kServerB});
+  restart_server(kServerA);
+  EXPECT_TRUE(wait_until([&] { return list_files(kServerA, ".segment").empty(); }));
+}
+
 TEST_F(PageServerLoadTest, UploadWaitsForTheBeginRecord) {
   log.set_stalled(kServerA, true);
   const TestLoad load = begin_load(0, 10);

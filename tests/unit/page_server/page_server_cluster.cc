@@ -190,7 +190,10 @@ Lsn PageServerCluster::publish_load(const TestLoad& load) {
   for (const auto& [map, key, row] : load.rows) {
     std::vector<RowVersion>& versions = model_[map][key];
     RowVersion version{VersionKind::kRow, open_load.get_stamp(map, publish_lsn), row};
-    if (map == kTable && mode == LoadMode::kDelete) version.kind = VersionKind::kTombstone;
+    if (map == kTable && mode == LoadMode::kDelete) {
+      if (get_expected_version(map, key, seal_lsn).kind != VersionKind::kRow) continue;
+      version.kind = VersionKind::kTombstone;
+    }
     if (map == kTable && mode == LoadMode::kUpdate) {
       const RowVersion base = get_expected_version(map, key, seal_lsn);
       if (base.kind != VersionKind::kRow) continue;
