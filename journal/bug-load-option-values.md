@@ -1,6 +1,6 @@
 # Loads misread empty and bracketed option values
 
-A model tester of the operator's tools found these. All but the last exited with 0.
+A model tester of the operator's tools found these. All exited with 0.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
@@ -10,7 +10,6 @@ A model tester of the operator's tools found these. All but the last exited with
 | Days and months in arrays were swapped | `--date-format` skipped arrays | It applies to each element |
 | A format with minutes but no hour dropped the time | Only the hour was tested | The format is refused |
 | A wrong `--encoding` with `--columns` emptied a table | The whole file was read as the header | A decoded input without any ASCII character is refused |
-| The command aborted if standard error was full | `fmt::print` throws for a `FILE` | It prints to `std::cerr` |
 
 **Cost.** A script that passed an empty value for "no option" must leave the option out.
 

@@ -43,6 +43,9 @@ class Loader : public Node {
   Status listen(LoaderExtension extension) {
     if (extension != nullptr) extension(resources_.cluster, config_, bulk_server_, resources_.compute_pool);
     for (RpcServer* server : {&status_server_, &bulk_server_}) {
+      server->add_handler<GetImportDirectories>([this](GetImportDirectories) -> Task<Result<std::vector<std::string>>> {
+        co_return config_.import_directories;
+      });
       server->add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     }
     bulk_server_.add_handler<ListImportFiles>([this](auto request) { return list_files(std::move(request)); });

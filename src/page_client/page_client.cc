@@ -374,24 +374,25 @@ class RoutingPageClient final : public PageClient {
   Task<ResultOf<Request>> call_shard(RequestClass& request_class, Request request, FindShard find_shard,
                                      uint64_t affinity_offset = 0) {
     bool asks_all_servers = false;
-    co_return co_await retry_transient_errors(
-        [&](const Error* previous_error, RequestTimes& times) -> Task<ResultOf<Request>> {
-          const CatalogPointer catalog = co_await catalog_source_(request.map, previous_error != nullptr);
-          const ShardMap* map = catalog->find_map(request.map);
-          if (!map)
-            co_return make_error(ErrorCode::kUndefinedTable, "table or index with id {} was dropped", request.map);
-          const auto attempt = std::make_shared<Request>(request);
-          const Shard* shard = find_shard(*map, *attempt);
-          // No later catalog has a dropped map, so only the servers know where its shards are now. The servers that a
-          // scan's old catalog names may all be gone.
-          constexpr bool kIsScanRequest =
-              std::same_as<Request, ScanRange> || std::same_as<Request, ExportRows> || std::same_as<Request, SampleMap>;
-          asks_all_servers |= previous_error && (is_history_missing(*previous_error) ||
-                                                 (kIsScanRequest && is_server_failure(*previous_error)));
-          std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
-          co_return co_await call_hedged<Request>(request_class, std::move(servers),
-                                                  get_affinity(*shard, request) + affinity_offset, attempt, times);
-        });
+    co_return co_await retry_transient_errors([&](const Error* previous_error,
+                                                  RequestTimes& times) -> Task<ResultOf<Request>> {
+      const CatalogPointer catalog = co_await catalog_source_(request.map, previous_error != nullptr);
+      const ShardMap* map = catalog->find_map(request.map);
+      if (!map) co_return make_error(ErrorCode::kUndefinedTable, "table or index with id {} was dropped", request.map);
+      const auto attempt = std::make_shared<Request>(request);
+      const Shard* shard = find_shard(*map, *attempt);
+      // No later catalog has a dropped map, so only the servers know where its shards are now. The servers that a
+      // scan's old catalog names may all be gone, or may not have applied the drop.
+      constexpr bool kIsScanRequest =
+          std::same_as<Request, ScanRange> || std::same_as<Request, ExportRows> || std::same_as<Request, SampleMap>;
+      asks_all_servers |=
+          previous_error &&
+          (is_history_missing(*previous_error) ||
+           (kIsScanRequest && (is_server_failure(*previous_error) || previous_error->code == ErrorCode::kWrongServer)));
+      std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
+      co_return co_await call_hedged<Request>(request_class, std::move(servers),
+                                              get_affinity(*shard, request) + affinity_offset, attempt, times);
+    });
   }
 
   const ClusterConfig& cluster_;

@@ -13,7 +13,7 @@
 
 namespace sidedb {
 
-// Served on the loader's first port.
+// Served on both ports of a loader.
 struct GetImportDirectories {
   static constexpr std::string_view kMethod = "loader.get_import_directories";
   using Response = std::vector<std::string>;

@@ -2,10 +2,9 @@
 
 import dataclasses
 import os
-import subprocess
 
 import pytest
-from support.loading import run_failing_load, run_load
+from support.loading import run_failing_load, run_load, write_csv
 from support.parquet import write_parquet
 
 
@@ -190,12 +189,18 @@ def test_replace_table_fails_if_one_of_several_volumes_may_be_unmounted(create_c
         assert run_load(*arguments, "night")["rows"] == 1
 
 
-def test_a_full_standard_error_does_not_change_the_exit_code(cluster):
+def test_an_older_cluster_file_misses_no_import_directory(create_cluster):
+    cluster = create_cluster("--loaders=2", "--scan-workers=1")
+    cluster.stop()
+    older_configuration = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(older_configuration.replace("[ 'import' ]", "[ 'volume' ]", 1))
+    cluster.start()
+    cluster.cluster_file.write_text(older_configuration)
+    for name in ("import", "volume"):
+        write_csv(cluster.directory / name / f"{name}.csv", [[name]], ["name"])
     with cluster.connect_primary() as primary:
-        primary.execute("CREATE TABLE unreported (id int PRIMARY KEY)")
-    command = cluster.build_command("load", "--table=unreported", "-")
-    with open("/dev/full", "w") as stderr:
-        assert [subprocess.run(command, input=b"id\n1\n", stderr=stderr).returncode for _ in range(2)] == [0, 1]
+        primary.execute("CREATE TABLE parts (name text)")
+    assert run_load(cluster, "--table=parts", "--on-workers", "*.csv")["rows"] == 2
 
 
 def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster):

@@ -17,16 +17,27 @@ using Files = std::vector<InputFile>;
 // Loaders with the same host and import directories, which therefore see the same files.
 using LoaderGroup = std::vector<const NodeConfig*>;
 
-std::vector<LoaderGroup> group_loaders(const ClusterConfig& cluster) {
+// The cluster file of the driver may be older than that of a loader, so it counts only for those that do not respond.
+Task<std::vector<LoaderGroup>> group_loaders(const ClusterConfig& cluster) {
+  const std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
+  RpcChannelPool channels;
+  std::vector<Task<Result<std::vector<std::string>>>> calls;
+  calls.reserve(loaders.size());
+  for (const NodeConfig* loader : loaders) {
+    calls.push_back(channels.get_channel(loader->get_rpc_address()).call(GetImportDirectories{}, kStatusTimeout));
+  }
+  const auto responses = co_await wait_for_all(std::move(calls));
   std::map<std::pair<std::string, std::vector<std::string>>, size_t> group_indexes;
   std::vector<LoaderGroup> groups;
-  for (const NodeConfig* loader : cluster.list_nodes(Role::kLoader)) {
-    if (loader->import_directories.empty()) continue;
-    const auto [entry, is_new] = group_indexes.try_emplace({loader->host, loader->import_directories}, groups.size());
+  for (size_t i = 0; i < loaders.size(); ++i) {
+    const NodeConfig* loader = loaders[i];
+    const std::vector<std::string>& directories = responses[i] ? *responses[i] : loader->import_directories;
+    if (directories.empty()) continue;
+    const auto [entry, is_new] = group_indexes.try_emplace({loader->host, directories}, groups.size());
     if (is_new) groups.emplace_back();
     groups[entry->second].push_back(loader);
   }
-  return groups;
+  co_return groups;
 }
 
 template <typename Request>
@@ -106,10 +117,9 @@ Task<Result<Files>> list_group_files(const LoaderGroup& group, LoadMode mode, Li
   co_return co_await call_group(group, request);
 }
 
-Task<Status> add_imported_files(const ClusterConfig& cluster, LoadMode mode, const std::string& table,
-                                const ListImportFiles& request, std::vector<ListedFile>& listed_files,
-                                std::string& volume_notice) {
-  const std::vector<LoaderGroup> groups = group_loaders(cluster);
+Task<Status> add_imported_files(const ClusterConfig& cluster, const std::vector<LoaderGroup>& groups, LoadMode mode,
+                                const std::string& table, const ListImportFiles& request,
+                                std::vector<ListedFile>& listed_files, std::string& volume_notice) {
   if (groups.empty()) {
     co_return make_error(ErrorCode::kConfigFileError, "--on-workers needs a loader with import_directories");
   }
@@ -169,6 +179,8 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
   const LoadOptions& options = context.options;
   const ClusterConfig& cluster = context.resources.clients.get_cluster();
   std::vector<ListedFile> files;
+  std::vector<LoaderGroup> groups;
+  if (options.is_on_workers) groups = co_await group_loaders(cluster);
   std::string volume_notice;
   for (size_t i = 0; i < options.inputs.size(); ++i) {
     const LoadInput& input = options.inputs[i];
@@ -178,9 +190,10 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
     }
     for (const std::string& pattern : input.patterns) {
       const ListImportFiles request{pattern, options.read_options};
-      Task<Status> listing = options.is_on_workers
-                                 ? add_imported_files(cluster, options.mode, input.table, request, files, volume_notice)
-                                 : add_local_files(context.resources.file_pool, input.table, request, files);
+      Task<Status> listing =
+          options.is_on_workers
+              ? add_imported_files(cluster, groups, options.mode, input.table, request, files, volume_notice)
+              : add_local_files(context.resources.file_pool, input.table, request, files);
       SIDEDB_CO_TRY(co_await listing);
     }
   }

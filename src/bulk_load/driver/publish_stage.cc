@@ -71,9 +71,8 @@ class PublishStage {
     if (context_.options.is_dry_run) co_return LoadResult{LoadState::kValidated, row_count};
 
     if (get_monotonic_time() > confirmation_time_ + kConfirmationLifetime) {
-      // Only objects without an intact copy invalidate the seal. A server that is down still has its files.
-      const Status status = co_await prepare_replicas(*catalog);
-      if (!checked_seal_lsn_) co_return status.get_error();
+      // A server that is down keeps the files that it has confirmed.
+      SIDEDB_CO_TRY(co_await prepare_replicas(*catalog, /*ignores_unreachable_servers=*/true));
     }
     SIDEDB_CO_TRY(context_.check_is_running());
     context_.enter_phase(LoadPhase::kPublishing);
@@ -142,7 +141,7 @@ class PublishStage {
     return result;
   }
 
-  Task<Status> prepare_replicas(const Catalog& catalog) {
+  Task<Status> prepare_replicas(const Catalog& catalog, bool ignores_unreachable_servers = false) {
     std::set<NodeName> replicas;
     std::set<NodeName> joining_servers;
     // Also the replicas of the indexes that the load does not write need its manifest.
@@ -164,6 +163,8 @@ class PublishStage {
 
     Status result = Ok{};
     for (const Status& status : co_await wait_for_all(std::move(preparations))) {
+      const bool is_unreachable = status.has_error(ErrorCode::kUnavailable) || status.has_error(ErrorCode::kTimeout);
+      if (is_unreachable && ignores_unreachable_servers) continue;
       if (status.has_error(ErrorCode::kUndefinedFile)) {
         uint32_t task = 0;
         if (absl::SimpleAtoi(status.get_error().detail, &task)) build_stage_.discard_objects(task);
@@ -174,7 +175,7 @@ class PublishStage {
         if (!is_retryable(status.get_error().code) || status.has_error(ErrorCode::kDiskFull)) break;
       }
     }
-    confirmation_time_ = get_monotonic_time();
+    if (result) confirmation_time_ = get_monotonic_time();
     co_return result;
   }
 
@@ -193,7 +194,7 @@ class PublishStage {
   BuildStage& build_stage_;
   LoadManifest manifest_;
   Lsn checked_seal_lsn_;         // a seal of manifest_ that has passed the checks
-  TimePoint confirmation_time_;  // the end of the last prepare_replicas()
+  TimePoint confirmation_time_;  // the end of the last successful prepare_replicas()
   int outdated_check_count_ = 0;
   std::optional<TimePoint> unavailable_since_;
 };
