@@ -75,6 +75,7 @@ class LockingBinder {
     if (!subquery.sort_keys.empty() || subquery.limit || subquery.offset || subquery.is_volatile) return;
     ExpressionList& columns = query_.source->columns;
     std::vector<Projection> outputs;
+    outputs.reserve(columns.size());
     for (size_t i = 0; i < columns.size(); ++i) outputs.push_back({subquery.targets[i], columns[i]->index});
     // A condition that stays above the sort could not guard a key against an error.
     for (const ExpressionPointer& conjunct : split_conjuncts(query_.predicate)) {
