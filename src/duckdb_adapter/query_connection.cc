@@ -28,6 +28,7 @@ void QueryConnection::close_connection() {
     connection.swap(connection_);
   }
   if (!connection) return;
+  stop_query_interrupts(*connection->context);
   connection->Interrupt();
   // The result collector of an unfinished query shares the ownership of the context, so the connection's destructor
   // would neither wait for the query's tasks nor free its memory.
@@ -66,7 +67,7 @@ duckdb::Connection& QueryConnection::get_connection() {
   if (!connection_) {
     auto connection = std::make_unique<duckdb::Connection>(database_);
     QueryState::attach_state(*connection->context, state_);
-    track_query_resources(*connection->context);
+    track_query_resources(*connection->context, std::bind_front(&QueryConnection::interrupt, this));
     const std::scoped_lock lock(mutex_);
     connection_ = std::move(connection);
   }

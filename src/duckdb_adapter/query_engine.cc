@@ -83,6 +83,12 @@ class DuckdbEngine final : public QueryEngine {
     return std::make_unique<ExchangeBuffer>(exchange_storage_);
   }
 
+  bool set_other_memory(uint64_t size_bytes) override {
+    return sidedb::set_other_memory(*database_.instance, size_bytes + exchange_storage_.memory_bytes);
+  }
+
+  void enforce_memory_limit() override { sidedb::enforce_memory_limit(*database_.instance); }
+
  private:
   duckdb::DuckDB database_;
   ExchangeStorage exchange_storage_;

@@ -23,6 +23,7 @@ Status check_is_query(const ParseNode& statement);
 Error make_read_only_error(std::string_view operation);
 
 struct DecimalScan;
+class MemoryPool;
 
 struct QueryRequest {
   std::shared_ptr<const ParseTree> tree;  // of one statement, which passes check_is_query()
@@ -34,6 +35,8 @@ struct QueryRequest {
   std::optional<TimeZone> literal_time_zone;  // by default, that of text_options
   // For current_setting(). Only describe(), start() and the first fetch_rows() call it.
   std::function<Result<std::string>(std::string_view name)> get_setting;
+  // The same calls pass it the name of each parameter on which the result depends.
+  std::function<void(std::string_view name)> add_setting_dependency = [](std::string_view /*name*/) {};
   // start() calls it, if it is set, before it reads anything.
   std::function<Status(std::span<const PrivilegeRequirement> requirements)> check_privileges;
   std::shared_ptr<const StageDispatcher> dispatcher;  // null: the query runs on this worker alone
@@ -50,6 +53,7 @@ struct QueryDescription {
   size_t table_reference_count = 0;
   // A subquery in an expression or a lateral item has an operation that can fail. DuckDB runs those for all rows.
   bool has_fallible_subquery = false;
+  bool has_row_order = false;  // PostgreSQL returns the rows in one order, whatever its plan
 };
 
 struct EncodedRows {
@@ -100,7 +104,8 @@ struct QueryEngineOptions {
   uint64_t thread_count = 1;  // per query, counting the caller's; the others inherit the priority of create()'s thread
   uint64_t memory_bytes = 0;
   std::string spill_directory;
-  uint64_t reserved_disk_bytes = 0;  // a query fails instead of spilling into them
+  uint64_t reserved_disk_bytes = 0;      // a query fails instead of spilling into them
+  MemoryPool* session_memory = nullptr;  // if set, it shares one limit with the queries, and outlives the engine
 };
 
 // Thread-safe.
@@ -113,6 +118,12 @@ class QueryEngine {
   virtual std::unique_ptr<Query> create_query(QueryRequest request) = 0;
   virtual std::unique_ptr<PlanFragment> create_fragment(FragmentRequest request) = 0;
   virtual std::unique_ptr<ExchangeBuffer> create_exchange_buffer() = 0;
+  // Reports memory outside the engine and session_memory, for which queries make room by spilling. Returns whether
+  // enforce_memory_limit() is due. Call it periodically.
+  virtual bool set_other_memory(uint64_t size_bytes) = 0;
+
+  // Blocks. Spills until queries and sessions are within their common limit, or else fails the largest of them.
+  virtual void enforce_memory_limit() = 0;
 };
 
 }  // namespace sidedb

@@ -1,5 +1,6 @@
 #include "duckdb_adapter/query_resources.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <duckdb/common/local_file_system.hpp>
@@ -12,11 +13,11 @@
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 #include <duckdb/storage/standard_buffer_manager.hpp>
 
-#include "allocator/allocation_hook.h"
 #include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "runtime/bulk_pacing.h"
 #include "runtime/file_system.h"
+#include "runtime/memory_account.h"
 #include "runtime/memory_pressure.h"
 #include "runtime/paced_writeback.h"
 #include "runtime/system_environment.h"
@@ -24,12 +25,18 @@
 namespace sidedb {
 namespace {
 
-// Smaller blocks do not count toward the limit: a vector's strings are in blocks that double in size.
+// Smaller blocks have only a limit for each query. A vector's strings are in blocks that double in size.
 constexpr size_t kLargeBlockBytes = size_t{256} << 10;
 // A query that has spilled less is not the one that filled the disk.
 constexpr uint64_t kSmallSpillBytes = uint64_t{16} << 20;
 // The other queries may exceed a limit by this much.
 constexpr uint64_t kOverdraftBytes = uint64_t{128} << 20;
+// Blocks and session memory together may exceed memory_bytes by this much, so that a query which fills the buffer
+// manager has room for its vectors.
+constexpr uint64_t kTotalMarginBytes = uint64_t{256} << 20;
+
+// Eviction starts this far below the total limit, because other threads allocate meanwhile.
+constexpr uint64_t kEvictionMarginBytes = uint64_t{64} << 20;
 
 // The resident size is checked whenever this much has been freed.
 constexpr uint64_t kPurgeIntervalBytes = uint64_t{32} << 20;
@@ -66,15 +73,26 @@ struct QueryUsage {
   // Only during one of the query's tasks.
   bool is_interrupted() const { return context.interrupted; }
 
+  void interrupt_query(const Error& error) {
+    const std::scoped_lock lock(interrupt_mutex);
+    if (interrupt) interrupt(error);
+  }
+
   const duckdb::ClientContext& context;
-  std::atomic<uint64_t> spilled_bytes = 0;  // written by its tasks, which may evict the blocks of other queries
+  QueryInterrupter interrupt;  // empty once the connection is closed
+  std::mutex interrupt_mutex;
+  std::atomic<uint64_t> transferred_bytes = 0;  // the part of its large blocks for which its session accounts
+  std::atomic<uint64_t> spilled_bytes = 0;      // written by its tasks, which may evict the blocks of other queries
   std::atomic<uint64_t> small_block_bytes = 0;
+  std::atomic<bool> has_excess_small_blocks = false;
   ManagedBlocks managed_blocks;
 };
 using UsagePointer = std::shared_ptr<QueryUsage>;
 
 // Of the tasks that run on this thread, the innermost last.
 thread_local std::vector<UsagePointer> running_tasks;
+// The buffer manager is evicting blocks on this thread, for which it allocates buffers.
+constinit thread_local bool is_evicting = false;
 // Subjects one of DuckDB's own threads to the bulk budget while it runs a task.
 thread_local std::optional<PacedJob> library_job;
 
@@ -113,16 +131,18 @@ class alignas(std::max_align_t) SmallBlockHeader {
 // The large blocks of the buffer manager and of vectors.
 class BlockLedger {
  public:
-  explicit BlockLedger(uint64_t memory_bytes) : memory_bytes_(memory_bytes) {}
+  explicit BlockLedger(const QueryEngineOptions& options)
+      : memory_bytes_(options.memory_bytes), session_memory_(options.session_memory) {}
 
   duckdb::data_ptr_t allocate_block(uint64_t size_bytes) {
-    if (size_bytes < kLargeBlockBytes) return SmallBlockHeader::allocate_block(size_bytes);
+    if (size_bytes < kLargeBlockBytes) return allocate_small_block(size_bytes);
     UsagePointer owner = get_current_usage();
+    if (owner && !is_evicting) evict_excess_blocks(size_bytes);
     const std::scoped_lock lock(mutex_);
-    check_limit(owner.get(), size_bytes);
+    if (!is_evicting) check_limits(owner, size_bytes);
     duckdb::data_ptr_t block = duckdb::Allocator::DefaultAllocate(nullptr, size_bytes);
     used_bytes_ += size_bytes;
-    bytes_by_owner_[owner.get()] += size_bytes;
+    bytes_by_owner_[owner] += size_bytes;
     blocks_.emplace(block, Block{std::move(owner), size_bytes});
     return block;
   }
@@ -134,26 +154,61 @@ class BlockLedger {
       if (const auto entry = blocks_.extract(block)) {
         const auto& [owner, counted_bytes] = entry.mapped();
         used_bytes_ -= counted_bytes;
-        const uint64_t remaining_bytes = bytes_by_owner_[owner.get()] -= counted_bytes;
-        if (remaining_bytes == 0) bytes_by_owner_.erase(owner.get());
+        const uint64_t remaining_bytes = bytes_by_owner_[owner] -= counted_bytes;
+        if (remaining_bytes == 0) bytes_by_owner_.erase(owner);
       }
     }
     duckdb::Allocator::DefaultFree(nullptr, block, size_bytes);
     // DuckDB's jemalloc keeps the free pages of each thread's arena until that thread allocates again.
     const bool is_check_due = (freed_bytes_ += size_bytes) % kPurgeIntervalBytes < size_bytes;
-    // The caller is a destructor, so the hook of a PlanningGuard must not throw here.
-    if (is_check_due && allocation_hook == nullptr && read_anonymous_resident_bytes() > memory_bytes_)
-      duckdb::Allocator::FlushAll();
+    if (is_check_due && read_anonymous_resident_bytes() > memory_bytes_) duckdb::Allocator::FlushAll();
   }
 
-  uint64_t get_owned_bytes(const QueryUsage& owner) {
+  uint64_t get_owned_bytes(const UsagePointer& owner) {
     const std::scoped_lock lock(mutex_);
-    const auto entry = bytes_by_owner_.find(&owner);
+    const auto entry = bytes_by_owner_.find(owner);
     return entry == bytes_by_owner_.end() ? 0 : entry->second;
   }
 
-  // The part of the blocks for which sessions account. It raises the limits.
+  // What the total limit leaves for the blocks of running queries.
+  uint64_t compute_available_bytes() const {
+    return get_total_limit() - std::min(get_total_limit(), get_session_bytes() + other_bytes);
+  }
+
+  // The bytes that should be evicted before size_bytes are allocated.
+  uint64_t compute_excess_bytes(uint64_t size_bytes) const {
+    const uint64_t required_bytes = get_running_bytes() + size_bytes;
+    return required_bytes - std::min(required_bytes, compute_available_bytes());
+  }
+
+  // For small blocks, and for session memory that has grown while no query allocated a large one.
+  void enforce_total_limit() {
+    // If the disk is full, a query or a session must fail instead.
+    std::ignore = catch_errors([this]() -> Status {
+      evict_excess_blocks(0);
+      return Ok{};
+    });
+    std::vector<UsagePointer> queries;
+    {
+      const std::scoped_lock lock(mutex_);
+      queries.swap(queries_to_interrupt_);
+      if (queries.empty() && !reserve_total_memory(0)) queries.push_back(find_largest_query().first);
+    }
+    for (const UsagePointer& query : queries) {
+      if (query) query->interrupt_query(make_limit_error());
+    }
+  }
+
+  bool is_enforcement_due() {
+    const std::scoped_lock lock(mutex_);
+    return !queries_to_interrupt_.empty() || compute_excess_bytes(0) > 0;
+  }
+
+  // The part of the blocks for which sessions account. It raises the limits other than the total one.
   std::atomic<uint64_t> transferred_bytes = 0;
+  // See QueryEngine::set_other_memory().
+  std::atomic<uint64_t> other_bytes = 0;
+  std::function<void(uint64_t size_bytes)> evict_blocks;  // the buffer pool sets it
 
  private:
   struct Block {
@@ -161,25 +216,78 @@ class BlockLedger {
     uint64_t size_bytes = 0;
   };
 
-  // The buffer manager keeps its blocks within memory_bytes, and vectors get as much again.
-  void check_limit(const QueryUsage* owner, uint64_t size_bytes) const {
-    const uint64_t limit_bytes = 2 * memory_bytes_ + transferred_bytes;
-    if (used_bytes_ + size_bytes <= limit_bytes) return;
-    const auto largest = std::ranges::max_element(bytes_by_owner_, {}, [](const auto& entry) { return entry.second; });
-    const bool is_largest = largest == bytes_by_owner_.end() || largest->first == owner;
-    if (!is_largest && used_bytes_ + size_bytes <= limit_bytes + kOverdraftBytes) return;
-    Error error =
-        make_error(ErrorCode::kOutOfMemory,
-                   "the values of the rows in progress exceed memory_bytes ({}) of the scan worker", memory_bytes_);
+  uint64_t get_total_limit() const { return memory_bytes_ + kTotalMarginBytes; }
+  uint64_t get_session_bytes() const { return session_memory_ == nullptr ? 0 : session_memory_->get_size_bytes(); }
+  uint64_t get_running_bytes() const {
+    const uint64_t size_bytes = used_bytes_;
+    return size_bytes - std::min<uint64_t>(size_bytes, transferred_bytes);
+  }
+
+  // It does not throw at the limit, because some of DuckDB's destructors create vectors.
+  duckdb::data_ptr_t allocate_small_block(uint64_t size_bytes) {
+    if (!running_tasks.empty() && running_tasks.back()->small_block_bytes > get_total_limit() &&
+        !running_tasks.back()->has_excess_small_blocks.exchange(true)) {
+      const std::scoped_lock lock(mutex_);
+      queries_to_interrupt_.push_back(running_tasks.back());
+    }
+    return SmallBlockHeader::allocate_block(size_bytes);
+  }
+
+  void evict_excess_blocks(uint64_t size_bytes) const {
+    if (const uint64_t excess_bytes = compute_excess_bytes(size_bytes + kEvictionMarginBytes); excess_bytes > 0)
+      evict_blocks(excess_bytes);
+  }
+
+  // The methods below require mutex_.
+
+  // The owner of the most bytes for which no session accounts, and their number.
+  std::pair<UsagePointer, uint64_t> find_largest_query() const {
+    std::pair<UsagePointer, uint64_t> largest;
+    for (const auto& [owner, owned_bytes] : bytes_by_owner_) {
+      const uint64_t size_bytes = owned_bytes - (owner ? std::min<uint64_t>(owned_bytes, owner->transferred_bytes) : 0);
+      if (size_bytes > largest.second) largest = {owner, size_bytes};
+    }
+    return largest;
+  }
+
+  // Whether size_bytes more fit within the total limit, if need be at the expense of sessions that are larger than
+  // every query. Running queries may take up to half of memory_bytes from sessions of any size.
+  bool reserve_total_memory(uint64_t size_bytes) const {
+    const uint64_t running_bytes = get_running_bytes() + size_bytes;
+    const uint64_t total_bytes = running_bytes + get_session_bytes();
+    if (total_bytes <= get_total_limit()) return true;
+    const uint64_t minimum_session_bytes =
+        running_bytes <= memory_bytes_ / 2 ? 0 : std::max(find_largest_query().second, size_bytes);
+    return session_memory_ != nullptr &&
+           session_memory_->reclaim_bytes(total_bytes - get_total_limit(), minimum_session_bytes);
+  }
+
+  // The buffer manager keeps its blocks within memory_bytes, and vectors get at most as much again.
+  void check_limits(const UsagePointer& owner, uint64_t size_bytes) const {
+    const uint64_t running_bytes = get_running_bytes() + size_bytes;
+    if (running_bytes <= 2 * memory_bytes_ && reserve_total_memory(size_bytes)) return;
+    const auto [largest_owner, largest_bytes] = find_largest_query();
+    const bool is_within_overdraft = running_bytes <= 2 * memory_bytes_ + kOverdraftBytes &&
+                                     running_bytes + get_session_bytes() <= get_total_limit() + kOverdraftBytes;
+    if (largest_owner == owner || largest_bytes == 0 || !is_within_overdraft) throw_error(make_limit_error());
+  }
+
+  Error make_limit_error() const {
+    Error error = make_error(ErrorCode::kOutOfMemory,
+                             "the buffers and the values of the rows in progress exceed memory_bytes ({}) of the scan "
+                             "worker, whose sessions and cursors hold {} bytes",
+                             memory_bytes_, get_session_bytes());
     error.hint = "Each thread holds the results of an expression for 2,048 rows. Compute shorter values.";
-    throw_error(error);
+    return error;
   }
 
   const uint64_t memory_bytes_;
+  MemoryPool* const session_memory_;
   std::atomic<uint64_t> freed_bytes_ = 0;
   std::mutex mutex_;
-  uint64_t used_bytes_ = 0;
-  absl::flat_hash_map<const QueryUsage*, uint64_t> bytes_by_owner_;
+  std::atomic<uint64_t> used_bytes_ = 0;  // written under mutex_
+  std::vector<UsagePointer> queries_to_interrupt_;
+  absl::flat_hash_map<UsagePointer, uint64_t> bytes_by_owner_;
   absl::flat_hash_map<duckdb::data_ptr_t, Block> blocks_;
 };
 
@@ -212,12 +320,29 @@ struct LedgerBufferPool final : duckdb::BufferPool {
   LedgerBufferPool(const duckdb::DBConfigOptions& options, std::shared_ptr<BlockLedger> shared_ledger)
       : BufferPool(options.maximum_memory, options.buffer_manager_track_eviction_timestamps,
                    options.allocator_bulk_deallocation_flush_threshold),
-        ledger(std::move(shared_ledger)) {}
+        ledger(std::move(shared_ledger)) {
+    ledger->evict_blocks = [this](uint64_t size_bytes) {
+      const uint64_t used_bytes = GetUsedMemory();
+      evict_to_limit(duckdb::MemoryTag::EXTENSION, 0, used_bytes - std::min(used_bytes, size_bytes));
+    };
+  }
+
+  // An operator reserves less, and so spills earlier, while sessions hold memory.
+  duckdb::idx_t GetQueryMaxMemory() const override {
+    const double share = static_cast<double>(ledger->compute_available_bytes()) / static_cast<double>(GetMaxMemory());
+    return static_cast<duckdb::idx_t>(static_cast<double>(BufferPool::GetQueryMaxMemory()) *
+                                      std::clamp(share, 0.25, 1.0));
+  }
 
   // It reuses no evicted buffer, which the ledger would still attribute to its previous query.
   EvictionResult EvictBlocks(duckdb::MemoryTag tag, duckdb::idx_t size_bytes, duckdb::idx_t limit_bytes,
                              duckdb::unique_ptr<duckdb::FileBuffer>* /*reusable_buffer*/) override {
-    return BufferPool::EvictBlocks(tag, size_bytes, limit_bytes + ledger->transferred_bytes, nullptr);
+    return evict_to_limit(tag, size_bytes, limit_bytes + ledger->transferred_bytes);
+  }
+
+  EvictionResult evict_to_limit(duckdb::MemoryTag tag, duckdb::idx_t size_bytes, duckdb::idx_t limit_bytes) {
+    const absl::Cleanup restore = [previous = std::exchange(is_evicting, true)] { is_evicting = previous; };
+    return BufferPool::EvictBlocks(tag, size_bytes, limit_bytes, nullptr);
   }
 
   const std::shared_ptr<BlockLedger> ledger;
@@ -225,9 +350,15 @@ struct LedgerBufferPool final : duckdb::BufferPool {
 
 class TaskObserver final : public duckdb::ClientContextState {
  public:
-  explicit TaskObserver(const duckdb::ClientContext& context) : usage_(std::make_shared<QueryUsage>(context)) {}
+  TaskObserver(const duckdb::ClientContext& context, QueryInterrupter interrupt)
+      : usage_(std::make_shared<QueryUsage>(context, std::move(interrupt))) {}
   ~TaskObserver() override {
-    if (ledger_) ledger_->transferred_bytes -= transferred_bytes_;
+    if (ledger_) ledger_->transferred_bytes -= usage_->transferred_bytes;
+  }
+
+  void stop_interrupts() {
+    const std::scoped_lock lock(usage_->interrupt_mutex);
+    usage_->interrupt = nullptr;
   }
 
   // Calls must not overlap.
@@ -235,9 +366,9 @@ class TaskObserver final : public duckdb::ClientContextState {
     ledger_ = std::move(ledger);
     // In this order, a block that is evicted meanwhile does not count as pinned.
     const uint64_t evictable_bytes = usage_->managed_blocks.count_evictable_bytes();
-    const uint64_t pinned_bytes = std::max(ledger_->get_owned_bytes(*usage_), evictable_bytes) - evictable_bytes;
-    const uint64_t previous_bytes = std::exchange(transferred_bytes_, std::min(pinned_bytes, maximum_bytes));
-    ledger_->transferred_bytes += transferred_bytes_ - previous_bytes;
+    const uint64_t pinned_bytes = std::max(ledger_->get_owned_bytes(usage_), evictable_bytes) - evictable_bytes;
+    const uint64_t size_bytes = std::min(pinned_bytes, maximum_bytes);
+    ledger_->transferred_bytes += size_bytes - usage_->transferred_bytes.exchange(size_bytes);
     return std::min(pinned_bytes + usage_->small_block_bytes, maximum_bytes);
   }
 
@@ -255,7 +386,6 @@ class TaskObserver final : public duckdb::ClientContextState {
  private:
   const UsagePointer usage_;
   std::shared_ptr<BlockLedger> ledger_;  // null before transfer_memory()
-  uint64_t transferred_bytes_ = 0;
   // Of the thread that has created the connection.
   BulkClassState* const class_state_ = get_current_class_state();
   Executor* const executor_ = Executor::current;
@@ -309,10 +439,14 @@ class SpillFileSystem final : public duckdb::LocalFileSystem {
   const uint64_t reserved_disk_bytes_;
 };
 
+const std::shared_ptr<BlockLedger>& get_ledger(duckdb::DatabaseInstance& database) {
+  return static_cast<LedgerBufferPool&>(database.GetBufferPool()).ledger;
+}
+
 }  // namespace
 
 void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& options) {
-  const auto ledger = std::make_shared<BlockLedger>(options.memory_bytes);
+  const auto ledger = std::make_shared<BlockLedger>(options);
   config.allocator = LedgerAllocation::create_allocator(ledger);
   // Vectors outside a chunk refer to the allocator of the process, which therefore is replaced only once.
   [[maybe_unused]] static const auto kAllocator = duckdb::Allocator::DefaultAllocatorReference() =
@@ -323,13 +457,25 @@ void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& o
   config.options.maximum_swap_space = std::numeric_limits<int64_t>::max();
 }
 
-void track_query_resources(duckdb::ClientContext& context) {
-  context.registered_state->Insert(kObserverKey, duckdb::make_shared_ptr<TaskObserver>(context));
+bool set_other_memory(duckdb::DatabaseInstance& database, uint64_t size_bytes) {
+  BlockLedger& ledger = *get_ledger(database);
+  ledger.other_bytes = size_bytes;
+  return ledger.is_enforcement_due();
+}
+
+void enforce_memory_limit(duckdb::DatabaseInstance& database) { get_ledger(database)->enforce_total_limit(); }
+
+void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt) {
+  context.registered_state->Insert(kObserverKey, duckdb::make_shared_ptr<TaskObserver>(context, std::move(interrupt)));
+}
+
+void stop_query_interrupts(duckdb::ClientContext& context) {
+  context.registered_state->Get<TaskObserver>(kObserverKey)->stop_interrupts();
 }
 
 uint64_t transfer_query_memory(duckdb::ClientContext& context, uint64_t maximum_bytes) {
   return context.registered_state->Get<TaskObserver>(kObserverKey)
-      ->transfer_memory(static_cast<LedgerBufferPool&>(context.db->GetBufferPool()).ledger, maximum_bytes);
+      ->transfer_memory(get_ledger(*context.db), maximum_bytes);
 }
 
 }  // namespace sidedb

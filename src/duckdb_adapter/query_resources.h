@@ -12,8 +12,14 @@ namespace sidedb {
 
 // It replaces the allocator of the whole process, so call it before any other use of DuckDB.
 void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& options);
-// Call it for each connection that runs a query.
-void track_query_resources(duckdb::ClientContext& context);
+// As the methods of QueryEngine, for a database with that configuration.
+bool set_other_memory(duckdb::DatabaseInstance& database, uint64_t size_bytes);
+void enforce_memory_limit(duckdb::DatabaseInstance& database);
+
+using QueryInterrupter = std::function<void(const Error& error)>;
+// Call it for each connection that runs a query. Any thread may call interrupt, until stop_query_interrupts() returns.
+void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt);
+void stop_query_interrupts(duckdb::ClientContext& context);
 // As Query::transfer_memory(), for what the tasks of a tracked connection have taken from DuckDB's allocators.
 uint64_t transfer_query_memory(duckdb::ClientContext& context, uint64_t maximum_bytes);
 

@@ -2,11 +2,14 @@
 
 #include <absl/strings/numbers.h>
 
+#include <set>
+
 #include "catalog/access_change.h"
 #include "common/error_reason.h"
+#include "pgwire/frontend_messages.h"
 #include "scan/copy_load.h"
+#include "scan/cursor_context.h"
 #include "scan/fragments/query_coordinator.h"
-#include "scan/held_cursor_context.h"
 #include "scan/suspended_queries.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/expression_text.h"
@@ -27,51 +30,45 @@ constexpr Duration kShortCallDuration = 200ms;
 constexpr Duration kLsnPollInterval = 20ms;
 // A query whose client takes longer to read some rows counts as suspended.
 constexpr Duration kSlowClientDelay = 200ms;
+// Beyond this many rows without an order, the two executors are unlikely to begin with the same ones.
+constexpr uint64_t kMaximumUnorderedReplayRowCount = 100'000;
+// A row limit of at least this stands for FETCH ALL.
+constexpr uint64_t kMinimumUnboundedRowLimit = uint64_t{1} << 50;
 
 // One with a plan runs on the row executor of src/sql instead of DuckDB.
 struct ScanStatement : SqlStatement {
   size_t table_reference_count = 0;
   bool has_fallible_subquery = false;
+  bool has_row_order = false;
   uint64_t schema_version = 0;  // of the last catalog under which the query had `columns`
-};
-
-struct ScanPortal : PortalState {
-  explicit ScanPortal(SuspendedQueries& session_queries) : suspended_queries(session_queries) {}
-  ~ScanPortal() override { end_query(); }
-
-  void end_query() {
-    if (query) suspended_queries.remove_query(*query);
-    query.reset();
-  }
-
-  SuspendedQueries& suspended_queries;
-  std::unique_ptr<RunningQuery> query;
-  bool has_sent_rows = false;
 };
 
 // All that a statement on the row executor refers to. So it can continue after later statements and transactions.
 struct RowExecutorPortal : PortalState {
-  RowExecutorPortal(const ScanServices& services, SessionContext& connection, const SnapshotPointer& snapshot,
-                    CatalogPointer catalog, TransactionProperties current_transaction,
-                    std::unique_ptr<SessionContext> cursor_context)
-      : held_cursor_context(std::move(cursor_context)),
-        pacer(services.bulk_budget, connection.get_computation_control()),
+  RowExecutorPortal(const ScanServices& services, CursorContext session_context, const SnapshotPointer& snapshot,
+                    CatalogPointer catalog)
+      : context(std::move(session_context)),
+        pacer(services.bulk_budget, context.get_computation_control()),
         reader(services.snapshots.create_row_reader(snapshot, pacer)),
         engine(create_catalog_engine(std::move(catalog), snapshot->get_lsn(), &reader)),
         settings(services.settings),
-        transaction(std::move(current_transaction)),
-        session{*engine, held_cursor_context ? *held_cursor_context : connection, settings, transaction} {
+        transaction(context.get_transaction()),
+        session{*engine, context, settings, transaction} {
     settings.statement_row_budget = UINT64_MAX;
     session.yield_statement = [this] { return pacer.yield_statement(); };
   }
 
-  // Without its own settings, the cursor computes its remaining rows now.
   Task<Status> prepare_for_commit() override {
-    if (!held_cursor_context) SIDEDB_CO_TRY(co_await plan_portal.state->prepare_for_commit());
+    if (must_complete_at_commit) {
+      pacer.end_wait();
+      co_return co_await plan_portal.state->prepare_for_commit();
+    }
+    context.detach_settings();
     co_return Ok{};
   }
 
-  const std::unique_ptr<SessionContext> held_cursor_context;  // null if the statement uses the session's settings
+  CursorContext context;
+  bool must_complete_at_commit = false;  // it is a cursor WITH HOLD that may change the session's settings
   StatementPacer pacer;
   SnapshotRowReader reader;
   const std::unique_ptr<EngineSession> engine;
@@ -83,6 +80,90 @@ struct RowExecutorPortal : PortalState {
       make_error(ErrorCode::kOutOfMemory,
                  "the statement runs on the row executor, which does not spill, and exceeds memory_bytes ({})",
                  settings.memory_bytes);
+};
+
+// The parameters on which the result of a query depends.
+using SettingNames = std::set<std::string>;
+
+// A multiset of DataRow messages.
+struct RowChecksum {
+  void add_rows(std::string_view messages) {
+    for (; const std::optional<FrontendMessage> row = split_message(messages); ++row_count)
+      sum += compute_checksum(row->body);
+  }
+  bool operator==(const RowChecksum&) const = default;
+
+  uint64_t row_count = 0;
+  uint64_t sum = 0;
+};
+
+// DuckDB computes rows before they are fetched, and with the settings of its start. Where that would show, a cursor
+// continues on the row executor, provided that this begins with the rows that the client has received.
+struct CursorFallback {
+  explicit CursorFallback(const CursorContext& session_context)
+      : initial_context(session_context), context(session_context) {
+    initial_context.detach_settings();
+  }
+
+  CursorContext initial_context;
+  CursorContext context;                            // that of the next row
+  std::unique_ptr<RowExecutorPortal> row_executor;  // before its first row; null if it cannot run the query
+};
+
+struct ScanPortal : PortalState {
+  explicit ScanPortal(SuspendedQueries& session_queries) : suspended_queries(session_queries) {}
+  ~ScanPortal() override { end_query(); }
+
+  void end_query() {
+    if (query) suspended_queries.remove_query(*query);
+    query.reset();
+    snapshot.reset();
+    fallback.reset();
+  }
+
+  Task<Status> prepare_for_commit() override {
+    if (fallback) fallback->context.detach_settings();
+    co_return Ok{};
+  }
+
+  void add_sent_rows(std::string_view messages, const DataRowEncoder& encoder) {
+    if (sent_rows.row_count == 0) {
+      sent_formats.assign(encoder.formats.begin(), encoder.formats.end());
+      sent_text_options = encoder.text_options;
+    }
+    sent_rows.add_rows(messages);
+  }
+
+  // kFeatureNotSupported if the query depends on a parameter that has changed since it started.
+  Status check_settings() const {
+    if (!fallback) return Ok{};
+    for (const std::string& name : *setting_names) {
+      const Result<std::string> initial_value = fallback->initial_context.get_setting_value(name);
+      const Result<std::string> value = fallback->context.get_setting_value(name);
+      if (initial_value.is_ok() == value.is_ok() && (!value || *initial_value == *value)) continue;
+      Error error =
+          make_error(ErrorCode::kFeatureNotSupported,
+                     "the cursor cannot continue, because parameter \"{}\" has changed since it started", name);
+      error.hint =
+          "The scan endpoint computes rows before they are fetched. Set the parameter before opening the cursor.";
+      return error;
+    }
+    return Ok{};
+  }
+
+  SuspendedQueries& suspended_queries;
+  const std::shared_ptr<SettingNames> setting_names = std::make_shared<SettingNames>();
+  // These three are null once the query has ended.
+  std::unique_ptr<RunningQuery> query;
+  SnapshotPointer snapshot;
+  std::unique_ptr<CursorFallback> fallback;  // also null during the portal's first execution
+  bool has_sent_rows = false;
+  uint64_t execution_row_count = 0;  // written by the latest execution
+  bool is_cursor = false;            // its first execution had a row limit
+  // Only for a cursor. The encoding is that of its first row.
+  RowChecksum sent_rows;
+  std::vector<WireFormat> sent_formats;
+  TextOptions sent_text_options;
 };
 
 using PendingRows = Future<Result<EncodedRows>>;
@@ -129,6 +210,7 @@ class ScanSession final : public BaseSession {
     statement->columns = std::move(description.columns);
     statement->table_reference_count = description.table_reference_count;
     statement->has_fallible_subquery = description.has_fallible_subquery;
+    statement->has_row_order = description.has_row_order;
     statement->returns_rows = true;
     statement->schema_version = snapshot->get_catalog().schema_version;
     co_return statement;
@@ -149,7 +231,7 @@ class ScanSession final : public BaseSession {
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock(*node.lock_stmt);
     if (auto* result = dynamic_cast<PendingResult*>(portal.state.get())) return result->write_rows(writer);
     if (dynamic_cast<RowExecutorPortal*>(portal.state.get()) != nullptr) return run_row_executor(portal, writer);
-    if (portal.state) return execute_query(portal, writer);
+    if (portal.state) return resume_cursor(portal, writer);
     return choose_and_run_executor(portal, writer);
   }
 
@@ -158,34 +240,94 @@ class ScanSession final : public BaseSession {
   // of a subquery or a cursor is real, because it computes only the rows that are needed.
   Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer) {
     auto& statement = static_cast<ScanStatement&>(*portal.statement);
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     if (statement.plan) {
-      SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
-      if (portal.is_holdable) {  // create_held_cursor_context() needs the views at this position
-        SIDEDB_CO_ASSIGN(const PlanPointer plan, plan_for_row_executor(statement, snapshot->get_catalog()));
-        if (plan->columns != statement.columns) co_return make_changed_result_error();
-        statement.plan = plan;
-        statement.search_path_hash = get_connection().get_settings().get_search_path_hash();
-      }
-      create_row_executor(portal, snapshot);
+      portal.state = create_row_executor({portal.statement, std::move(portal.parameters)}, snapshot);
       co_return co_await run_row_executor(portal, writer);
     }
-    Result<ExecutionResult> result = co_await execute_query(portal, writer);
-    if (result || (portal.state && static_cast<ScanPortal&>(*portal.state).has_sent_rows)) co_return result;
+    const uint64_t row_limit = writer.get_remaining_row_count();
+    portal.state = std::make_unique<ScanPortal>(suspended_queries_);
+    auto& scan = static_cast<ScanPortal&>(*portal.state);
+    scan.snapshot = snapshot;
+    scan.is_cursor = row_limit != kNoRowLimit;
+    Result<ExecutionResult> result = co_await start_and_execute_query(portal, writer);
+    if (result ? result->is_suspended : scan.is_cursor && scan.has_sent_rows) {
+      co_await create_fallback(portal);
+      if (!result) co_return co_await recover_cursor(portal, writer, row_limit, result.get_error());
+    }
+    if (result || scan.has_sent_rows) co_return result;
     const bool is_refused = result.has_error(ErrorCode::kFeatureNotSupported);
     const bool is_guarded = may_be_guarded(result.get_error(), statement);
-    const bool may_be_unfetched =
-        writer.get_remaining_row_count() != kNoRowLimit && is_data_exception(result.get_error().code);
+    const bool may_be_unfetched = scan.is_cursor && is_data_exception(result.get_error().code);
     if (!is_refused && !is_guarded && !may_be_unfetched) co_return result;
     portal.state.reset();
-    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
     if (!plan || (*plan)->columns != statement.columns) co_return result;
     statement.plan = *plan;
-    RowExecutorPortal& state = create_row_executor(portal, snapshot);
-    if (!is_refused && !is_guarded) state.memory_error = result.get_error();
+    auto state = create_row_executor({portal.statement, std::move(portal.parameters)}, snapshot);
+    if (!is_refused && !is_guarded) state->memory_error = result.get_error();
+    portal.state = std::move(state);
     result = co_await run_row_executor(portal, writer);
     if (!is_refused) statement.plan.reset();
     co_return result;
+  }
+
+  // Call it in the portal's first execution, whose search path and privileges apply.
+  Task<> create_fallback(Portal& portal) {
+    auto& scan = static_cast<ScanPortal&>(*portal.state);
+    scan.fallback = std::make_unique<CursorFallback>(create_cursor_context());
+    const auto statement = std::make_shared<ScanStatement>(static_cast<ScanStatement&>(*portal.statement));
+    const Result<PlanPointer> plan = plan_for_row_executor(*statement, scan.snapshot->get_catalog());
+    if (!plan || (*plan)->columns != statement->columns) co_return;
+    statement->plan = *plan;
+    auto executor = create_row_executor({statement, portal.parameters}, scan.snapshot);
+    const Status status = co_await start_plan(executor->session, executor->plan_portal);
+    if (status && executor->plan_portal.state) scan.fallback->row_executor = std::move(executor);
+  }
+
+  Task<Result<ExecutionResult>> resume_cursor(Portal& portal, ResultWriter& writer) {
+    const uint64_t row_limit = writer.get_remaining_row_count();
+    const Status settings_status = static_cast<ScanPortal&>(*portal.state).check_settings();
+    if (!settings_status && row_limit > 0)
+      co_return co_await continue_on_row_executor(portal, writer, settings_status.get_error());
+    const Result<ExecutionResult> result = co_await execute_query(portal, writer);
+    if (result) co_return result;
+    co_return co_await recover_cursor(portal, writer, row_limit, result.get_error());
+  }
+
+  // DuckDB has raised error during an execution with row_limit, possibly for a row that is not needed yet.
+  Task<Result<ExecutionResult>> recover_cursor(Portal& portal, ResultWriter& writer, uint64_t row_limit, Error error) {
+    const bool may_be_unfetched = row_limit < kMinimumUnboundedRowLimit && is_data_exception(error.code);
+    if (!may_be_unfetched && !may_be_guarded(error, static_cast<ScanStatement&>(*portal.statement))) co_return error;
+    const uint64_t written_row_count = static_cast<ScanPortal&>(*portal.state).execution_row_count;
+    SIDEDB_CO_ASSIGN(ExecutionResult result, co_await continue_on_row_executor(portal, writer, std::move(error)));
+    *result.row_count += written_row_count;
+    co_return result;
+  }
+
+  // Returns error if the row executor does not begin with the rows that DuckDB has returned.
+  Task<Result<ExecutionResult>> continue_on_row_executor(Portal& portal, ResultWriter& writer, Error error) {
+    const std::unique_ptr<PortalState> previous_state = std::move(portal.state);
+    auto& scan = static_cast<ScanPortal&>(*previous_state);
+    const std::unique_ptr<CursorFallback> fallback = std::move(scan.fallback);
+    scan.end_query();
+    const bool may_match = static_cast<ScanStatement&>(*portal.statement).has_row_order ||
+                           scan.sent_rows.row_count <= kMaximumUnorderedReplayRowCount;
+    if (!fallback || !fallback->row_executor || !may_match) co_return error;
+    RowExecutorPortal& executor = *fallback->row_executor;
+    portal.state = std::move(fallback->row_executor);
+    executor.memory_error = error;
+    executor.context.share_settings(fallback->initial_context);
+    RowChecksum skipped_rows;
+    NestedWriter skipper(writer, {portal.statement->columns, scan.sent_formats, scan.sent_text_options},
+                         scan.sent_rows.row_count, std::bind_front(&RowChecksum::add_rows, &skipped_rows));
+    const Result<ExecutionResult> replay = co_await run_row_executor(portal, skipper);
+    if (!replay || !replay->is_suspended || skipped_rows != scan.sent_rows) {
+      portal.state.reset();
+      co_return interruption_.value_or(error);
+    }
+    executor.context.share_settings(fallback->context);
+    co_return co_await run_row_executor(portal, writer);
   }
 
   // The row executor takes system relations, and whatever the translator refuses.
@@ -223,17 +365,13 @@ class ScanSession final : public BaseSession {
     return plan;
   }
 
-  RowExecutorPortal& create_row_executor(Portal& portal, const SnapshotPointer& snapshot) {
-    std::unique_ptr<SessionContext> cursor_context;
-    if (portal.is_holdable)
-      cursor_context =
-          create_held_cursor_context(get_connection(), static_cast<SqlStatement&>(*portal.statement), access_);
-    auto state =
-        std::make_unique<RowExecutorPortal>(services_, get_connection(), snapshot, attach_newest_access(snapshot),
-                                            get_transaction(), std::move(cursor_context));
-    state->plan_portal = {portal.statement, std::move(portal.parameters)};
-    portal.state = std::move(state);
-    return static_cast<RowExecutorPortal&>(*portal.state);
+  CursorContext create_cursor_context() { return {get_connection(), get_transaction()}; }
+
+  std::unique_ptr<RowExecutorPortal> create_row_executor(Portal plan_portal, const SnapshotPointer& snapshot) {
+    auto state = std::make_unique<RowExecutorPortal>(services_, create_cursor_context(), snapshot,
+                                                     attach_newest_access(snapshot));
+    state->plan_portal = std::move(plan_portal);
+    return state;
   }
 
   Task<Result<ExecutionResult>> run_row_executor(Portal& portal, ResultWriter& writer) {
@@ -242,6 +380,7 @@ class ScanSession final : public BaseSession {
     if (pending_result == nullptr && !static_cast<ScanStatement&>(*portal.statement).plan->table_references.empty())
       co_await services_.snapshots.refresh_row_counts(*state.engine->get_catalog());
     state.pacer.end_wait();
+    state.transaction.is_read_only = state.context.get_transaction().is_read_only;
     state.session.interruption = interruption_;
     wake_waiter_ = [&state](const Error& error) {
       state.session.interruption = error;
@@ -253,7 +392,12 @@ class ScanSession final : public BaseSession {
     Result<ExecutionResult> result = co_await execution;
     wake_waiter_ = nullptr;
     if (result.has_error(ErrorCode::kOutOfMemory)) result = state.memory_error;
-    if (result && result->is_suspended) co_return result;
+    if (result && result->is_suspended) {
+      const auto& statement = static_cast<const ScanStatement&>(*portal.statement);
+      if (portal.is_holdable && pending_result == nullptr)
+        state.must_complete_at_commit = may_change_settings(statement.get_node(), *statement.plan);
+      co_return result;
+    }
     if (result) ++services_.metrics.completed_queries;
     portal.state.reset();  // with its snapshot
     co_return result;
@@ -272,12 +416,13 @@ class ScanSession final : public BaseSession {
     co_return result;
   }
 
-  // A pinned position keeps its tables as they are, which is all that ACCESS SHARE promises.
+  // Only checks names and privileges, because a query's position keeps its tables as they are. As in PostgreSQL, the
+  // transaction's snapshot is left to its first query.
   Task<Result<ExecutionResult>> execute_lock(const PgQuery__LockStmt& statement) {
     if (get_lock_mode(statement) != TableLockMode::kAccessShare) {
       co_return make_unsupported_error("LOCK in a mode other than ACCESS SHARE on the scan endpoint");
     }
-    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position_and_update_access());
     for (const ParseNode* node : SIDEDB_NODE_LIST(statement, relations)) {
       SIDEDB_CO_ASSIGN(
           const CatalogRelation relation,
@@ -289,16 +434,17 @@ class ScanSession final : public BaseSession {
     co_return ExecutionResult{"LOCK TABLE"};
   }
 
+  Task<Result<ExecutionResult>> start_and_execute_query(Portal& portal, ResultWriter& writer) {
+    auto& state = static_cast<ScanPortal&>(*portal.state);
+    SIDEDB_CO_ASSIGN(state.query, co_await start_query(static_cast<ScanStatement&>(*portal.statement),
+                                                       portal.parameters, state.snapshot, state.setting_names));
+    co_return co_await execute_query(portal, writer);
+  }
+
   Task<Result<ExecutionResult>> execute_query(Portal& portal, ResultWriter& writer) {
-    if (!portal.state) {
-      auto state = std::make_unique<ScanPortal>(suspended_queries_);
-      SIDEDB_CO_ASSIGN(state->query,
-                       co_await start_query(static_cast<ScanStatement&>(*portal.statement), portal.parameters));
-      portal.state = std::move(state);
-    }
     auto& state = static_cast<ScanPortal&>(*portal.state);
     const std::unique_ptr<RunningQuery>& query = state.query;
-    ExecutionResult result{"SELECT", 0};
+    state.execution_row_count = 0;
     const auto start_fetch = [&]() -> std::optional<PendingRows> {
       if (!query || writer.get_remaining_row_count() == 0) return std::nullopt;
       return start_task(run_query_call(
@@ -309,7 +455,8 @@ class ScanSession final : public BaseSession {
     for (std::optional<PendingRows> next_rows = start_fetch(); next_rows;) {
       SIDEDB_CO_ASSIGN(const EncodedRows rows, co_await *next_rows);
       writer.write_encoded_rows(rows.messages, rows.row_count);
-      *result.row_count += rows.row_count;
+      state.execution_row_count += rows.row_count;
+      if (state.is_cursor) state.add_sent_rows(rows.messages, writer.get_encoder());
       state.has_sent_rows |= rows.row_count > 0;
       if (rows.is_last) state.end_query();
       // The query produces the next rows while these are sent.
@@ -323,7 +470,7 @@ class ScanSession final : public BaseSession {
       if (!flushed && next_rows) co_await abandon_fetch(*query, *next_rows, flushed.get_error());
       SIDEDB_CO_TRY(flushed);
     }
-    result.is_suspended = query != nullptr;
+    ExecutionResult result{"SELECT", state.execution_row_count, /*is_suspended=*/query != nullptr};
     if (query) SIDEDB_CO_TRY(suspended_queries_.add_query(*query));
     if (!query) ++services_.metrics.completed_queries;
     if (get_node_type(portal) == PG_QUERY__NODE__NODE_EXPLAIN_STMT) result = {"EXPLAIN", {}, result.is_suspended};
@@ -341,14 +488,16 @@ class ScanSession final : public BaseSession {
     return static_cast<const ScanStatement&>(*portal.statement).get_node().node_case;
   }
 
-  Task<Result<std::unique_ptr<RunningQuery>>> start_query(ScanStatement& statement, std::span<const Value> parameters) {
-    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+  Task<Result<std::unique_ptr<RunningQuery>>> start_query(ScanStatement& statement, std::span<const Value> parameters,
+                                                          SnapshotPointer snapshot,
+                                                          std::shared_ptr<SettingNames> setting_names) {
     const Catalog& catalog = snapshot->get_catalog();
     const uint64_t search_path_hash = get_connection().get_settings().get_search_path_hash();
     if (catalog.schema_version != statement.schema_version || search_path_hash != statement.search_path_hash) {
       SIDEDB_CO_ASSIGN(const QueryDescription description, co_await describe_query(statement, snapshot));
       if (description.columns != statement.columns) co_return make_changed_result_error();
       statement.has_fallible_subquery = description.has_fallible_subquery;
+      statement.has_row_order = description.has_row_order;
       statement.schema_version = catalog.schema_version;
       statement.search_path_hash = search_path_hash;
     }
@@ -357,7 +506,8 @@ class ScanSession final : public BaseSession {
       dispatcher = create_stage_dispatcher(services_.fragments, snapshot, get_distribution_mode());
     // Only the order of joins and the distribution depend on the estimates.
     if (statement.table_reference_count > 1 || dispatcher) co_await services_.snapshots.refresh_row_counts(catalog);
-    std::unique_ptr<RunningQuery> query = create_query(statement, snapshot, std::move(dispatcher));
+    std::unique_ptr<RunningQuery> query =
+        create_query(statement, snapshot, std::move(dispatcher), std::move(setting_names));
     SIDEDB_CO_TRY(co_await run_query_call(
         *query, [&](Query& running) { return running.start(statement.parameter_types, parameters); }));
     co_return query;
@@ -375,17 +525,15 @@ class ScanSession final : public BaseSession {
   }
 
   std::unique_ptr<RunningQuery> create_query(const ScanStatement& statement, SnapshotPointer snapshot,
-                                             std::shared_ptr<const StageDispatcher> dispatcher = nullptr) {
+                                             std::shared_ptr<const StageDispatcher> dispatcher = nullptr,
+                                             std::shared_ptr<SettingNames> setting_names = nullptr) {
     QueryRequest request{statement.tree, snapshot, get_connection().get_settings().get_text_options(),
                          list_session_functions(*snapshot)};
-    request.get_setting = [this](std::string_view name) -> Result<std::string> {
-      SIDEDB_ASSIGN(SessionSettings::Setting setting,
-                    get_session_setting(get_connection().get_settings(),
-                                        {get_transaction().isolation_level, get_transaction().is_read_only,
-                                         get_transaction().is_deferrable},
-                                        name));
-      return std::move(setting.value);
-    };
+    request.get_setting = [this](std::string_view name) { return create_cursor_context().get_setting_value(name); };
+    if (setting_names)
+      request.add_setting_dependency = [names = std::move(setting_names)](std::string_view name) {
+        names->emplace(name);
+      };
     request.literal_time_zone = statement.time_zone;
     request.dispatcher = dispatcher;
     request.check_privileges = std::bind_front(&SessionAuthorization::check_requirements, &get_authorization());
@@ -441,8 +589,17 @@ class ScanSession final : public BaseSession {
     co_return Ok{};
   }
 
-  // Also gives the session the newest grants, because an older position must not restore a revoked privilege.
+  // For a query. The first one fixes the snapshot of a transaction that has one.
   Task<Result<SnapshotPointer>> acquire_snapshot() {
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position_and_update_access());
+    TransactionProperties& transaction = get_transaction();
+    transaction.snapshot_object_id = snapshot->get_catalog().last_object_id;
+    if (has_transaction_snapshot(transaction.isolation_level)) transaction_snapshot_ = snapshot;
+    co_return snapshot;
+  }
+
+  // The session gets the newest grants, because an older position must not restore a revoked privilege.
+  Task<Result<SnapshotPointer>> pin_position_and_update_access() {
     const bool is_latest =
         !transaction_snapshot_ && get_connection().get_settings().get_setting(kSnapshotSetting)->value == "0";
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position());
@@ -476,12 +633,7 @@ class ScanSession final : public BaseSession {
       co_await sleep_for(kLsnPollInterval);
       SIDEDB_CO_ASSIGN(latest_lsn, co_await run_interruptibly(services_.snapshots.read_latest_lsn()));
     }
-    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await run_interruptibly(services_.snapshots.pin_snapshot(
-                                                         lsn ? lsn : latest_lsn, /*is_recent=*/!lsn)));
-    TransactionProperties& transaction = get_transaction();
-    transaction.snapshot_object_id = snapshot->get_catalog().last_object_id;
-    if (has_transaction_snapshot(transaction.isolation_level)) transaction_snapshot_ = snapshot;
-    co_return snapshot;
+    co_return co_await run_interruptibly(services_.snapshots.pin_snapshot(lsn ? lsn : latest_lsn, /*is_recent=*/!lsn));
   }
 
   // After an interrupt, task continues in the background, so it must not refer to this session.

@@ -18,6 +18,7 @@ constexpr size_t kMaximumCoordinatingQueries = 32;
 // They read and write the spill files of fragments' outputs.
 constexpr size_t kExchangeThreadCount = 2;
 constexpr uint32_t kMaximumConnections = 1000;
+constexpr Duration kMemoryCheckInterval = 100ms;
 
 // Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
 class ScanWorker final : public Node {
@@ -56,6 +57,7 @@ class ScanWorker final : public Node {
     SIDEDB_CO_TRY(co_await run_on_loop(session_loop_, [this]() -> Task<Status> {
       snapshots_.emplace(cluster_, config_.settings, lease_, metrics_);
       load_driver_ = LoadDriver::create(cluster_, get_spill_directory(), &config_.settings);
+      spawn(enforce_memory_limit_periodically());
       co_return serve_fragments();
     }));
     spawn(lease_.renew_periodically(*lease_client_, config_.settings));
@@ -68,6 +70,18 @@ class ScanWorker final : public Node {
  private:
   std::string get_spill_directory() const { return config_.data_directory + "/spill"; }
 
+  // On session_loop_. Sessions can grow while no query allocates memory.
+  Task<> enforce_memory_limit_periodically() {
+    while (true) {
+      co_await sleep_for(kMemoryCheckInterval);
+      if (!engine_->set_other_memory(snapshots_->get_copied_bytes())) continue;
+      co_await run_blocking(exchange_pool_, [this] {
+        engine_->enforce_memory_limit();
+        return Ok{};
+      });
+    }
+  }
+
   // On session_loop_.
   Status serve_fragments() {
     outputs_.emplace(cluster_, config_.name, *engine_, exchange_pool_, fragment_metrics_);
@@ -79,13 +93,13 @@ class ScanWorker final : public Node {
     return fragment_server_.listen(config_.get_bulk_address());
   }
 
-  Result<std::unique_ptr<QueryEngine>> create_engine() const {
+  Result<std::unique_ptr<QueryEngine>> create_engine() {
     const std::string spill_directory = get_spill_directory();
     FileSystem& file_system = get_environment().get_file_system();
     SIDEDB_TRY(file_system.remove_path(spill_directory));
     SIDEDB_TRY(file_system.create_directories(spill_directory));
     return QueryEngine::create({config_.settings.thread_count, config_.settings.memory_bytes, spill_directory,
-                                config_.settings.reserved_disk_bytes});
+                                config_.settings.reserved_disk_bytes, &wire_server_.get_memory_pool()});
   }
 
   ScanServices get_services() {

@@ -36,6 +36,8 @@ class SnapshotSource {
   SnapshotRowReader create_row_reader(SnapshotPointer snapshot, StatementPacer& pacer) {
     return {std::move(snapshot), *page_client_, copy_budget_, pacer};
   }
+  // The memory of the row readers' copies of maps.
+  uint64_t get_copied_bytes() const { return copy_capacity_bytes_ - copy_budget_.available_bytes; }
 
  private:
   class Snapshot;
@@ -50,6 +52,7 @@ class SnapshotSource {
   std::unique_ptr<BatchFetcher> fetcher_;
   IndexScanContext index_context_;
   MapCopyBudget copy_budget_;
+  const uint64_t copy_capacity_bytes_ = copy_budget_.available_bytes;
   // The newest catalog seen, and the catalogs of the snapshots, which may have tables that it has lost.
   CatalogPointer newest_catalog_ = std::make_shared<Catalog>();
   std::vector<std::weak_ptr<const Catalog>> pinned_catalogs_;

@@ -1,6 +1,7 @@
 """Cursors of the scan endpoint compute only what is fetched, and hold memory at their own session's expense."""
 
 import contextlib
+import itertools
 import random
 import re
 import select
@@ -87,11 +88,7 @@ def test_held_cursor_changes_settings_in_its_transaction(scan):
     "expression",
     [
         pytest.param("clock_timestamp()", id="row executor"),
-        pytest.param(
-            "1",
-            id="DuckDB",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB gets the settings at DECLARE"),
-        ),
+        pytest.param("1", id="DuckDB"),
     ],
 )
 def test_cursor_without_hold_uses_the_settings_of_each_fetch(scan, expression):
@@ -101,7 +98,47 @@ def test_cursor_without_hold_uses_the_settings_of_each_fetch(scan, expression):
     assert scan.execute("FETCH 1 report").fetchone()[0] == "second"
 
 
-@pytest.mark.xfail(strict=True, raises=errors.DivisionByZero, reason="DECLARE computes all rows of such a cursor")
+@pytest.mark.parametrize("options", ["CURSOR", "SCROLL CURSOR", "CURSOR WITH HOLD"])
+def test_cursors_follow_changed_settings_as_in_postgres(scan, postgres, options):
+    changes = {
+        "current_setting('app.tenant', true)": "SET app.tenant = 'second'",
+        "current_setting('transaction_read_only')": "SET TRANSACTION READ ONLY",
+        "to_timestamp(n)::text": "SET TIME ZONE 'Asia/Tokyo'",
+        "extract(hour FROM to_timestamp(n))": "SET LOCAL TIME ZONE 'Asia/Tokyo'",
+        "to_json(ROW(to_timestamp(n)))": "SET TIME ZONE 'Asia/Tokyo'",
+        "(n / 7::float8)::text": "SET LOCAL extra_float_digits = -10",
+        "current_schema": "SET search_path = information_schema",
+        "current_user = 'alice'": "SET LOCAL ROLE alice",
+        "current_user = 'alice' AND clock_timestamp() IS NOT NULL": "SET LOCAL ROLE alice",
+    }
+    with postgres.connect() as reference, contextlib.ExitStack() as stack:
+        reference.execute("CREATE ROLE alice")
+        stack.callback(reference.execute, "ROLLBACK; DROP ROLE alice")
+        for (expression, change), moved_row_count in itertools.product(changes.items(), [0, 2]):
+            statements = [
+                "RESET ALL; SET TIME ZONE 'UTC'; BEGIN READ WRITE",
+                f"DECLARE report {options} FOR SELECT n, {expression} FROM generate_series(1, 5) n",
+                f"MOVE {moved_row_count} report; {change}",
+                *(["COMMIT; RESET ALL"] if "HOLD" in options else []),
+            ]
+            results = []
+            for connection in (scan, reference):
+                for statement in statements:
+                    connection.execute(statement)
+                results.append(run_simple_query(connection, "FETCH 2 report").rows)
+                connection.execute("CLOSE report; ROLLBACK")
+            assert results[0] == results[1], expression
+
+
+def test_unordered_cursor_fails_only_after_a_change_of_its_own_settings(scan):
+    scan.execute("""BEGIN; SET app.tenant = 'first';
+        DECLARE report CURSOR FOR SELECT tenant FROM tenant_events, generate_series(1, 2);
+        MOVE 150000 report; SET ROLE bob; SET TIME ZONE 'Asia/Tokyo'; SET app.other = 'second'""")
+    assert scan.execute("FETCH 1 report").fetchone() == ("first",)
+    with pytest.raises(errors.FeatureNotSupported, match='"app.tenant" has changed'):
+        scan.execute("SET app.tenant = 'second'; FETCH 1 report")
+
+
 def test_held_cursor_with_a_computed_setting_name_streams(scan):
     scan.execute("""DECLARE report CURSOR WITH HOLD FOR
         SELECT id, 1 / (4 - id), current_setting('app.name' || id, true) FROM events ORDER BY id""")
@@ -115,10 +152,11 @@ def test_cursor_fails_only_at_the_failing_row(scan):
         scan.execute("FETCH 1 shares")
 
 
-@pytest.mark.xfail(strict=True, raises=errors.DivisionByZero, reason="DuckDB computes rows ahead of a cursor")
 def test_cursor_returns_all_rows_before_a_late_failing_row(scan):
     scan.execute("BEGIN; DECLARE shares CURSOR FOR SELECT 100 / (2000000 - n) FROM generate_series(1, 3000000) n")
     assert scan.execute("FETCH ABSOLUTE 1999999 shares").fetchall() == [(100,)]
+    with pytest.raises(errors.DivisionByZero):
+        scan.execute("FETCH 1 shares")
 
 
 def test_open_cursors_count_as_session_memory(cluster, scan):

@@ -118,7 +118,6 @@ def test_regclass_literal_in_a_default_blocks_drop_table(connect):
     assert run_simple_query(connection, "DROP TABLE cells").sqlstate == "2BP01"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOCK on the scan endpoint takes the snapshot")
 def test_repeatable_read_scan_takes_its_snapshot_after_lock(cluster):
     with cluster.connect_primary() as writer, cluster.connect_scan() as reader:
         writer.execute("CREATE TABLE locked_rows (id int)")

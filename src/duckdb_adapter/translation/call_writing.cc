@@ -1,6 +1,7 @@
 // The methods of ExpressionWriter that choose between a vectorized function and a routine.
 #include <absl/strings/ascii.h>
 
+#include "catalog/session_authorization.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/translation/expression_writer.h"
@@ -110,6 +111,11 @@ OptionalFragment ExpressionWriter::write_session_function(const Expression& call
   if (name == "random" || name == "gen_random_uuid") return Fragment{fmt::format("{}()", name), {call.type.id}};
   const auto value = request_.session_functions.find(name);
   if (value == request_.session_functions.end()) throw_unsupported_error(fmt::format("function {} in a scan", name));
+  // The search path may name the current user's schema.
+  const bool reads_role = name == "current_user" || name == "current_schema";
+  if (name == "current_schema") request_.add_setting_dependency("search_path");
+  if (reads_role) request_.add_setting_dependency(kRoleSetting);
+  if (reads_role || name == "session_user") request_.add_setting_dependency(kSessionUserSetting);
   return write_constant({call.type.id}, value->second);
 }
 
@@ -119,6 +125,7 @@ OptionalFragment ExpressionWriter::write_setting(const Expression& call) {
   for (const ExpressionPointer& argument : call.arguments)
     arguments.push_back(evaluate_constant(*argument, "an argument of current_setting").value_or(Value()));
   if (std::ranges::any_of(arguments, &Value::is_null)) return write_constant({kText}, Value());
+  request_.add_setting_dependency(arguments[0].get_string());
   Result<std::string> value = request_.get_setting(arguments[0].get_string());
   if (value.has_error(ErrorCode::kUndefinedObject) && arguments.size() == 2 && arguments[1].get_boolean())
     return write_constant({kText}, Value());

@@ -5,6 +5,7 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/planning_guard.h"
 #include "sql/expression/array_comparison.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/partial_operations.h"
@@ -131,7 +132,28 @@ size_t ExpressionWriter::add_slot(SlotDefinition definition) {
   return slots_.size() - 1;
 }
 
+bool ExpressionWriter::is_in_utc() const {
+  request_.add_setting_dependency("TimeZone");
+  return request_.text_options.time_zone == absl::UTCTimeZone();
+}
+
+void ExpressionWriter::add_setting_dependencies(const Expression& node) const {
+  const bool is_json_aggregate = node.function != nullptr && node.function->aggregate && is_json_type(node.type.id);
+  if (get_own_volatility(node) != Volatility::kStable && !is_json_aggregate) return;
+  const auto get_scalar_type = [](SqlType type) {
+    return is_array_type(type.id) ? get_element_type(type.id) : type.id;
+  };
+  if (!node.arguments.empty() && get_scalar_type(node.type) == kTimestampTz)
+    request_.add_setting_dependency("TimeZone");
+  for (const ExpressionPointer& argument : node.arguments) {
+    const TypeId type = get_scalar_type(argument->type);
+    if (type == kTimestampTz) request_.add_setting_dependency("TimeZone");
+    if (is_float_type(type)) request_.add_setting_dependency("extra_float_digits");
+  }
+}
+
 Fragment ExpressionWriter::write_expression(const Expression& expression) {
+  PlanningGuard::count_step();
   return check_fragment_size(write_node(expression));
 }
 
@@ -226,8 +248,10 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
       return is_integer_type(type) || is_array_type(type) ? convert_fragment(std::move(fragment), {type}) : fragment;
     }
     case ExpressionKind::kCast:
+      add_setting_dependencies(expression);
       return write_cast(expression);
     case ExpressionKind::kCall:
+      add_setting_dependencies(expression);
       return write_call(expression);
     case ExpressionKind::kAnd:
     case ExpressionKind::kOr:
@@ -339,6 +363,7 @@ Fragment ExpressionWriter::write_case(const Expression& expression) {
 }
 
 std::string ExpressionWriter::write_generated_rows(const Expression& call) {
+  add_setting_dependencies(call);
   duckdb::child_list_t<duckdb::LogicalType> fields;
   for (const ResultColumn& column : call.function->set_returning->columns)
     fields.emplace_back(fmt::format("field{}", fields.size()), get_logical_type({column.type.id}));
@@ -353,6 +378,7 @@ Fragment ExpressionWriter::write_collection(const Function& function, const Expr
   ExpressionList placeholders;
   for (const ExpressionPointer& argument : arguments) placeholders.push_back(make_slot_reference(argument->type, 0));
   const ExpressionPointer call = make_call(function, std::move(placeholders));
+  add_setting_dependencies(*call);
   // Equal aggregates are recognized by their text, so they share a routine.
   auto routine = std::ranges::find_if(routines_, [&](const Routine& other) {
     return other.expression->function == &function && other.is_distinct == is_distinct &&

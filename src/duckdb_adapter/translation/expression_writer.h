@@ -65,7 +65,8 @@ class ExpressionWriter {
   size_t get_slot_count() const { return slots_.size(); }
   const SlotDefinition& get_slot(size_t slot) const { return slots_[slot]; }
   std::vector<Routine> take_routines() { return std::move(routines_); }
-  bool is_in_utc() const { return request_.text_options.time_zone == absl::UTCTimeZone(); }
+  // It makes the query depend on the time zone.
+  bool is_in_utc() const;
   // Until the result is destroyed, the columns that exist now are written as those of outer queries.
   [[nodiscard]] auto enter_subquery() {
     return absl::Cleanup(
@@ -93,6 +94,8 @@ class ExpressionWriter {
   // DuckDB short-circuits AND and OR only where they select rows.
   enum class ResultUse : uint8_t { kValue, kCondition };
 
+  // Reports the text options that the node, which is a call or a cast, may read.
+  void add_setting_dependencies(const Expression& node) const;
   Fragment write_slot(const SlotDefinition& definition, std::string_view format);
   Fragment write_slot_reference(size_t slot);
   Fragment write_node(const Expression& expression);

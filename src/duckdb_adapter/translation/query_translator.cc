@@ -91,7 +91,11 @@ TranslatedQuery translate_query(const QueryRequest& request, std::span<const Typ
     query.sql.insert(0, write_explain_prefix(*statement.explain_stmt));
     query.columns = {{"QUERY PLAN", {TypeId::kText}, {TypeId::kText}}};
   }
-  result.description = {plan.parameter_types, {}, context.table_reference_count, context.has_fallible_subquery};
+  result.description = {plan.parameter_types,
+                        {},
+                        context.table_reference_count,
+                        context.has_fallible_subquery,
+                        query.order != OrderState::kNone};
   for (const OutputColumn& column : query.columns) {
     result.description.columns.push_back({column.name, column.type});
     result.column_types.push_back(column.vector_type.get_logical_type());

@@ -51,7 +51,7 @@ std::optional<std::string> write_range_offset(const Value& offset, Fragment& sor
   } else if (is_datetime_type(type)) {
     const auto [months, days, microseconds] = offset.get_interval();
     sort_key.sql = write_native_cast(sort_key.sql, {kTimestamp}).sql;
-    if (months == 0 && days >= 0 && microseconds >= 0 && (type != kTimestampTz || is_in_utc || days == 0)) {
+    if (months == 0 && days >= 0 && microseconds >= 0 && (is_in_utc || days == 0)) {
       // An offset does not move an infinite key, so it would act as the offset 0. NULL selects the key's peers.
       return fmt::format("(CASE WHEN isfinite({}) THEN to_days({}) + to_microseconds({}) END)", sort_key.sql, days,
                          microseconds);
@@ -79,7 +79,7 @@ std::optional<std::string> ExpressionTranslator::write_frame_offset(const Expres
   if (!offset || (!offset->is_null() && is_zero_offset(bound->type.id, *offset))) return std::nullopt;
   std::optional<std::string> sql;
   if (!offset->is_null() && unit == FrameUnit::kRange) {
-    sql = write_range_offset(*offset, *sort_key, context_.writer.is_in_utc());
+    sql = write_range_offset(*offset, *sort_key, sort_key->type.id != kTimestampTz || context_.writer.is_in_utc());
   } else if (!offset->is_null() && offset->get_integer() >= 0) {
     sql = std::to_string(std::min(offset->get_integer(), kMaximumRowOffset));
   }
