@@ -3,7 +3,6 @@
 #include <array>
 #include <new>
 
-#include "allocator/allocation_hook.h"
 #include "allocator/huge_page_heap.h"
 #include "runtime/environment.h"
 #include "runtime/loop_threads.h"
@@ -45,8 +44,6 @@ size_t round_up_to_size_class(size_t size) { return (size + kSizeClassBytes - 1)
 
 void* operator new(size_t size) {
   using namespace sidedb;
-  if (allocation_hook != nullptr) [[unlikely]]
-    allocation_hook();
   if (size > kMaximumCachedBlockBytes) return allocate_heap_block(size);
   size = round_up_to_size_class(size);
   FreeList& list = free_lists[size / kSizeClassBytes];

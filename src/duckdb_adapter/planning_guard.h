@@ -1,5 +1,5 @@
 // Bounds the translation and planning of a query. Some passes of DuckDB's planner take exponential time, and none
-// checks for an interrupt, but nearly all of them allocate memory. See journal/scan-resources.md.
+// checks for an interrupt, so planning_guard.cc adds checks to the functions that they call.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -9,7 +9,7 @@
 
 namespace sidedb {
 
-// While it exists, operator new on this thread throws once the query is interrupted or its planning exceeds a limit.
+// While it exists, count_step() on this thread throws once the query is interrupted or its planning exceeds a limit.
 class PlanningGuard {
  public:
   // memory_bytes is the worker's. check_interruption must outlive the guard.
@@ -17,7 +17,7 @@ class PlanningGuard {
   PlanningGuard(const PlanningGuard&) = delete;
   ~PlanningGuard();
 
-  // Throws if the calling thread has a guard whose query must stop.
+  // Throws if the calling thread has a guard whose query must stop. No destructor or noexcept function may call it.
   static void count_step();
 
  private:
@@ -26,6 +26,7 @@ class PlanningGuard {
   const uint64_t memory_bytes_;
   const absl::FunctionRef<Status()> check_interruption_;
   uint64_t step_count_ = 0;
+  TimePoint next_limit_check_time_;
   // These are taken at the first check.
   std::optional<Duration> initial_cpu_time_;
   uint64_t initial_resident_bytes_ = 0;

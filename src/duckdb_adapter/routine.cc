@@ -10,6 +10,7 @@
 #include "common/interruption.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/planning_guard.h"
 #include "runtime/computation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/set_returning_functions.h"
@@ -52,8 +53,9 @@ duckdb::unique_ptr<duckdb::FunctionData> bind_routine(
 // Of the query whose routine the calling thread evaluates, or null.
 constinit thread_local const std::atomic<bool>* current_interrupt_flag = nullptr;
 
-// Replaces check_interruption, because a routine runs outside any Computation.
+// Replaces check_interruption, because routines and the binder run outside any Computation.
 Status check_routine_interruption() {
+  PlanningGuard::count_step();
   if (current_interrupt_flag != nullptr && current_interrupt_flag->load(std::memory_order_relaxed))
     throw duckdb::InterruptException();
   return Computation::check_current();

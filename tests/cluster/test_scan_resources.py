@@ -7,10 +7,10 @@ import pytest
 from psycopg import errors
 from support.cluster import run_cluster, wait_until
 from support.processes import read_cpu_seconds
-from support.sanitizers import requires_own_allocator
 
 SPILLING_QUERY = "SELECT count(*) FROM (SELECT DISTINCT i, i + 1 FROM generate_series(1, 30000000) i) pairs"
 NESTED_QUERY = "SELECT " + "(SELECT " * 40 + "id" + " FROM notes WHERE id = 1)" * 40
+NESTED_WITH_QUERY = "WITH w AS (" * 20 + "SELECT 1" + ") TABLE w" * 20
 JOINED_QUERY = "SELECT count(*) FROM {} WHERE {}".format(
     ", ".join(f"notes n{i}" for i in range(300)), " AND ".join(f"n{i}.id = n{i + 1}.id" for i in range(299))
 )
@@ -60,7 +60,7 @@ def test_query_beyond_a_budget_fails(cluster, query, error, setting):
     "query",
     [
         pytest.param(NESTED_QUERY, id="nested subqueries"),
-        pytest.param(JOINED_QUERY, marks=requires_own_allocator, id="joins"),
+        pytest.param(JOINED_QUERY, id="joins"),
         pytest.param(SLOW_FUNCTION_QUERY, id="slow function"),
         pytest.param(ROW_EXECUTOR_JOIN, id="join on the row executor"),
         pytest.param(ROW_EXECUTOR_SLOW_FUNCTION, id="slow function on the row executor"),
@@ -108,6 +108,11 @@ def test_correlated_sorted_arrays_fit_in_memory(cluster):
     with cluster.connect_scan() as scan:
         rows = scan.execute(f"SELECT value, count(*) FROM ({arrays}) s GROUP BY 1").fetchall()
     assert rows == [([str(n) for n in reversed(range(20))], 20000)]
+
+
+def test_planning_ends_at_its_memory_limit(cluster):
+    with cluster.connect_scan() as scan, pytest.raises(errors.OutOfMemory, match="planning"):
+        scan.execute(NESTED_WITH_QUERY)
 
 
 def test_planning_ends_without_a_timeout(cluster):

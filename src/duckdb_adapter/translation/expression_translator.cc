@@ -2,6 +2,7 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/functions/scan_functions.h"
+#include "duckdb_adapter/planning_guard.h"
 #include "sql/expression/partial_operations.h"
 
 namespace sidedb {
@@ -30,6 +31,7 @@ ExpressionPointer relabel_value(ExpressionPointer value, SqlType type) {
 
 ExpressionPointer ExpressionTranslator::translate_expression(const ExpressionPointer& bound) {
   if (!bound) return nullptr;
+  PlanningGuard::count_step();
   if (bound->kind == ExpressionKind::kSlot) return relabel_value(translate_slot(bound->index), bound->type);
   const SubqueryFunction* subquery = find_subquery_function(*bound);
   if (subquery == nullptr) return translate_operation(bound);

@@ -2,6 +2,7 @@
 #include <absl/strings/str_join.h>
 
 #include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/planning_guard.h"
 #include "duckdb_adapter/translation/correlation_check.h"
 #include "duckdb_adapter/translation/expression_translator.h"
 #include "sql/stack_limit.h"
@@ -191,6 +192,7 @@ std::optional<Subquery> translate_row_combination(TranslationContext& context, c
 
 Subquery translate_select(TranslationContext& context, const QueryBlock& query) {
   get_or_throw(check_stack_depth());
+  PlanningGuard::count_step();
   const size_t union_count = context.union_count;
   const auto subquery_scope = context.writer.enter_subquery();
   const CorrelationCheck check(context);

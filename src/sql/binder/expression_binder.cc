@@ -4,6 +4,7 @@
 #include <bit>
 
 #include <absl/strings/numbers.h>
+#include "common/interruption.h"
 #include "sql/functions/record_functions.h"
 #include "sql/parser/literal_extraction.h"
 
@@ -77,7 +78,7 @@ ExpressionPointer make_builtin_call(std::string_view name, ExpressionList argume
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_expression(const ParseNode& node) {
-  SIDEDB_TRY(Computation::check_current());
+  SIDEDB_TRY(check_interruption());
   Result<ExpressionPointer> expression = bind_node(node);
   if (expression && (*expression)->node_count > kMaximumExpressionNodes) {
     return make_error(ErrorCode::kStatementTooComplex, "expression exceeds the limit of {} nodes",

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/interruption.h"
 #include "pgwire/result_limits.h"
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/grouping_check.h"
@@ -269,7 +270,7 @@ class SelectBinder {
 Result<QueryBlockPointer> bind_query(BindContext& context, const NameScope& scope, const PgQuery__SelectStmt& statement,
                                      QueryOptions options) {
   SIDEDB_TRY(check_stack_depth());
-  SIDEDB_TRY(Computation::check_current());
+  SIDEDB_TRY(check_interruption());
   SIDEDB_TRY(context.get_query_state().count_relation());
   auto query = std::make_shared<QueryBlock>();
   SIDEDB_TRY(SelectBinder(context, scope, statement, *query).bind_statement(options));
