@@ -10,6 +10,8 @@
 #include <duckdb/execution/aggregate_hashtable.hpp>
 #include <duckdb/execution/executor.hpp>
 #include <duckdb/execution/join_hashtable.hpp>
+#include <duckdb/execution/operator/aggregate/physical_hash_aggregate.hpp>
+#include <duckdb/execution/operator/aggregate/physical_ungrouped_aggregate.hpp>
 #include <duckdb/execution/operator/join/physical_iejoin.hpp>
 #include <duckdb/execution/radix_partitioned_hashtable.hpp>
 #include <duckdb/main/database.hpp>
@@ -18,6 +20,7 @@
 #include <duckdb/planner/subquery/flatten_dependent_join.hpp>
 #include <duckdb/planner/subquery/has_correlated_expressions.hpp>
 #include <duckdb/storage/buffer/buffer_pool.hpp>
+#include <duckdb/storage/temporary_memory_manager.hpp>
 
 namespace duckdb {
 
@@ -25,7 +28,7 @@ namespace duckdb {
 class RadixHTGlobalSinkState : public GlobalSinkState {
  public:
   ClientContext* context;
-  void* temporary_memory_state;
+  TemporaryMemoryState* temporary_memory_state;
   atomic<idx_t> minimum_reservation;
   bool finalized;
   atomic<bool> external;
@@ -40,7 +43,15 @@ struct RadixHTConfig {
 
   RadixHTGlobalSinkState* sink;
 };
-class RadixHTLocalSinkState;
+// Likewise.
+class RadixHTLocalSinkState : public LocalSinkState {
+ public:
+  unique_ptr<GroupedAggregateHashTable> ht;
+  DataChunk group_chunk;
+  bool adapted;
+  idx_t local_sink_capacity;
+  unique_ptr<PartitionedTupleData> abandoned_data;
+};
 // NOLINTNEXTLINE(readability-identifier-naming): the library's name
 void MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& global_state, RadixHTLocalSinkState& local_state);
 
@@ -70,6 +81,105 @@ void split_partitions(duckdb::PartitionedTupleData& source, duckdb::idx_t partit
     destination.FlushAppendState(state);
   }
   source.GetPartitions().swap(destination.GetPartitions());
+}
+
+// A thread pins two blocks in each partition to which it appends.
+constexpr uint64_t kPinnedBytesPerPartition = uint64_t{512} << 10;
+
+uint64_t get_memory_per_thread(const duckdb::ClientContext& context) {
+  const duckdb::DBConfigOptions& options = duckdb::DBConfig::GetConfig(context).options;
+  return options.maximum_memory / options.maximum_threads;
+}
+
+// A hash aggregate that spills has 256 partitions. Here they are so few that they pin at most half of the memory.
+uint64_t compute_spill_radix_bits(const duckdb::ClientContext& context) {
+  return std::bit_width(std::clamp<uint64_t>(get_memory_per_thread(context) / 2 / kPinnedBytesPerPartition, 32, 256)) -
+         1;
+}
+
+// An aggregate has a hash table for each grouping set and DISTINCT argument, and the library lets each of them pin as
+// much as if it were alone. So if there are several, this class decides when they spill. Their rows stay in few
+// partitions until the input ends, and are then partitioned one table at a time.
+//
+// An object exists while its thread adds one chunk to the tables.
+class AggregateTableSet {
+ public:
+  // Null unless the calling thread is adding a chunk to an aggregate with several tables.
+  static inline constinit thread_local AggregateTableSet* current = nullptr;
+
+  AggregateTableSet(duckdb::ClientContext& context, uint64_t table_count)
+      : context_(context), table_count_(table_count) {
+    if (table_count > 1) current = this;
+  }
+  AggregateTableSet(const AggregateTableSet&) = delete;
+  ~AggregateTableSet() { current = nullptr; }
+
+  // The partitions of all tables pin at most an eighth of the memory.
+  uint64_t compute_maximum_radix_bits() const {
+    return std::bit_width(get_memory_per_thread(context_) / 8 / table_count_ / kPinnedBytesPerPartition | 1) - 1;
+  }
+
+  void add_table(duckdb::RadixHTGlobalSinkState& global_state, duckdb::RadixHTLocalSinkState& local_state) {
+    const duckdb::GroupedAggregateHashTable& table = *local_state.ht;
+    const duckdb::PartitionedTupleData& rows = table.GetPartitionedData();
+    const uint64_t size_bytes = rows.SizeInBytes() + table.Capacity() * sizeof(duckdb::ht_entry_t) +
+                                (table.GetMaterializedCount() - rows.Count()) * rows.GetLayout().GetRowWidth();
+    tables_.push_back({global_state, local_state, size_bytes});
+    total_bytes_ += size_bytes;
+  }
+
+  // Keeps the pinned rows within a quarter of the memory, and within what other operators have left.
+  void unpin_large_tables() {
+    const uint64_t limit_bytes = get_memory_per_thread(context_) / 4;
+    for (const Table& table : tables_) {
+      if (table.size_bytes < kPinnedBytesPerPartition) continue;
+      const bool exceeds_share = total_bytes_ > limit_bytes && table.size_bytes > limit_bytes / table_count_;
+      if (exceeds_share || !reserve_memory(table)) unpin_rows(table);
+    }
+  }
+
+ private:
+  struct Table {
+    duckdb::RadixHTGlobalSinkState& global_state;
+    duckdb::RadixHTLocalSinkState& local_state;
+    uint64_t size_bytes = 0;
+  };
+
+  bool reserve_memory(const Table& table) {
+    duckdb::TemporaryMemoryState& memory = *table.global_state.temporary_memory_state;
+    const uint64_t size_bytes = table.size_bytes * table.global_state.number_of_threads;
+    if (size_bytes > memory.GetReservation()) memory.SetRemainingSizeAndUpdateReservation(context_, 2 * size_bytes);
+    return size_bytes <= memory.GetReservation();
+  }
+
+  static void unpin_rows(const Table& table) {
+    table.global_state.external = true;
+    duckdb::RadixHTLocalSinkState& state = table.local_state;
+    state.ht->Abandon();
+    duckdb::unique_ptr<duckdb::PartitionedTupleData> rows = state.ht->AcquirePartitionedData();
+    state.ht->Resize(duckdb::GroupedAggregateHashTable::InitialCapacity());
+    if (state.abandoned_data) {
+      state.abandoned_data->Combine(*rows);
+    } else {
+      state.abandoned_data = std::move(rows);
+    }
+  }
+
+  duckdb::ClientContext& context_;
+  const uint64_t table_count_;
+  std::vector<Table> tables_;
+  uint64_t total_bytes_ = 0;
+};
+
+// Gives the rows that an AggregateTableSet has unpinned their final partitions.
+void partition_unpinned_rows(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::PartitionedTupleData>& rows) {
+  const uint64_t radix_bits = compute_spill_radix_bits(context);
+  if (!rows || rows->PartitionCount() >= uint64_t{1} << radix_bits) return;
+  auto destination = duckdb::make_uniq<duckdb::RadixPartitionedTupleData>(
+      duckdb::BufferManager::GetBufferManager(context), rows->GetLayoutPtr(), radix_bits,
+      rows->GetLayout().ColumnCount() - 1);
+  rows->Repartition(context, *destination);
+  rows = std::move(destination);
 }
 
 }  // namespace
@@ -136,6 +246,11 @@ void duckdb::MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& gl
                               RadixHTLocalSinkState& local_state) {
   static const auto kLibraryFunction = sidedb::find_library_function<decltype(MaybeRepartition)>(
       "_ZN6duckdb16MaybeRepartitionERNS_13ClientContextERNS_22RadixHTGlobalSinkStateERNS_21RadixHTLocalSinkStateE");
+  if (const auto* const tables = sidedb::AggregateTableSet::current) {
+    if (global_state.external || local_state.ht->GetRadixBits() >= tables->compute_maximum_radix_bits()) return;
+  } else {
+    sidedb::partition_unpinned_rows(context, local_state.abandoned_data);
+  }
   global_state.any_combined = false;
   sidedb::is_reserving_for_aggregate = true;
   const absl::Cleanup end_reservation = [] { sidedb::is_reserving_for_aggregate = false; };
@@ -147,16 +262,55 @@ duckdb::idx_t duckdb::BufferPool::GetQueryMaxMemory() const {
   return sidedb::is_reserving_for_aggregate ? GetMaxMemory() / 2 : GetMaxMemory();
 }
 
-// A hash aggregate that spills has 256 partitions, in each of which each thread pins two blocks of 256 KiB. Here they
-// are so few that those take at most half of the memory.
+// Applies the limits on the number of partitions.
 void duckdb::RadixHTConfig::SetRadixBitsInternal(idx_t radix_bits, bool is_external) {
-  constexpr idx_t kBytesPerPartition = idx_t{1} << 20;
-  constexpr idx_t kMinimumPartitionCount = 32;
   static const auto kLibraryMethod = sidedb::find_library_function<void(RadixHTConfig*, idx_t, bool)>(
       "_ZN6duckdb13RadixHTConfig20SetRadixBitsInternalEmb");
-  const idx_t thread_bytes = DBConfig::GetConfig(*sink->context).options.maximum_memory / sink->number_of_threads;
-  const idx_t partition_count = std::max(thread_bytes / kBytesPerPartition, kMinimumPartitionCount);
-  kLibraryMethod(this, std::min<idx_t>(radix_bits, std::bit_width(partition_count) - 1), is_external);
+  if (const auto* const tables = sidedb::AggregateTableSet::current) {
+    if (is_external) return;
+    radix_bits = std::min(radix_bits, tables->compute_maximum_radix_bits());
+  }
+  kLibraryMethod(this, std::min(radix_bits, sidedb::compute_spill_radix_bits(*sink->context)), is_external);
+}
+
+// The next three maintain the AggregateTableSet.
+duckdb::SinkResultType duckdb::PhysicalHashAggregate::Sink(ExecutionContext& context, DataChunk& chunk,
+                                                           OperatorSinkInput& input) const {
+  using Method = SinkResultType(const PhysicalHashAggregate*, ExecutionContext&, DataChunk&, OperatorSinkInput&);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZNK6duckdb21PhysicalHashAggregate4SinkERNS_16ExecutionContextERNS_9DataChunkERNS_17OperatorSinkInputE");
+  const idx_t tables_per_grouping =
+      distinct_collection_info ? distinct_collection_info->table_count + (non_distinct_filter.empty() ? 0 : 1) : 1;
+  sidedb::AggregateTableSet tables(context.client, groupings.size() * tables_per_grouping);
+  const SinkResultType result = kLibraryMethod(this, context, chunk, input);
+  tables.unpin_large_tables();
+  return result;
+}
+
+void duckdb::PhysicalUngroupedAggregate::SinkDistinct(ExecutionContext& context, DataChunk& chunk,
+                                                      OperatorSinkInput& input) const {
+  using Method = void(const PhysicalUngroupedAggregate*, ExecutionContext&, DataChunk&, OperatorSinkInput&);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZNK6duckdb26PhysicalUngroupedAggregate12SinkDistinctERNS_16ExecutionContextERNS_9DataChunkERNS_"
+      "17OperatorSinkInputE");
+  sidedb::AggregateTableSet tables(context.client, distinct_collection_info->table_count);
+  kLibraryMethod(this, context, chunk, input);
+  tables.unpin_large_tables();
+}
+
+void duckdb::RadixPartitionedHashTable::Sink(ExecutionContext& context, DataChunk& chunk, OperatorSinkInput& input,
+                                             DataChunk& aggregate_input_chunk,
+                                             const unsafe_vector<idx_t>& filter) const {
+  using Method = void(const RadixPartitionedHashTable*, ExecutionContext&, DataChunk&, OperatorSinkInput&, DataChunk&,
+                      const unsafe_vector<idx_t>&);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZNK6duckdb25RadixPartitionedHashTable4SinkERNS_16ExecutionContextERNS_9DataChunkERNS_17OperatorSinkInputES4_"
+      "RKNS_6vectorImLb0EEE");
+  kLibraryMethod(this, context, chunk, input, aggregate_input_chunk, filter);
+  if (auto* const tables = sidedb::AggregateTableSet::current) {
+    tables->add_table(static_cast<RadixHTGlobalSinkState&>(input.global_state),
+                      static_cast<RadixHTLocalSinkState&>(input.local_state));
+  }
 }
 
 // On one or two threads, each grouping set and each DISTINCT aggregate starts with a table of 2 MiB for each thread. A
@@ -167,9 +321,10 @@ duckdb::unique_ptr<duckdb::GroupedAggregateHashTable> duckdb::RadixPartitionedHa
   using Method = unique_ptr<GroupedAggregateHashTable>(const RadixPartitionedHashTable*, ClientContext&, idx_t, idx_t);
   static const auto kLibraryMethod =
       sidedb::find_library_function<Method>("_ZNK6duckdb25RadixPartitionedHashTable8CreateHTERNS_13ClientContextEmm");
+  const auto* const tables = sidedb::AggregateTableSet::current;
   return kLibraryMethod(this, context,
                         capacity == kLargeInitialCapacity ? GroupedAggregateHashTable::InitialCapacity() : capacity,
-                        radix_bits);
+                        tables == nullptr ? radix_bits : std::min(radix_bits, tables->compute_maximum_radix_bits()));
 }
 
 // The original tests only that each of its own keys is among the other's, so (a, a) passes for (a, b), and both windows

@@ -1,7 +1,6 @@
 """Groupings are right when only some of their inputs spill."""
 
 import pytest
-from psycopg import errors
 
 LARGE_INPUT = "SELECT i FROM generate_series(1, 4000000) i"
 SMALL_INPUT = "SELECT i FROM generate_series(1, 20000) i"
@@ -28,9 +27,15 @@ def test_groupings_fit_in_little_memory(create_cluster):
         assert scan.execute(f"SELECT {counts} FROM ({SMALL_INPUT}) s").fetchone() == tuple(range(1, 61))
 
 
-@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="each DISTINCT aggregate pins its own partitions")
-def test_several_large_distinct_aggregates_spill(create_cluster):
-    settings = ["scan_worker.thread_count=1", f"scan_worker.memory_bytes={128 << 20}"]
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_several_large_distinct_aggregates_spill(create_cluster, thread_count):
+    settings = [f"scan_worker.thread_count={thread_count}", f"scan_worker.memory_bytes={128 << 20}"]
     counts = ", ".join(f"count(DISTINCT 'a key of column {index}: ' || i)" for index in range(6))
     with create_cluster("--scan-workers=1", settings=settings).connect_scan() as scan:
         assert scan.execute(f"SELECT {counts} FROM generate_series(1, 1000000) i").fetchone() == (1_000_000,) * 6
+        rows = " UNION ALL ".join(["SELECT i FROM generate_series(1, 300000) i"] * 2)
+        query = f"SELECT count(*), {counts} FROM ({rows}) u GROUP BY i % 2"
+        assert scan.execute(query).fetchall() == [(300_000, *(150_000,) * 6)] * 2
+        sets = ", ".join(f"'a key of set {index}: ' || i" for index in range(6))
+        groups = f"SELECT count(*) AS n FROM ({rows}) u GROUP BY GROUPING SETS ({sets})"
+        assert scan.execute(f"SELECT count(*), min(n), max(n) FROM ({groups}) g").fetchone() == (1_800_000, 2, 2)
