@@ -6,21 +6,69 @@ from pathlib import Path
 
 import pytest
 from psycopg import errors
+from psycopg.pq import DiagnosticField
+from support.cluster import wait_until
+from support.sanitizers import requires_own_allocator
 
 MEMORY_MEBIBYTES = 512
 # The chunk cache, and the allowances of docs/operations.md for the process and for an overloaded machine.
 ALLOWANCE_MEBIBYTES = 64 + 100 + 300
-CURSOR_QUERY = "BEGIN; DECLARE c SCROLL CURSOR FOR SELECT repeat(md5(n::text), 32) FROM generate_series(1, 90000) n"
+CURSOR_QUERY = """BEGIN; DECLARE c SCROLL CURSOR FOR SELECT repeat(md5(n::text), 32) FROM generate_series(1, 90000) n;
+    MOVE 89999 c"""
+SORTED_CURSOR_QUERY = """BEGIN; DECLARE c CURSOR FOR
+    SELECT repeat(md5(n::text), 32) FROM generate_series(1, 450000) n ORDER BY n % 1000"""
 LONG_VALUE_QUERY = "SELECT max(md5(repeat(n::text, 50000) || 'x')) FROM generate_series(1000, 4000) n"
+SPILLING_QUERY = "SELECT count(*) FROM (SELECT DISTINCT repeat(md5(n::text), 32) FROM generate_series(1, 450000) n) g"
+# It keeps one vector of long values, which cannot spill.
+ENDLESS_QUERY = """SELECT count(*) FROM (SELECT n, repeat(n::text, 55000) AS v FROM generate_series(1000, 3047) n) s
+    WHERE split_part(repeat('a', 15000000), 'a' || left(v, 4), 2) <> v"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each kind of memory is bounded separately")
-def test_cursors_and_long_values_share_the_memory_budget(create_cluster):
-    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={MEMORY_MEBIBYTES << 20}"])
-    with contextlib.ExitStack() as stack:
-        for query in [*[CURSOR_QUERY] * 4, LONG_VALUE_QUERY]:
-            with contextlib.suppress(errors.OutOfMemory):
-                stack.enter_context(contextlib.closing(cluster.connect_scan())).execute(query)
+def read_peak_mebibytes(cluster):
     (worker,) = cluster.list_nodes("scan_worker")
-    peak_kibibytes = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{worker['pid']}/status").read_text())[1])
-    assert peak_kibibytes >> 10 <= MEMORY_MEBIBYTES + ALLOWANCE_MEBIBYTES
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{worker['pid']}/status").read_text())[1]) >> 10
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={MEMORY_MEBIBYTES << 20}"])
+
+
+@requires_own_allocator
+def test_cursors_and_long_values_share_the_memory_budget(cluster):
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(contextlib.closing(cluster.connect_scan())) for _ in range(4)]
+        for session in sessions:
+            session.execute(CURSOR_QUERY)
+        with cluster.connect_scan() as scan:
+            with pytest.raises(errors.OutOfMemory, match="memory_bytes"):
+                scan.execute(LONG_VALUE_QUERY)
+            assert scan.execute(SPILLING_QUERY).fetchone() == (450_000,)
+        assert [session.execute("MOVE 1 c").rowcount for session in sessions] == [1] * len(sessions)
+    assert read_peak_mebibytes(cluster) <= MEMORY_MEBIBYTES + ALLOWANCE_MEBIBYTES
+
+
+def test_growing_sessions_end_a_larger_query_that_allocates_no_more(cluster):
+    with contextlib.ExitStack() as stack:
+        holder, *sessions = [stack.enter_context(contextlib.closing(cluster.connect_scan())) for _ in range(5)]
+        holder.pgconn.send_query(ENDLESS_QUERY.encode())
+        wait_until(lambda: read_peak_mebibytes(cluster) > 450, "the query has computed its values", timeout=60)
+        for session in sessions:
+            session.execute(CURSOR_QUERY)
+        wait_until(lambda: holder.pgconn.consume_input() or not holder.pgconn.is_busy(), "the query has failed")
+        assert holder.pgconn.get_result().error_field(DiagnosticField.SQLSTATE) == b"53200"
+
+
+@requires_own_allocator
+def test_many_filtered_aggregates_stay_within_the_budget(cluster):
+    sums = ", ".join(f"sum(n::numeric(10, 2)) FILTER (WHERE n = {day})" for day in range(1, 366))
+    with cluster.connect_scan() as scan:
+        rows = scan.execute(f"SELECT {sums} FROM generate_series(1, 5000) n GROUP BY n > 0").fetchall()
+    assert rows == [tuple(range(1, 366))]
+    assert read_peak_mebibytes(cluster) <= MEMORY_MEBIBYTES
+
+
+def test_query_with_many_small_vectors_fails(cluster):
+    lengths = ", ".join(f"max(length(upper(reverse(lpad(n::text, 200, '{index}')))))" for index in range(1000))
+    with cluster.connect_scan() as scan, pytest.raises(errors.OutOfMemory, match="rows in progress"):
+        scan.execute(f"SELECT {lengths} FROM generate_series(1, 20000) n")

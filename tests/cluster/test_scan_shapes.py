@@ -25,8 +25,17 @@ CREATE INDEX ON serials (bucket);
 SERIAL_ROWS = "SELECT n AS id, n % 100 AS bucket FROM generate_series(1, 60000) n"
 DESCENDING = "(SELECT n, n % 50 AS k FROM generate_series(1, 300000) n ORDER BY n DESC) s"
 DRAWS = "FROM generate_series(1, 2000) n"
+PIVOT_AGGREGATES = [
+    *("count(*)", "count('a')", "sum(2)", "count(DISTINCT dock)", "avg(weight / 2.5)", "min(label::char(4))"),
+    *("max(tags)", "stddev(weight)", "covar_pop(1, slot)", "bool_and(slot > 0)", "count(ROW(dock, slot))"),
+    *("string_agg(label, ',' ORDER BY id)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY weight DESC)"),
+    *("mode() WITHIN GROUP (ORDER BY dock)", "array_agg(slot ORDER BY id)"),
+]
+PIVOT_COLUMNS = ", ".join(f"{call} FILTER (WHERE id > {key})" for call in PIVOT_AGGREGATES for key in (1, 3, 5))
 
 DUCKDB_QUERIES = [
+    pytest.param(f"SELECT {PIVOT_COLUMNS} FROM crates", id="many filters"),
+    pytest.param(f"SELECT {PIVOT_COLUMNS} FROM crates GROUP BY ROLLUP (dock)", id="many filters in groups"),
     # Window frames
     "SELECT id, sum(weight) OVER (ORDER BY dock RANGE BETWEEN 1 PRECEDING AND 0 PRECEDING) FROM crates",
     "SELECT id, sum(weight) OVER (ORDER BY dock::numeric(3,1) RANGE BETWEEN 0.0 FOLLOWING AND 2 FOLLOWING) FROM crates",
@@ -136,6 +145,11 @@ DUCKDB_QUERIES = [
 ]  # fmt: skip
 
 ROW_EXECUTOR_QUERIES = [
+    "SELECT id, (SELECT s.id FROM (TABLE serials ORDER BY id DESC) s WHERE bucket = c.id LIMIT 1) FROM crates c",
+    "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1) FROM crates",
+    "SELECT id, tag FROM crates, LATERAL (SELECT unnest(tags) OFFSET 1) t (tag)",
+    "SELECT id, tag FROM (TABLE crates ORDER BY id DESC) c, unnest(tags) tag LIMIT 4",
+    "SELECT DISTINCT ON (id) id, tag FROM crates, unnest(tags) tag",
     # Frames that start after their end
     "SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING) FROM crates",
     "SELECT id, count(*) OVER (ORDER BY id GROUPS BETWEEN 3 FOLLOWING AND 1 FOLLOWING) FROM crates",

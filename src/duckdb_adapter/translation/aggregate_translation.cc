@@ -11,15 +11,28 @@ using enum TypeId;
 constexpr std::pair<std::string_view, std::string_view> kSynonyms[] = {
     {"every", "bool_and"}, {"stddev", "stddev_samp"}, {"variance", "var_samp"}};
 
+// For each FILTER of a grouping, each of DuckDB's threads has a chunk with the arguments of all aggregates. Beyond this
+// many, a FILTER becomes a CASE if its aggregate ignores NULLs, and is refused otherwise.
+constexpr int64_t kMaximumFilterCount = 32;
+
+bool ignores_null_inputs(const AggregateCall& call) {
+  const Aggregate& aggregate = *call.call->function->aggregate;
+  return aggregate.collect == nullptr || aggregate.is_ordered_set || call.call->function->name == "string_agg";
+}
+
+ExpressionPointer make_conditional_value(const ExpressionPointer& value, const ExpressionPointer& condition) {
+  return make_expression({.kind = ExpressionKind::kCase,
+                          .type = value->type,
+                          .arguments = {condition, value, make_constant(value->type, Value())}});
+}
+
 ExpressionPointer make_boolean_constant(bool value) { return make_constant({kBoolean}, Value::make_boolean(value)); }
 
 // DuckDB evaluates the arguments of an aggregate before its FILTER.
 ExpressionPointer guard_argument(const ExpressionPointer& argument, const ExpressionPointer& filter) {
   if (!filter || argument->kind == ExpressionKind::kConstant || argument->kind == ExpressionKind::kParameter)
     return argument;
-  return make_expression({.kind = ExpressionKind::kCase,
-                          .type = argument->type,
-                          .arguments = {filter, argument, make_constant(argument->type, Value())}});
+  return make_conditional_value(argument, filter);
 }
 
 }  // namespace
@@ -56,10 +69,24 @@ ExpressionTranslator::CallClauses ExpressionTranslator::translate_call_clauses(c
     clauses.ordering.push_back(
         {write_sort_key(clauses.builder.add_argument(key)), write_sort_direction(call.order[i])});
   }
+  const ExpressionPointer first_argument = arguments.empty() ? make_boolean_constant(true) : arguments[0];
   // The fraction of a percentile is not evaluated for each row.
   const size_t row_argument_count = call.call->function->aggregate->is_ordered_set ? 1 : arguments.size();
   for (ExpressionPointer& argument : std::span(arguments).first(row_argument_count)) argument = guard_operand(argument);
-  if (filter) clauses.sql = fmt::format(" FILTER (WHERE {})", clauses.builder.add_argument(filter).sql);
+  if (!filter) return clauses;
+  int64_t filter_count = 0;
+  int64_t required_filter_count = 0;
+  for (const AggregateCall& other : block_->query.aggregate_calls) {
+    filter_count += other.operands.filter ? 1 : 0;
+    required_filter_count += other.operands.filter && !ignores_null_inputs(other) ? 1 : 0;
+  }
+  if (required_filter_count > kMaximumFilterCount) context_.refuse_shape("this many aggregates with FILTER");
+  if (filter_count <= kMaximumFilterCount || !ignores_null_inputs(call)) {
+    clauses.sql = fmt::format(" FILTER (WHERE {})", clauses.builder.add_argument(filter).sql);
+    return clauses;
+  }
+  if (arguments.empty()) arguments.emplace_back();  // count(*)
+  arguments[0] = make_conditional_value(first_argument, filter);
   return clauses;
 }
 

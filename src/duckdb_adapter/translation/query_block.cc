@@ -120,7 +120,12 @@ class QueryBlockTranslator {
     // DISTINCT ON keeps the first row in the order of its input.
     const bool keeps_first_rows = !distinct_targets_.empty() && order == OrderState::kStreamed;
     const bool has_reordering_target = has_target_slot(SlotKind::kWindow) || has_target_slot(SlotKind::kSubquery);
+    if (!distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size() && order == OrderState::kUnavailable)
+      context_.refuse_shape("DISTINCT ON that depends on this row order");
     if (query_.distinct_keys) order = OrderState::kNone;
+    const bool loses_order = order == OrderState::kUnavailable || (has_set_call && correlation_.is_correlated());
+    if (loses_order && ordering_.empty() && !(limit + offset).empty() && !has_free_join_order())
+      context_.refuse_shape("LIMIT or OFFSET that depends on this row order");
     if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && has_reordering_target))
       sort_by_input_order();
     if (has_set_call && order == OrderState::kNone && !query_.distinct_keys)
@@ -164,6 +169,12 @@ class QueryBlockTranslator {
   bool has_target_slot(SlotKind kind) const {
     return std::ranges::any_of(targets_,
                                [&](const Target& target) { return context_.contains_slot(*target.expression, kind); });
+  }
+
+  // Whether the input is a join that PostgreSQL may run with either side as the outer one.
+  bool has_free_join_order() const {
+    return query_.source && std::holds_alternative<JoinSource>(query_.source->definition) &&
+           !correlation_.is_correlated() && context_.counts.correlated_queries == correlated_query_count_;
   }
 
   OrderState get_input_order() const { return correlation_.is_correlated() ? lose_order(input_.order) : input_.order; }
@@ -304,6 +315,7 @@ class QueryBlockTranslator {
   const QueryBlock& query_;
   const CorrelationCheck correlation_{context_};
   const size_t recursion_count_ = context_.recursive_reference_count;
+  const size_t correlated_query_count_ = context_.counts.correlated_queries;  // before this block
   Relation input_;
   RowNumbering aggregate_input_{context_};
   RowNumbering window_input_{context_};
