@@ -5,7 +5,9 @@ Usage: python bench/run_night.py NEW_DIRECTORY [--set SETTING]... [options of `s
 
 import argparse
 import contextlib
+import heapq
 import json
+import math
 import os
 import signal
 import subprocess
@@ -15,6 +17,8 @@ from pathlib import Path
 from typing import Any
 
 import psycopg
+from booking_driver import run_program
+from disk_probe import ProbeSample, run_disk_probe
 from local_cluster import (
     WORKER_CACHE_BYTES_PER_ROW,
     LocalCluster,
@@ -25,6 +29,7 @@ from local_cluster import (
 
 PAGE_SERVER_COUNT = 12
 SCAN_WORKER_COUNT = 40
+WORST_SECOND_COUNT = 3
 SNAPSHOT_QUERY = "SELECT (SELECT sum(booked_containers) FROM voyages), count(*), max(refresh_id) FROM shipments"
 SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "wrong_answers", "page_cache_percent"],
@@ -49,6 +54,25 @@ def print_summary(figures: dict[str, Any]) -> None:
         roles = figures[name]
         print(f"{name}: cores", *(f"{role}={usage['cores']}" for role, usage in roles.items() if usage["cores"] > 0.05))
         print(f"  page servers read {roles['page_server']['disk_read_mb_per_second']} MB/s")
+
+
+def print_worst_seconds(timeline: list[dict[str, Any]], probe_samples: list[ProbeSample]) -> None:
+    for second in heapq.nlargest(WORST_SECOND_COUNT, timeline, key=lambda second: second["p99_ms"] or math.inf):
+        durations = [duration for start_time, duration in probe_samples if 0 <= start_time - second["unix_time"] < 1]
+        print(f"second {second['second']}: p99 {second['p99_ms']} ms, tail log {second['log_ms']} ms", end=", ")
+        print(f"disk probe: {len(durations)} writes, the slowest {max(durations, default=math.inf):.1f} ms")
+
+
+def restart_in_new_sessions(cluster: LocalCluster) -> None:
+    names = [node["name"] for node in cluster.get_status()["nodes"]]
+    run_program(cluster.executable, "cluster", "down", f"--dir={cluster.directory}")
+    for name in names:
+        with open(cluster.directory / "logs" / f"{name}.log", "ab") as log:
+            command = [cluster.executable, "serve", "--cluster", cluster.directory / "cluster.toml", "--node", name]
+            subprocess.run(["setsid", "--fork", *command], stdout=log, stderr=log, check=True)
+    run_program(cluster.executable, "cluster", "up", f"--dir={cluster.directory}")
+    if names := [node["name"] for node in cluster.get_status()["nodes"] if os.getsid(node["pid"]) != node["pid"]]:
+        raise RuntimeError(f"these nodes have no session of their own: {names}")
 
 
 def wait_for_metric(cluster: LocalCluster, night: subprocess.Popen[bytes], role: str, name: str, minimum: int) -> None:
@@ -91,6 +115,7 @@ def main() -> None:
     parser.add_argument("--loaders", type=int, default=160)
     parser.add_argument("--pin-snapshot", action="store_true", help="holds one from the first transactions to the end")
     parser.add_argument("--kill-page-server", action="store_true", help="kills one when the analysts start")
+    parser.add_argument("--setsid", action="store_true", help="starts each node in a session of its own")
     arguments, night_options = parser.parse_known_args()
     directory, executable = arguments.directory, arguments.executable
     settings = [
@@ -103,7 +128,12 @@ def main() -> None:
         f"--loaders={arguments.loaders}",
         f"--scan-workers={SCAN_WORKER_COUNT}",
     ]
-    with run_local_cluster(executable, directory, shape, settings) as cluster:
+    with (
+        run_local_cluster(executable, directory, shape, settings) as cluster,
+        run_disk_probe(directory) as probe_samples,
+    ):
+        if arguments.setsid:
+            restart_in_new_sessions(cluster)
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[arguments.first_client_core :])
         night_options += [f"--cluster={directory}/cluster.toml", f"--table-rows={arguments.table_rows}"]
         night_options += [f"--report={directory}/report.html", "--json"]
@@ -116,7 +146,10 @@ def main() -> None:
                 kill_page_server(cluster, night)
             if night.wait() != 0:
                 raise RuntimeError(f"the night exited with {night.returncode}")
-    print_summary(json.loads((directory / "figures.json").read_text()))
+    (directory / "disk-probe.json").write_text(json.dumps(probe_samples))
+    figures = json.loads((directory / "figures.json").read_text())
+    print_summary(figures)
+    print_worst_seconds(figures["timeline"], probe_samples)
 
 
 if __name__ == "__main__":
