@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -49,6 +50,8 @@ def run_local_cluster(
 ) -> Iterator[LocalCluster]:
     """options and settings are those of `cluster up`. Afterwards directory keeps the node logs, but not the data."""
     directory.mkdir(parents=True)
+    # Otherwise the kernel may write earlier programs' files during the run, and commits wait behind them.
+    os.sync()
     try:
         run_program(executable, "cluster", "up", f"--dir={directory}", *options, *(f"--set={s}" for s in settings))
         yield LocalCluster(executable, directory)

@@ -16,6 +16,9 @@ remove_cluster() {
 }
 trap remove_cluster EXIT
 
+# Otherwise the kernel may write the build's files during the night, and commits wait behind them.
+sync --file-system "$directory"
+
 # The three page caches together hold about a quarter of the two copies of the table.
 "$sidedb" cluster up --dir "$directory" --loaders $(((scale + 3) / 4 + 1)) --scan-workers $(((scale + 7) / 8)) \
   --set "page_server.cache_bytes=$((table_rows * 18))"

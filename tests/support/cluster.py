@@ -19,7 +19,8 @@ DEPENDENCY_DIRECTORY = Path(os.environ.get("DEPENDENCY_DIRECTORY", REPOSITORY / 
 WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
 # Several test clusters share one machine.
 SMALL_SETTINGS = ["thread_count=2", "cache_bytes=67108864", "memory_bytes=268435456", "log_file_bytes=8388608"]
-SMALL_SETTINGS += os.environ.get("SIDEDB_TEST_SETTINGS", "").split()
+# These override the settings of a test.
+FORCED_SETTINGS = os.environ.get("SIDEDB_TEST_SETTINGS", "").split()
 PR_SET_CHILD_SUBREAPER = 36
 
 
@@ -74,7 +75,10 @@ class Cluster:
     def start(self, *options, settings=()):
         """Creates the cluster with `cluster up` options and [ROLE.]NAME=VALUE settings, or restarts it."""
         if not self.cluster_file.exists():
-            options = [*options, *(f"--set={setting}" for setting in [*SMALL_SETTINGS, *settings])]
+            settings = [*SMALL_SETTINGS, *settings, *FORCED_SETTINGS]
+            if "--scan-workers=0" in options:
+                settings = [setting for setting in settings if not setting.startswith("scan_worker.")]
+            options = [*options, *(f"--set={setting}" for setting in settings)]
         run_program(self.executable, "cluster", "up", "--dir", self.directory, *options)
         status = self.get_status()
         self.primary_url = status["primary_url"]

@@ -1,0 +1,39 @@
+# Some booking nights had stalls of hundreds of milliseconds
+
+**Found by.** A model that repeated the default night of release 0.2.0. Two of three runs had p99 ratios of 24 and 104, with
+commits of 225 and 360 ms.
+
+**Method.** `run_night.py` now times a 4 KiB synchronous write every 10 ms in a separate process. The kernel's counters of
+dirty and written pages were sampled beside it. The machine had 32 cores and one virtual disk; each night had 10 million rows.
+
+**Cause.** The kernel flushed pages that other programs had dirtied. These machines keep dirty pages for 10 minutes
+(`vm.dirty_expire_centisecs` is 60000), so the gigabytes of a build reach the disk during one of the following nights. The probe
+stalls with the commits, and bulk work is not needed:
+
+| Flushed in that second | Whose pages | Slowest probe write, ms | Transaction p99, ms | Slowest commit of the period, ms |
+| --- | --- | --- | --- | --- |
+| 185 MB | Earlier builds' and tests' | 16 | 52 | |
+| 463 MB | The same | 26 | 86 | 42 |
+| 1,230 MB, in two seconds | The same, by `sync` | 252 | 262 | 258 |
+| 2,024 MB, in an idle period | A file written for this test | 276 | 400 | 303 |
+
+The original runs left no such trace, so this cause is inferred for them. It fits a later series on a new machine, in which only the
+first two of six nights of 0.2.0, directly after the builds, had ratios above 2 (183 and 7.0).
+
+**Wrong guess.** The hypervisor's reclaiming of free memory. Its interrupts did not coincide with the stalls.
+
+**Fix.** The benchmarks and the demo flush before they start, and the manual says where large files belong. No node can
+pace another program's writes.
+
+**All nights of commit a0c4f46**, before that flush was added. None had a wrong answer or a failed transaction.
+
+| Night | p99 ratio | Commit ratio | Stolen cores, loaded | Remark |
+| --- | --- | --- | --- | --- |
+| Pipelined | 2.09 | 1.50 | 0.58 | The first two rows above |
+| Pipelined | 1.64 | 1.29 | 0.64 | |
+| `--setsid` | 4.14 | 2.43 | 0.64 | The third row above |
+| `--interactive` | 1.58 | 1.43 | 0.44 | |
+| Twice the loaders and analysts | Meaningless | 2.93 | 2.65 | 4.6 cores were stolen in the first idle period, and the second had the last row above |
+
+**Still open.** With a session for each node, transaction threads waited longer for cores outside the stall too. And `sidedb load`
+writes decoded input to `$TMPDIR` through the page cache, so it can cause such a flush itself; that is from reading.
