@@ -6,6 +6,7 @@ Each query also names its executor, so that a common shape cannot move to the sl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from psycopg import RawCursor
 from support.cluster import run_cluster, run_psql
 from support.postgres import load_query_result
 from support.sql_results import run_prepared_statement, run_simple_query
@@ -145,9 +146,12 @@ DUCKDB_QUERIES = [
 ]  # fmt: skip
 
 ROW_EXECUTOR_QUERIES = [
+    "SELECT mode() WITHIN GROUP (ORDER BY coalesce(slot::float8, 'NaN')) FROM crates",
+    "SELECT (SELECT sum(c.id ORDER BY d.id) FROM docks d) FROM crates c",
+    "SELECT (SELECT sum(coalesce(d.id * NULL, c.id)) FROM docks d) FROM crates c",
+    "SELECT id, (SELECT count(*) FROM docks WHERE id = c.dock GROUP BY c.tags) FROM crates c",
     "SELECT id, (SELECT s.id FROM (TABLE serials ORDER BY id DESC) s WHERE bucket = c.id LIMIT 1) FROM crates c",
     "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1) FROM crates",
-    "SELECT id, tag FROM crates, LATERAL (SELECT unnest(tags) OFFSET 1) t (tag)",
     "SELECT id, tag FROM (TABLE crates ORDER BY id DESC) c, unnest(tags) tag LIMIT 4",
     "SELECT DISTINCT ON (id) id, tag FROM crates, unnest(tags) tag",
     # Frames that start after their end
@@ -320,6 +324,13 @@ def test_parameter_that_duckdb_cannot_take_moves_the_statement(connections):
     for count in ("2", None, "1"):
         actual, expected = (run_prepared_statement(connection, query, [count]) for connection in connections)
         assert actual == expected
+
+
+def test_equal_parameter_values_do_not_merge_grouping_keys(connections):
+    keys = "weight / $1, weight / $2"
+    query = f"SELECT {keys}, count(*) FROM crates GROUP BY ROLLUP ({keys}) ORDER BY 1, 2, 3"
+    actual, expected = (RawCursor(each).execute(query, [100_000, 100_000]).fetchall() for each in connections)
+    assert actual == expected
 
 
 def test_row_executor_reads_the_snapshot_and_obeys_timeouts(cluster, connections):

@@ -210,8 +210,10 @@ ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const Aggrega
   const std::string_view name = call.call->function->name;
   const SqlType type{arguments[0]->type.id};
   const Fragment value = clauses.builder.add_argument(arguments[0]);
+  // DuckDB's mode counts each NaN as another value.
   if (is_json_type(type.id) || is_array_type(type.id) || type.id == kRecord || type.id == kChar ||
-      (name == "mode" && needs_grouping_key(value.type)) || (name == "percentile_cont" && type.id == kInterval)) {
+      (name == "mode" && (needs_grouping_key(value.type) || is_float_type(type.id))) ||
+      (name == "percentile_cont" && type.id == kInterval)) {
     throw_unsupported_error(fmt::format("{} of type {}", name, format_type_name(type.id)));
   }
   const std::string list = fmt::format("list_sort(list({}){}, '{}', 'NULLS LAST')", value.sql, clauses.sql,

@@ -13,6 +13,30 @@ constexpr size_t kMaximumNativeSetCount = 16;
 // The column of write_joined_sets() that tells whether a set has the key.
 std::string write_key_flag(size_t key) { return fmt::format("\"has key {}\"", key); }
 
+// Whether the expressions are equal for some values of the parameters, which start() binds as constants.
+bool may_become_equal(const Expression& left, const Expression& right) {
+  if (!left.reads_parameters && !right.reads_parameters) return are_expressions_equal(left, right);
+  if (!left.reads_slots && !right.reads_slots) return true;
+  return left.kind == right.kind && left.function == right.function &&
+         std::ranges::equal(left.arguments, right.arguments,
+                            [](const auto& first, const auto& second) { return may_become_equal(*first, *second); });
+}
+
+// DuckDB gives an aggregate to an outer query if its text names only that query's columns, those before first_slot.
+// The text may have lost a column of expression, for example beside a NULL.
+void check_aggregate_level(TranslationContext& context, const Expression& expression, std::string_view sql,
+                           size_t first_slot) {
+  bool has_outer_column = false;
+  bool has_own_column = false;
+  context.visit_slots(expression, [&](size_t slot) {
+    const SlotDefinition& definition = context.writer.get_slot(slot);
+    if (definition.kind != SlotKind::kColumn) return;
+    has_outer_column |= slot < first_slot;
+    has_own_column |= slot >= first_slot && sql.find(definition.fragment.sql) != std::string_view::npos;
+  });
+  if (has_outer_column && !has_own_column) context.refuse_shape("an aggregate of only an outer query's columns");
+}
+
 }  // namespace
 
 void Grouping::add_keys(const QueryBlock& query, const ExpressionList& values) {
@@ -35,6 +59,9 @@ void Grouping::add_keys(const QueryBlock& query, const ExpressionList& values) {
 
 size_t Grouping::add_key(ExpressionPointer expression) {
   if (const std::optional<size_t> key = find_key(*expression)) return *key;
+  const auto is_similar = [&](const Key& other) { return may_become_equal(*other.expression, *expression); };
+  if (sets_.size() > 1 && std::ranges::any_of(keys_, is_similar))
+    context_.refuse_shape("keys of grouping sets that differ only in a parameter");
   ExpressionWriter& writer = context_.writer;
   const bool is_column =
       expression->kind == ExpressionKind::kSlot && writer.get_slot(expression->index).kind == SlotKind::kColumn;
@@ -42,6 +69,8 @@ size_t Grouping::add_key(ExpressionPointer expression) {
   const Fragment value = writer.write_expression(
       is_column ? *make_slot_reference({writer.get_slot(expression->index).fragment.type.id}, expression->index)
                 : *expression);
+  // Such a key is selected with the aggregate first().
+  if (needs_grouping_key(value.type)) check_aggregate_level(context_, *expression, value.sql, first_slot_);
   // DuckDB copies a key into the filters on it.
   if (expression->volatility == Volatility::kVolatile) context_.refuse_shape("grouping by a volatile expression");
   keys_.push_back(
@@ -87,6 +116,7 @@ ExpressionPointer Grouping::substitute_slot(const ExpressionPointer& reference) 
     aggregates_.push_back(definition.kind == SlotKind::kGrouping
                               ? write_grouping_function(definition.arguments)
                               : writer.write_expression(*make_slot_reference({type.id}, slot)));
+    check_aggregate_level(context_, *reference, aggregates_.back().sql, first_slot_);
     aggregate_columns_.push_back({"", context_.add_column("aggregate", {type.id}, type)});
     substituted_slots_[slot] = aggregate_columns_.back().expression->index;
   }

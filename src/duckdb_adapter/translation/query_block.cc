@@ -123,8 +123,7 @@ class QueryBlockTranslator {
     if (!distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size() && order == OrderState::kUnavailable)
       context_.refuse_shape("DISTINCT ON that depends on this row order");
     if (query_.distinct_keys) order = OrderState::kNone;
-    const bool loses_order = order == OrderState::kUnavailable || (has_set_call && correlation_.is_correlated());
-    if (loses_order && ordering_.empty() && !(limit + offset).empty() && !has_free_join_order())
+    if (order == OrderState::kUnavailable && ordering_.empty() && !(limit + offset).empty() && !has_free_join_order())
       context_.refuse_shape("LIMIT or OFFSET that depends on this row order");
     if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && has_reordering_target))
       sort_by_input_order();
