@@ -15,8 +15,10 @@
 #include <duckdb/execution/operator/join/physical_iejoin.hpp>
 #include <duckdb/execution/radix_partitioned_hashtable.hpp>
 #include <duckdb/main/database.hpp>
+#include <duckdb/optimizer/topn_optimizer.hpp>
 #include <duckdb/parallel/pipeline_executor.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/operator/logical_limit.hpp>
 #include <duckdb/planner/subquery/flatten_dependent_join.hpp>
 #include <duckdb/planner/subquery/has_correlated_expressions.hpp>
 #include <duckdb/storage/buffer/buffer_pool.hpp>
@@ -413,4 +415,17 @@ void duckdb::Executor::CancelTasks() {
   kLibraryMethod(this);
   recursive_ctes = std::move(recursive_queries);
   kLibraryMethod(this);
+}
+
+// Each thread's heap of the first LIMIT + OFFSET rows cannot spill, so one that may not fit is replaced by a sort.
+bool duckdb::TopN::CanOptimize(LogicalOperator& op, optional_ptr<ClientContext> context) {
+  constexpr idx_t kEstimatedRowBytes = 512;
+  static const auto kLibraryFunction = sidedb::find_library_function<decltype(CanOptimize)>(
+      "_ZN6duckdb4TopN11CanOptimizeERNS_15LogicalOperatorENS_12optional_ptrINS_13ClientContextELb1EEE");
+  if (!kLibraryFunction(op, context)) return false;
+  const auto& limit = op.Cast<LogicalLimit>();
+  const idx_t offset =
+      limit.offset_val.Type() == LimitNodeType::CONSTANT_VALUE ? limit.offset_val.GetConstantValue() : 0;
+  return !context ||
+         limit.limit_val.GetConstantValue() + offset <= sidedb::get_memory_per_thread(*context) / kEstimatedRowBytes;
 }

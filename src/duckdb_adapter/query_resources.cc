@@ -170,6 +170,13 @@ class BlockLedger {
     return entry == bytes_by_owner_.end() ? 0 : entry->second;
   }
 
+  // Whether another running query holds more than twice as much as owner, which is null outside a task.
+  bool has_much_larger_query(const UsagePointer& owner) {
+    const uint64_t owned_bytes = get_owned_bytes(owner);
+    const std::scoped_lock lock(mutex_);
+    return find_largest_query().second > 2 * owned_bytes;
+  }
+
   // What the total limit leaves for the blocks of running queries.
   uint64_t compute_available_bytes() const {
     return get_total_limit() - std::min(get_total_limit(), get_session_bytes() + other_bytes);
@@ -337,7 +344,10 @@ struct LedgerBufferPool final : duckdb::BufferPool {
   // It reuses no evicted buffer, which the ledger would still attribute to its previous query.
   EvictionResult EvictBlocks(duckdb::MemoryTag tag, duckdb::idx_t size_bytes, duckdb::idx_t limit_bytes,
                              duckdb::unique_ptr<duckdb::FileBuffer>* /*reusable_buffer*/) override {
-    return evict_to_limit(tag, size_bytes, limit_bytes + ledger->transferred_bytes);
+    limit_bytes += ledger->transferred_bytes;
+    EvictionResult result = evict_to_limit(tag, size_bytes, limit_bytes);
+    if (result.success || !ledger->has_much_larger_query(get_current_usage())) return result;
+    return evict_to_limit(tag, size_bytes, limit_bytes + kOverdraftBytes);
   }
 
   EvictionResult evict_to_limit(duckdb::MemoryTag tag, duckdb::idx_t size_bytes, duckdb::idx_t limit_bytes) {

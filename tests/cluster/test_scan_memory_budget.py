@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -72,3 +73,15 @@ def test_query_with_many_small_vectors_fails(cluster):
     lengths = ", ".join(f"max(length(upper(reverse(lpad(n::text, 200, '{index}')))))" for index in range(1000))
     with cluster.connect_scan() as scan, pytest.raises(errors.OutOfMemory, match="rows in progress"):
         scan.execute(f"SELECT {lengths} FROM generate_series(1, 20000) n")
+
+
+def test_aggregate_that_cannot_spill_fails_alone(create_cluster):
+    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={128 << 20}"])
+    large_query = "SELECT cardinality(array_agg(md5(n::text))) FROM generate_series(1, 10000000) n"
+    small_query = "SELECT count(DISTINCT md5(n::text)) FROM generate_series(1, 5000) n GROUP BY n % 2"
+    with cluster.connect_scan() as holder, cluster.connect_scan() as scan, ThreadPoolExecutor(1) as pool:
+        for _ in range(3):
+            result = pool.submit(holder.execute, large_query)
+            while not result.done():
+                assert scan.execute(small_query).fetchall() == [(2500,)] * 2
+            assert isinstance(result.exception(), errors.OutOfMemory)

@@ -1,6 +1,7 @@
 """Groupings are right when only some of their inputs spill."""
 
 import pytest
+from psycopg import errors
 
 LARGE_INPUT = "SELECT i FROM generate_series(1, 4000000) i"
 SMALL_INPUT = "SELECT i FROM generate_series(1, 20000) i"
@@ -39,3 +40,17 @@ def test_several_large_distinct_aggregates_spill(create_cluster, thread_count):
         sets = ", ".join(f"'a key of set {index}: ' || i" for index in range(6))
         groups = f"SELECT count(*) AS n FROM ({rows}) u GROUP BY GROUPING SETS ({sets})"
         assert scan.execute(f"SELECT count(*), min(n), max(n) FROM ({groups}) g").fetchone() == (1_800_000, 2, 2)
+
+
+def test_sort_with_a_large_offset_spills(create_cluster):
+    settings = ["scan_worker.thread_count=2", f"scan_worker.memory_bytes={128 << 20}"]
+    query = "SELECT i, lpad(i::text, 200) FROM generate_series(1, 1000000) i ORDER BY i DESC LIMIT 2 OFFSET 999990"
+    with create_cluster("--scan-workers=1", settings=settings).connect_scan() as scan:
+        assert [row[0] for row in scan.execute(query)] == [10, 9]
+
+
+@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="DuckDB cannot evict the states of list()")
+def test_grouped_string_agg_spills(create_cluster):
+    groups = "SELECT string_agg(lpad(i::text, 200), '' ORDER BY i) AS s FROM generate_series(1, 1000000) i"
+    with create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={128 << 20}"]).connect_scan() as scan:
+        assert scan.execute(f"SELECT max(length(s)) FROM ({groups} GROUP BY i % 100000) g").fetchone() == (2000,)
