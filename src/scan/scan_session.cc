@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <ranges>
 #include <set>
 
 #include "catalog/access_change.h"
@@ -166,6 +167,25 @@ struct ScanPortal : PortalState {
   TextOptions sent_text_options;
 };
 
+bool has_schema(const Catalog& catalog, const std::string& name) {
+  return name == kCatalogSchemaName || name == kInformationSchemaName || catalog.find_schema(name) != nullptr;
+}
+
+// A portal between its Bind and its first execution, if other requests come in between.
+struct UnstartedPortal : PortalState {
+  explicit UnstartedPortal(SearchPath bind_search_path) : search_path(std::move(bind_search_path)) {}
+
+  // kFeatureNotSupported if names may resolve differently under current_path.
+  Status check_search_path(const SearchPath& current_path, const Catalog& catalog) const {
+    const auto existing_schemas =
+        std::views::filter([&](const std::string& name) { return has_schema(catalog, name); });
+    if (std::ranges::equal(search_path | existing_schemas, current_path | existing_schemas)) return Ok{};
+    return make_unsupported_error("a change of search_path between Bind and Execute on the scan endpoint");
+  }
+
+  const SearchPath search_path;
+};
+
 using PendingRows = Future<Result<EncodedRows>>;
 using PlanPointer = std::shared_ptr<const Plan>;
 
@@ -231,8 +251,14 @@ class ScanSession final : public BaseSession {
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock(*node.lock_stmt);
     if (auto* result = dynamic_cast<PendingResult*>(portal.state.get())) return result->write_rows(writer);
     if (dynamic_cast<RowExecutorPortal*>(portal.state.get()) != nullptr) return run_row_executor(portal, writer);
-    if (portal.state) return resume_cursor(portal, writer);
+    if (dynamic_cast<ScanPortal*>(portal.state.get()) != nullptr) return resume_cursor(portal, writer);
     return choose_and_run_executor(portal, writer);
+  }
+
+  Task<Status> start_portal(Portal& portal) override {
+    if (!portal.statement->is_empty && get_node_type(portal) == PG_QUERY__NODE__NODE_SELECT_STMT)
+      portal.state = std::make_unique<UnstartedPortal>(get_connection().get_settings().get_search_path());
+    co_return Ok{};
   }
 
   // DuckDB's refusal may depend on parameters, on the rows, or on a view that was replaced after the statement was
@@ -241,6 +267,9 @@ class ScanSession final : public BaseSession {
   Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer) {
     auto& statement = static_cast<ScanStatement&>(*portal.statement);
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+    if (const auto* unstarted = static_cast<const UnstartedPortal*>(portal.state.get()))
+      SIDEDB_CO_TRY(
+          unstarted->check_search_path(get_connection().get_settings().get_search_path(), snapshot->get_catalog()));
     if (statement.plan) {
       portal.state = create_row_executor({portal.statement, std::move(portal.parameters)}, snapshot);
       co_return co_await run_row_executor(portal, writer);
@@ -251,7 +280,7 @@ class ScanSession final : public BaseSession {
     scan.snapshot = snapshot;
     scan.is_cursor = row_limit != kNoRowLimit;
     Result<ExecutionResult> result = co_await start_and_execute_query(portal, writer);
-    if (result ? result->is_suspended : scan.is_cursor && scan.has_sent_rows) {
+    if (scan.is_cursor && scan.query && (result || scan.has_sent_rows)) {
       co_await create_fallback(portal);
       if (!result) co_return co_await recover_cursor(portal, writer, row_limit, result.get_error());
     }
@@ -298,7 +327,10 @@ class ScanSession final : public BaseSession {
   // DuckDB has raised error during an execution with row_limit, possibly for a row that is not needed yet.
   Task<Result<ExecutionResult>> recover_cursor(Portal& portal, ResultWriter& writer, uint64_t row_limit, Error error) {
     const bool may_be_unfetched = row_limit < kMinimumUnboundedRowLimit && is_data_exception(error.code);
-    if (!may_be_unfetched && !may_be_guarded(error, static_cast<ScanStatement&>(*portal.statement))) co_return error;
+    // A query that starts again after a NaN may be refused at its first fetch.
+    const bool is_refused = error.code == ErrorCode::kFeatureNotSupported;
+    if (!may_be_unfetched && !is_refused && !may_be_guarded(error, static_cast<ScanStatement&>(*portal.statement)))
+      co_return error;
     const uint64_t written_row_count = static_cast<ScanPortal&>(*portal.state).execution_row_count;
     SIDEDB_CO_ASSIGN(ExecutionResult result, co_await continue_on_row_executor(portal, writer, std::move(error)));
     *result.row_count += written_row_count;
@@ -545,10 +577,8 @@ class ScanSession final : public BaseSession {
   std::map<std::string_view, Value> list_session_functions(const TableSource& snapshot) {
     SessionContext& connection = get_connection();
     const SearchPath& path = connection.get_settings().get_search_path();
-    const auto schema = std::ranges::find_if(path, [&](const std::string& name) {
-      return name == kCatalogSchemaName || name == kInformationSchemaName ||
-             snapshot.get_catalog().find_schema(name) != nullptr;
-    });
+    const auto schema =
+        std::ranges::find_if(path, [&](const std::string& name) { return has_schema(snapshot.get_catalog(), name); });
     const Value transaction_time = Value::make_integer(get_transaction().start_timestamp);
     const std::string server_version = connection.get_settings().get_setting("server_version")->value;
     return {

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster, wait_until
+from support.protocol import build_execute_message, build_portal_messages, exchange_messages, list_integers
 from support.sanitizers import requires_own_allocator
 from support.sql_results import run_simple_query
 
@@ -137,6 +138,20 @@ def test_unordered_cursor_fails_only_after_a_change_of_its_own_settings(scan):
     assert scan.execute("FETCH 1 report").fetchone() == ("first",)
     with pytest.raises(errors.FeatureNotSupported, match='"app.tenant" has changed'):
         scan.execute("SET app.tenant = 'second'; FETCH 1 report")
+
+
+def test_portal_does_not_resolve_its_names_under_a_later_search_path(cluster):
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE SCHEMA archive; CREATE TABLE archive.events AS SELECT -1 AS id")
+    with contextlib.closing(cluster.connect_scan(sslmode="disable")) as scan:
+        scan.execute("BEGIN")
+        for portal in ("first", "second"):
+            exchange_messages(scan, *build_portal_messages(portal, "SELECT min(id) FROM events"))
+        scan.execute("SET search_path = missing_schema, public")
+        assert list_integers(exchange_messages(scan, build_execute_message("first"))) == [1]
+        scan.execute("SET search_path = archive")
+        ((_, error_fields),) = exchange_messages(scan, build_execute_message("second"))
+        assert b"C0A000" in error_fields
 
 
 def test_held_cursor_with_a_computed_setting_name_streams(scan):
