@@ -7,19 +7,10 @@
 
 **Cause.** The suspended query referred to the session's settings.
 
-**Fix.** The cursor copies the roles and the settings that it reads at its `DECLARE`.
+**Fix.** The cursor copies all settings and roles when its transaction commits, which is when PostgreSQL computes its remaining
+rows. A first version copied only the settings that the query named, at `DECLARE`, and computed other cursors whole.
 
-**Cost.** If the query or one of its views calls `set_config()`, or `current_setting()` with anything but the literal name
-of a user's parameter, the cursor is computed whole at its `DECLARE`, as on the primary.
-
-**Compared with PostgreSQL 17**, with changes of the role, time zone, `extra_float_digits` and a user's parameter between
-fetches. The table names the statement whose settings apply. The differences remain.
-
-| | PostgreSQL | Primary and row executor | DuckDB |
-| --- | --- | --- | --- |
-| Portal, cursor | Each fetch | Each fetch | First Execute, `DECLARE` |
-| `SCROLL` | Each fetch | `DECLARE` | `DECLARE` |
-| `WITH HOLD` | Each fetch, then `COMMIT` | `DECLARE` | `DECLARE` |
+**Cost.** If the query or one of its views calls `set_config()`, its remaining rows are buffered at the commit.
 
 **Test.** `test_held_cursor_keeps_the_settings_of_its_transaction` and the three tests after it in
 `tests/cluster/test_scan_cursors.py`.

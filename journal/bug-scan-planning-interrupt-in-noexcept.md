@@ -1,18 +1,20 @@
-# Interrupting planning inside a noexcept function: not reproduced
+# Interrupting planning could end the scan worker
 
-**Suspected by** the model that wrote [the planning guard](scan-resources.md). The guard throws from `operator new`, which
-would end the worker if the caller were a destructor or another `noexcept` function. About 8,800 timeouts had not shown it.
+**Suspected by** the model that wrote [the planning guard](scan-resources.md), which threw from `operator new`. About 8,800
+timeouts, and throws at about 6,300 distinct stacks of valid queries, had not shown it.
 
-**Tried.** A preloaded library replaced the guard's allocation hook in a release build. It distinguished allocations by
-their innermost 8 stack frames.
+**Cause.** When planning fails, DuckDB rolls back its transaction. `DuckTransactionManager::RemoveTransaction` is `noexcept` and
+allocates. If the guard's check fell on that allocation while a cancel request was pending, the process terminated. The earlier
+experiments had only queries that plan without an error. A unit test that shifts the check by one step at a time reproduced it;
+it was not seen in a running worker.
 
-| Experiment | Queries | Result |
-| --- | --- | --- |
-| Fork at each new stack, and throw in the child | Five, with joins, groupings, subqueries and recursion | About 6,300 stacks; no child terminated or crashed before the exception was handled |
-| Search the innermost 13 frames of each new stack for an exported destructor, or a call that the exception table omits | Those of `test_scan_shapes.py`, and those five | About 34,000 stacks, counted per process; none had such a frame |
+**Fix.** `operator new` no longer throws for the guard. The checks are in the binder, the translator, and 22 functions of DuckDB that
+parse, copy, create or visit plan nodes. The library's disassembly shows no direct call path to them from a destructor.
 
-The second experiment did report a `noexcept` caller in a control program.
+**Failed attempt.** The first list lacked the copying of parse trees. 30 nested `WITH` clauses then took the worker's memory
+without a bound. With the final list, each of 24 oversized query shapes ended within 0.5 s of CPU time after a cancel request, or by
+itself.
 
-**Not changed.** No small change removes the risk: the unwinder cannot be asked whether a throw would terminate, and throwing
-only from chosen functions would leave other passes unbounded. Paths that these queries did not reach, and frames further
-out, are unchecked. There is no test, because nothing failed.
+**Cost.** A new release of DuckDB needs the list checked again.
+
+**Test.** `tests/unit/scan/planning_guard_test.cc`; `test_planning_ends_at_its_memory_limit` covers the failed attempt.

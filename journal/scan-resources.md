@@ -21,13 +21,13 @@ Stacks of the hanging queries were in different passes each time, mostly below `
 | Abandon the thread | It keeps a core and its memory for good. Reasoned only |
 | Replace the hot functions with ones that check | Covers only the passes found so far. Reasoned only |
 | A process for each query | Kills anything, but loses the shared caches and adds a start to each query. Reasoned only |
-| Throw from `operator new` (chosen) | Nearly every pass allocates. It costs one thread-local test per allocation |
+| Throw from `operator new` (chosen first) | Nearly every pass allocates. It costs one thread-local test per allocation |
 
 Wrong guess: that every pass allocates. The 40 nested subqueries still hung, in a double visit of each aggregate's input
 that has no filter to copy. That one method is wrapped as well.
 
-The hook acts at every 10,000th allocation, and never while an exception unwinds the stack. The risk is an allocation inside a `noexcept` function, which would end the worker; none was seen.
-Sanitizer builds have their own `operator new`, so only that method is interruptible there.
+The hook could [end the worker](bug-scan-planning-interrupt-in-noexcept.md) inside a `noexcept` function. Checks in the functions
+that all passes share have replaced it.
 
 ## Memory and spill
 

@@ -137,7 +137,7 @@ class Comparison:
         self.has_uncommitted_writes |= is_write and not outcomes["primary"].sqlstate
         self.has_uncommitted_writes &= is_in_transaction(self.primary)
         is_aborted = self.reference.pgconn.transaction_status == pq.TransactionStatus.INERROR
-        if is_query and not self.has_uncommitted_writes and not is_aborted:
+        if is_query and not statement.needs_the_primary() and not self.has_uncommitted_writes and not is_aborted:
             with disconnect_after(self.scan, RESPONSE_TIMEOUT):
                 self.copy_settings_to_scan()
                 outcomes["scan"] = run_statement(self.scan, statement.text)

@@ -36,6 +36,12 @@ class Statement:
         words = self.list_words()
         return bool(words) and words[0] in QUERY_KEYWORDS and WRITE_KEYWORDS.isdisjoint(words)
 
+    def needs_the_primary(self):
+        """Whether a query locks rows, reads its session's sequence values, or is followed by other statements."""
+        pattern = r"\b(currval|lastval|for (key )?share)\b"
+        has_later_statement = find_outer_keyword(self.text.rstrip("; \t\n"), {";"}) is not None
+        return has_later_statement or re.search(pattern, " ".join(self.list_words())) is not None
+
     def is_transaction_control(self):
         """Whether the statement behaves differently after a savepoint."""
         pattern = r"(begin|start|commit|end|rollback|abort|savepoint|release|(prepare|set|set \w+) transaction\w*)\b"
