@@ -11,10 +11,13 @@ the loss of the other replica, or a restart if both had lost the files, its shar
 at the publish. A confirmation checks that the files exist, and fetches the missing and damaged ones; if no server has them,
 loaders build them again. The driver repeats it before an attempt to publish if the last one is over a second old.
 
+**Failed attempt.** That confirmation skips servers that are down. It first took any timeout for that, but a model tester of the fix showed that a live
+server also times out while it fetches from a paused peer. Only a server that misses a status request is skipped now.
+
 **Rejected.** Discarding a damaged file at once: if both replicas did so just before a publish, they could not repair each other.
 
-**Costs and limits.** Beside a paused page server, each repeated attempt starts 10 s later. Damage during the last attempt, or that no
+**Costs and limits.** Beside a paused page server, each repeated attempt starts 2 s later. Damage during the last attempt, or that no
 scrubber has reached, is found as that of a published file is.
 
-**Tests.** `ReplicaWithADamagedFileOfASealedLoadIsNoCompleteCopy`, and the two `while_the_publish_waits` tests in
+**Tests.** `ReplicaWithADamagedFileOfASealedLoadIsNoCompleteCopy`, and the `while_the_publish_waits` tests in
 `tests/faults/test_load_failures.py`.

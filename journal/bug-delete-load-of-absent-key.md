@@ -11,6 +11,9 @@ it does not after the same `DELETE` in SQL.
 rule. The models of the simulation and of the page server tests had the old rule, and now have the documented one.
 Segments of earlier releases keep the old rule, so that replicas agree if only one of them replays the publish after an upgrade.
 
+**Failed attempt.** The first version deferred `keep-newer` deletions too. A model tester of the fix showed that an earlier extract, if
+published last, then revived the key. Those keep all their tombstones.
+
 **Cost.** Scans are slower until the run is rewritten, and `delete` loads share the limit of 12 deferred runs.
 
-**Test.** `test_delete_of_a_key_without_a_row_does_not_hide_it_from_keep_newer`.
+**Test.** `test_delete_of_a_key_without_a_row_does_not_hide_it_from_keep_newer`, and the next one in its file.

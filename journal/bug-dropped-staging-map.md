@@ -12,7 +12,10 @@ index scans did not ask the other servers once the former holders were gone.
 **Fix.** A server compares the id with the last one of its range. A server without the replica never ends the search, and
 all requests of scans extend it after a server's failure.
 
+**Status.** That tester also saw a clean `status` for a second after a restart, although a pinned dropped shard had one copy. Leases are not stored,
+so a restarted server now reports its dropped replicas as pinned for `read_lease_ms`. They may be copied needlessly in that time.
+
 **Cost.** While a page server is down, a read of a dropped table at an expired snapshot can take 30 s to fail.
 
 **Tests.** `test_snapshot_of_a_table_that_loaders_rewrote_survives_a_move_and_a_drop`,
-`FormerHolderThatMissedALeaseDoesNotFailTheScanOfADroppedTable`.
+`FormerHolderThatMissedALeaseDoesNotFailTheScanOfADroppedTable`, `DroppedReplicaCountsAsPinnedWhileLeasesAreUnknown`.

@@ -15,4 +15,17 @@ smaller `memory_bytes`. It finds such rows by the sizes of their pages and in it
 
 **Costs and limits.** A server checks one `update` load at a time. A transaction may still grow the row between the check and the publish.
 
+**Memory, still open.** A transaction may write a row of up to 448 MiB. Each column's symbol encoder kept three times its largest value,
+column copies buffered values that they never store, and a log batch outlived its flush. Without these, the peaks of a page
+server with a budget of 128 MiB are, for a row of 180 MiB and in one run each:
+
+| Work | Before | Now |
+| --- | --- | --- |
+| Applying, flushing and merging one repeated character, with one log node | 1,245 MiB | 558 MiB |
+| The same for random text, with three log nodes | 1,638 MiB | 1,051 MiB |
+| A read by the primary | 834-884 MiB | 819-890 MiB |
+
+The rest are whole copies in messages, memtables and row blocks. Removing those needs a format that stores and sends a row in parts.
+A limit on the rows of transactions would refuse what the releases accept.
+
 **Tests.** `tests/cluster/test_large_rows.py`, `test_an_update_load_that_makes_a_stored_row_too_large_is_refused`.

@@ -32,6 +32,10 @@ class HistoryRetention {
   // Versions that only positions before it see may be collected now. At most get_horizon().
   Lsn get_collection_horizon() const { return std::min(horizon_, get_oldest_lease_lsn()); }
   bool has_lease_before(Lsn lsn) const { return get_oldest_lease_lsn() < lsn; }
+  // Also true until the holders of leases have had the time to renew them after a restart.
+  bool may_have_lease_before(Lsn lsn, TimePoint now) const {
+    return now < collection_start_time_ || has_lease_before(lsn);
+  }
   // positions without those that a lease names.
   LsnSet remove_leased_positions(LsnSet positions) const;
   // The positions above the horizon that a new lease cannot keep. A position never leaves them before the horizon

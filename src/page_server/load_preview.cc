@@ -127,8 +127,10 @@ std::vector<SortedRun> list_published_runs(const OpenLoad& load, MapId map, Sort
     runs.push_back({{}, make_replacement_stamp(publish_lsn), RunKind::kDeleteAll});
   }
   staged.load_stamp = load.get_stamp(map, publish_lsn);
+  // Under keep-newer, a tombstone also overrides the row of an earlier extract that is published later.
   // Releases before segment format 3 attached all tombstones of a delete load, and another replica may have done so.
-  const bool defers_deletions = load.begin.mode == LoadMode::kDelete && !staged.segments.empty() &&
+  const bool defers_deletions = load.begin.mode == LoadMode::kDelete &&
+                                load.begin.policy != ConflictPolicy::kKeepNewer && !staged.segments.empty() &&
                                 staged.segments.front()->get_format_version() >= 3;
   if ((load.begin.mode == LoadMode::kUpdate || defers_deletions) && std::ranges::count(load.begin.tables, map) > 0) {
     staged.kind = RunKind::kColumnUpdates;

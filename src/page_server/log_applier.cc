@@ -24,7 +24,9 @@ Task<> LogApplier::follow_log() {
   for (;;) {
     Result<LogBatch> batch = co_await log_reader_->read_batch(store_.get_applied_lsn());
     if (batch) {
-      co_await flusher_.wait_for_memory(apply_batch(*batch));
+      const uint64_t mutation_bytes = apply_batch(*batch);
+      batch->records.clear();  // the flush of a large record needs their memory
+      co_await flusher_.wait_for_memory(mutation_bytes);
       co_await yield_to_loop();
       continue;
     }

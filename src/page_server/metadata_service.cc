@@ -69,7 +69,8 @@ std::vector<DroppedReplica> MetadataService::describe_dropped_replicas() const {
   for (const ReplicaPointer& replica : view->replicas) {
     if (!replica->drop_lsn) continue;
     replicas.push_back({replica->map, replica->shard, replica->contents.range, replica->is_index, replica->drop_lsn,
-                        replica->dropped_replica_count, store_.get_retention().has_lease_before(replica->drop_lsn),
+                        replica->dropped_replica_count,
+                        store_.get_retention().may_have_lease_before(replica->drop_lsn, get_monotonic_time()),
                         is_complete_copy(*view->catalog, *replica)});
   }
   return replicas;

@@ -192,6 +192,7 @@ void PageEncoder::prepare_columns() {
 
 void PageEncoder::encode_page(size_t begin, size_t end, uint64_t page) {
   chunk_bytes_.clear();
+  chunk_bytes_.reserve(get_raw_bytes(end) - get_raw_bytes(begin) + kArenaBlockBytes);  // growth would copy a large row
   chunks_.clear();
   const auto end_chunk = [&](ColumnId column, size_t offset) {
     append_chunk_checksum(chunk_bytes_, offset, page, column);

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from support.cluster import wait_until
 from support.loading import get_load_state, lock_row, run_failing_load, run_load, start_load, wait_for_load, write_csv
+from support.sanitizers import IS_SANITIZED
 
 MEMORY_BYTES = 64 << 20
 VALUE = "x" * (15 << 20)
@@ -54,10 +55,29 @@ def test_an_update_load_cannot_grow_an_unflushed_row_without_a_limit(create_clus
     assert "would grow a row" in run_failing_load(*list_arguments(cluster, "c6", "c7", "c8"))
 
 
+def flush_row_of_180_mib(cluster):
+    with cluster.connect_primary() as connection:
+        connection.execute(f"UPDATE wide SET {', '.join(f'c{n} = repeat(id::text, {len(VALUE)})' for n in range(12))}")
+    wait_until(lambda: cluster.get_node("page-1")["metrics"].get("stored_bytes", 0) > 1 << 20, "it is flushed")
+
+
+def read_peak_resident_bytes(cluster):
+    status = Path(f"/proc/{cluster.get_node('page-1')['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10
+
+
+def test_a_flush_keeps_no_buffer_for_each_large_value(small_cluster):
+    flush_row_of_180_mib(small_cluster)
+    assert IS_SANITIZED or read_peak_resident_bytes(small_cluster) < 5 * (180 << 20)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a page server holds several copies of a row at once")
 def test_a_row_of_180_mib_stays_within_the_memory_budget(small_cluster):
+    limit_bytes = 2 * MEMORY_BYTES + (400 << 20)
+    flush_row_of_180_mib(small_cluster)
+    assert read_peak_resident_bytes(small_cluster) < limit_bytes
+    small_cluster.stop()
+    small_cluster.start()
     with small_cluster.connect_primary() as connection:
-        connection.execute(f"UPDATE wide SET {', '.join(f'c{n} = repeat(id::text, {len(VALUE)})' for n in range(12))}")
-    wait_until(lambda: small_cluster.get_node("page-1")["metrics"].get("stored_bytes", 0) > 1 << 20, "it is flushed")
-    status = Path(f"/proc/{small_cluster.get_node('page-1')['pid']}/status").read_text()
-    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10 < 2 * MEMORY_BYTES + (400 << 20)
+        connection.execute("SELECT length(c0) FROM wide WHERE id = 1")
+    assert read_peak_resident_bytes(small_cluster) < limit_bytes

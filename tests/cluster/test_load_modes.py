@@ -149,6 +149,18 @@ def test_delete_of_a_key_without_a_row_does_not_hide_it_from_keep_newer(cluster,
             assert rows == [(n,) for n in ids if n != deleted_id]
 
 
+def test_a_later_extract_deletes_the_row_of_an_earlier_one_that_is_published_last(cluster, primary, table, tmp_path):
+    options = []
+    for _ in range(2):
+        primary.execute(f"UPDATE {table} SET counter = counter + 1 WHERE id IN (0, 5000)")
+        (lsn,) = primary.execute("SELECT sidedb_current_lsn()").fetchone()
+        options.append(["--table", table, "--on-conflict=keep-newer", f"--since={lsn}"])
+    path = write_csv(tmp_path / "a.csv", generate_items([5000, 5001], 1))
+    run_load(cluster, *options[1], "--mode=delete", path)
+    run_load(cluster, *options[0], path)
+    assert primary.execute(f"SELECT id FROM {table} WHERE id IN (5000, 5001)").fetchall() == []
+
+
 def test_an_update_that_could_break_the_schema_is_refused(cluster, primary, table, tmp_path):
     def update_columns(*headers):
         paths = [write_csv(tmp_path / f"{name}.csv", [(1, None)], ["id", name]) for name in headers]

@@ -1,5 +1,6 @@
 """Failures between the seal of a load and the collection of its files."""
 
+import os
 import random
 import shutil
 
@@ -167,6 +168,18 @@ def test_uploads_that_all_replicas_lose_while_the_publish_waits_are_built_again(
     cluster.stop()
     cluster.start()
     assert_rows(cluster, NEW_ROWS)
+
+
+def test_uploads_that_are_lost_beside_a_paused_replica_while_the_publish_waits_delay_it(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["publish_timeout_ms=1000"])
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, _):
+        os.set_blocking(load.stderr.fileno(), False)
+        wait_until(lambda: "blocked" in load.stderr.readline(), "the publish is blocked")
+        with pause_node(cluster, "page-2"):
+            for path in list_new_segments(cluster, old_files, "page-1"):
+                path.unlink()
+            wait_until(lambda: "page-1 does not hold" in load.stderr.readline(), "the load waits for its files")
 
 
 def test_sequence_values_of_a_load_are_not_repeated_after_a_restart(create_cluster):

@@ -7,12 +7,14 @@
 #include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/driver/constraint_stage.h"
 #include "protocol/constraint_messages.h"
+#include "runtime/node.h"
 #include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
 
 constexpr Duration kPrepareTimeout = 10s;
+constexpr Duration kStatusTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
 // The replicas confirm their files again before a publish that comes this long after the last confirmation.
 constexpr Duration kConfirmationLifetime = 1s;
@@ -159,12 +161,11 @@ class PublishStage {
     }
     std::vector<Task<Status>> preparations;
     preparations.reserve(replicas.size());
-    for (const NodeName& server : replicas) preparations.push_back(prepare_server(clients_, server, request));
+    for (const NodeName& server : replicas)
+      preparations.push_back(prepare_server(clients_, server, request, ignores_unreachable_servers));
 
     Status result = Ok{};
     for (const Status& status : co_await wait_for_all(std::move(preparations))) {
-      const bool is_unreachable = status.has_error(ErrorCode::kUnavailable) || status.has_error(ErrorCode::kTimeout);
-      if (is_unreachable && ignores_unreachable_servers) continue;
       if (status.has_error(ErrorCode::kUndefinedFile)) {
         uint32_t task = 0;
         if (absl::SimpleAtoi(status.get_error().detail, &task)) build_stage_.discard_objects(task);
@@ -180,8 +181,14 @@ class PublishStage {
   }
 
   static Task<Status> prepare_server(ClusterClients& clients, NodeName server,
-                                     std::shared_ptr<const PrepareLoad> request) {
+                                     std::shared_ptr<const PrepareLoad> request, bool may_be_unreachable = false) {
     SIDEDB_CO_ASSIGN(const NodeConfig* node, clients.get_cluster().get_node(server));
+    // A timeout of the request itself may also mean that the server cannot fetch a lost file.
+    if (may_be_unreachable) {
+      RpcChannel channel(node->get_rpc_address());
+      const Result<NodeStatus> node_status = co_await channel.call(GetNodeStatus{}, kStatusTimeout);
+      if (!node_status) co_return Ok{};
+    }
     const Status status = co_await clients.get_bulk_channel(*node).call(*request, kPrepareTimeout);
     if (status) co_return status;
     Error error = status.get_error();

@@ -12,7 +12,8 @@ void apply_loaded_row(const AppliedPublish& publish, RowPointer loaded_row, Visi
     if (version.row) version = {RowPointer(update_row_columns(*version.row, *loaded_row)), publish.stamp};
   } else if (publish.mode == LoadMode::kReplaceTable && !loaded_row) {
     if (version.row) version = {nullptr, make_replacement_stamp(publish.stamp.visibility)};
-  } else if (loaded_row || version.row) {
+  } else if (loaded_row || version.row || publish.stamp.precedence < publish.stamp.visibility) {
+    // Only under keep-newer does a delete load leave a tombstone for a key without a row.
     version = {std::move(loaded_row), publish.stamp};
   }
 }

@@ -96,7 +96,9 @@ class HistoryChecker {
     std::set<size_t> tables;
     for (const auto& [key, value] : load.rows) {
       tables.insert(key.table);
-      if ((load.mode == LoadMode::kUpdate || load.mode == LoadMode::kDelete) && !get_value(key, lsn)) continue;
+      const bool ignores_absent_keys = load.mode == LoadMode::kUpdate ||
+                                       (load.mode == LoadMode::kDelete && load.policy != ConflictPolicy::kKeepNewer);
+      if (ignores_absent_keys && !get_value(key, lsn)) continue;
       writes[key] = load.mode == LoadMode::kDelete ? std::nullopt : value;
     }
     for (const auto& [key, history] : keys_) {

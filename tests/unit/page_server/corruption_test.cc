@@ -253,6 +253,18 @@ TEST_F(PageServerCorruptionTest, LeasedCatalogIsCopiedAfterTheLogWasTruncated) {
   EXPECT_FALSE(call(kServerA, GetCatalogAt{drop_lsn})->catalog.value()->find_table(kTable));
 }
 
+TEST_F(PageServerCorruptionTest, DroppedReplicaCountsAsPinnedWhileLeasesAreUnknown) {
+  fill_table_and_truncate_log();
+  const Lsn pinned_lsn = log.get_end_lsn();
+  const Lsn drop_lsn = append_change(DropTable{kTable});
+  ASSERT_TRUE(wait_until([&] {
+    return call(kServerA, RenewReadLease{1, pinned_lsn}) && get_metric(kServerA, "flushed_lsn") >= drop_lsn.value;
+  }));
+  restart_server(kServerA);
+  ASSERT_TRUE(wait_until([&] { return call(kServerA, ListDroppedReplicas{drop_lsn}).is_ok(); }));
+  EXPECT_TRUE(call(kServerA, ListDroppedReplicas{drop_lsn})->at(0).is_pinned);
+}
+
 class PageServerScrubTest : public PageServerCorruptionTest {
  protected:
   PageServerScrubTest() : PageServerCorruptionTest(make_settings()) {}

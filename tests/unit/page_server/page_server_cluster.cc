@@ -191,7 +191,8 @@ Lsn PageServerCluster::publish_load(const TestLoad& load) {
     std::vector<RowVersion>& versions = model_[map][key];
     RowVersion version{VersionKind::kRow, open_load.get_stamp(map, publish_lsn), row};
     if (map == kTable && mode == LoadMode::kDelete) {
-      if (get_expected_version(map, key, seal_lsn).kind != VersionKind::kRow) continue;
+      const bool has_row = get_expected_version(map, key, seal_lsn).kind == VersionKind::kRow;
+      if (!has_row && open_load.begin.policy != ConflictPolicy::kKeepNewer) continue;
       version.kind = VersionKind::kTombstone;
     }
     if (map == kTable && mode == LoadMode::kUpdate) {
