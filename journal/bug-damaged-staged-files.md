@@ -12,7 +12,8 @@ at the publish. A confirmation checks that the files exist, and fetches the miss
 loaders build them again. The driver repeats it before an attempt to publish if the last one is over a second old.
 
 **Failed attempt.** That confirmation skips servers that are down. It first took any timeout for that, but a model tester of the fix showed that a live
-server also times out while it fetches from a paused peer. Only a server that misses a status request is skipped now.
+server also times out while it fetches from a paused peer. Only a server that misses a status request is skipped now. It also wrote
+the manifest again, so a full or read-only disk failed a finished load; an intact manifest is now left as it is.
 
 **Rejected.** Discarding a damaged file at once: if both replicas did so just before a publish, they could not repair each other.
 

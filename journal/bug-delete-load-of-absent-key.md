@@ -12,7 +12,8 @@ rule. The models of the simulation and of the page server tests had the old rule
 Segments of earlier releases keep the old rule, so that replicas agree if only one of them replays the publish after an upgrade.
 
 **Failed attempt.** The first version deferred `keep-newer` deletions too. A model tester of the fix showed that an earlier extract, if
-published last, then revived the key. Those keep all their tombstones.
+published last, then revived the key. Those keep all their tombstones. The rewrite also demanded room for the whole shard, so the 13th
+load waited without end on a half-full disk. It now needs room for its own run, and a load that would wait for space exits with 75.
 
 **Cost.** Scans are slower until the run is rewritten, and `delete` loads share the limit of 12 deferred runs.
 

@@ -104,8 +104,9 @@ Compactor::Compaction Compactor::make_compaction(const Replica& replica, MergeCl
 Task<Status> Compactor::run_local_compaction(const Compaction& compaction, Executor& pool) {
   const auto merge_runs = [&]() -> Result<SortedRun> {
     const RunPointer& run = compaction.inputs.runs.front();
-    SIDEDB_TRY(directory_.check_space_for_rewrite(
-        estimate_view_size(run->is_deferred() ? compaction.others : compaction.inputs).size_bytes));
+    SIDEDB_TRY(directory_.check_space_for_rewrite(run->is_deferred()
+                                                      ? estimate_materialized_bytes(compaction.others, *run)
+                                                      : estimate_view_size(compaction.inputs).size_bytes));
     if (run->is_deferred()) {
       SIDEDB_ASSIGN(SortedRun output, directory_.write_segments([&](SegmentBuilder& builder) {
         return materialize_run(compaction.others, run, builder);

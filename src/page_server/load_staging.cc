@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "page_server/row_growth.h"
+#include "storage/deferred_runs.h"
 
 namespace sidedb {
 namespace {
@@ -38,13 +39,25 @@ Status validate_manifest(const LoadManifest& manifest) {
   return Ok{};
 }
 
+// A repeated confirmation writes nothing, so it also succeeds on a disk that has become full or read-only. Blocks.
+Status store_manifest(DataDirectory& directory, const std::string& file_name, const LoadManifest& manifest) {
+  const std::string path = directory.get_path(file_name);
+  const std::string payload = serialize(manifest);
+  const Result<std::string> stored = read_metadata_file(directory.get_file_system(), path, kPageServerFormatVersion);
+  if (stored && *stored == payload) return Ok{};
+  const Status status = write_metadata_file(directory.get_file_system(), path, kPageServerFormatVersion, payload);
+  return status.has_error(ErrorCode::kIoError) ? Status(Error{ErrorCode::kUnavailable, status.get_error().message})
+                                               : status;
+}
+
 bool is_open_update_load(const Catalog& catalog, LoadId load) {
   const OpenLoad* open = catalog.find_open_load(load);
   return open != nullptr && open->begin.mode == LoadMode::kUpdate;
 }
 
-// Fails if load would add a deferred run to a replica that has too many.
-Status check_deferred_run_count(const ServerView& view, LoadId load) {
+// Fails if load would add a deferred run to a replica that has too many: with kDiskFull if they cannot be rewritten.
+// Blocks.
+Status check_deferred_run_count(DataDirectory& directory, const ServerView& view, LoadId load) {
   const OpenLoad* open = view.catalog->find_open_load(load);
   if (open == nullptr || open->begin.mode == LoadMode::kUpsert) return Ok{};
   for (const ReplicaPointer& replica : view.replicas) {
@@ -54,6 +67,10 @@ Status check_deferred_run_count(const ServerView& view, LoadId load) {
     if (!is_behind || !replica->can_compact()) continue;
     const ShardMap* map = view.catalog->find_map(replica->map);
     if (map == nullptr || std::ranges::count(open->begin.tables, map->table) == 0) continue;
+    for (const RunPointer& run : replica->contents.runs) {
+      if (run->is_deferred())
+        SIDEDB_TRY(directory.check_space_for_rewrite(estimate_materialized_bytes(replica->contents, *run)));
+    }
     return make_error(ErrorCode::kInsufficientResources, "shard {} has {} loads that have not been rewritten yet",
                       replica->shard, run_count);
   }
@@ -162,17 +179,15 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
   Semaphore::Permit update_permit;
   // A confirmation after the seal must not fail for these reasons, which would cause another seal.
   if (!staged->file_names.contains(file_name)) {
-    SIDEDB_CO_TRY(check_deferred_run_count(*store_.get_view(), load));
+    SIDEDB_CO_TRY(
+        co_await run_blocking(pool_, [&] { return check_deferred_run_count(directory_, *store_.get_view(), load); }));
     if (is_open_update_load(*store_.get_view()->catalog, load)) {
       update_permit = co_await update_mutex_.acquire();
       SIDEDB_CO_TRY(co_await check_updated_rows(request.manifest, *staged));
     }
   }
   staged->file_names.insert({file_name, file_name + ".tmp"});
-  SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] {
-    return write_metadata_file(directory_.get_file_system(), directory_.get_path(file_name), kPageServerFormatVersion,
-                               serialize(request.manifest));
-  }));
+  SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] { return store_manifest(directory_, file_name, request.manifest); }));
   prepared_loads_.add_load(make_prepared_load(*staged, std::move(request.manifest)), manifest_hash, true);
   co_return Ok{};
 }

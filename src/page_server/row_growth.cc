@@ -70,7 +70,8 @@ Status check_row_growth(const ShardView& contents, std::span<const RunPointer> p
     ValueSizes old_sizes;
     for (const RunPointer& run : pending_updates) SIDEDB_TRY(add_staged_values(run, old_sizes));
     SIDEDB_ASSIGN(const RowVersion current, read_row(contents, key, Lsn::get_maximum(), read_uncached_page));
-    if (current.kind == VersionKind::kTombstone) continue;
+    // A missing row may be inserted before the publishes.
+    if (current.kind == VersionKind::kTombstone && old_sizes.empty()) continue;
     keep_largest_values(current.row, old_sizes);
     new_sizes.insert(old_sizes.begin(), old_sizes.end());
     if (sum_sizes(new_sizes) <= std::max(limit_bytes, sum_sizes(old_sizes))) continue;

@@ -105,4 +105,9 @@ Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuil
   return output.finish();
 }
 
+uint64_t estimate_materialized_bytes(const ShardView& view, const SortedRun& run) {
+  const bool is_deletion = !run.segments.empty() && run.segments.front()->get_metadata().tombstone_count > 0;
+  return (is_deletion ? estimate_run_size(run, view.range) : estimate_view_size(view)).size_bytes;
+}
+
 }  // namespace sidedb

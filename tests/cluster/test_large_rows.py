@@ -34,6 +34,15 @@ def test_update_loads_cannot_grow_a_row_without_a_limit(small_cluster):
         assert connection.execute("SELECT length(c3), c4 FROM wide").fetchall() == [(len(VALUE), None)]
 
 
+def test_update_loads_cannot_grow_an_uncommitted_row_without_a_limit(small_cluster):
+    with small_cluster.connect_primary() as connection:
+        connection.execute("DELETE FROM wide")
+        connection.execute("BEGIN; INSERT INTO wide (id) VALUES (1)")
+        with start_load(*list_arguments(small_cluster, "c0", "c1", "c2"), "--label=first"):
+            wait_until(lambda: get_load_state(small_cluster, "first") == "sealed", "the load is sealed")
+            assert "would grow a row" in run_failing_load(*list_arguments(small_cluster, "c3", "c4"), "--dry-run")
+
+
 def test_concurrent_update_loads_cannot_grow_a_row_without_a_limit(small_cluster):
     with (
         lock_row(small_cluster, "wide", 1) as blocker,

@@ -147,10 +147,10 @@ Status read_header(std::string& head, InputFile& input, const ReadOptions& optio
                  fmt::format("{} Of binary formats, only Parquet, gzip and zstd are read.", kEncodingHint)};
   }
   // In a wrong byte order or width, a whole file is one line. With --columns, no unknown name would reveal that.
-  if (!input.encoding.empty() && !options.columns.empty() && std::ranges::none_of(head, absl::ascii_isascii)) {
-    return Error{ErrorCode::kBadCopyFileFormat,
-                 fmt::format("as {}, the input has no line terminator or other ASCII character", input.encoding), "",
-                 "Check --encoding. Without a byte order mark, name the order, as in utf-16le."};
+  if (!input.encoding.empty() && !options.columns.empty() && head.find_first_of("\r\n") == std::string::npos &&
+      !std::ranges::all_of(rest, absl::ascii_isascii)) {
+    return Error{ErrorCode::kBadCopyFileFormat, fmt::format("as {}, the input has no line terminator", input.encoding),
+                 "", "Check --encoding. Without a byte order mark, name the order, as in utf-16le."};
   }
   if (rest.starts_with('{') && !options.format) {
     return Error{ErrorCode::kBadCopyFileFormat, "the header starts with \"{\"", "",

@@ -22,14 +22,24 @@ constexpr int kMinimumYear = 1000;
 
 size_t count_leading_digits(std::string_view text) { return std::min(text.find_first_not_of(kDigits), text.size()); }
 
-bool has_directive(std::string_view format, std::string_view letters) {
-  for (size_t offset = format.find('%'); offset != std::string_view::npos; offset = format.find('%', offset + 1)) {
-    offset = format.find_first_not_of("_-^#0123456789EO", offset + 1);  // flags, a width and a modifier
-    if (offset == std::string_view::npos) return false;
-    if (absl::StrContains(letters, format[offset])) return true;
+// format without the flags, widths and modifiers of its directives, and without literal percent signs.
+std::string normalize_directives(std::string_view format) {
+  std::string normalized = absl::StrReplaceAll(format, {{"%%", ""}});
+  for (size_t offset = normalized.find('%'); offset != std::string::npos; offset = normalized.find('%', offset + 1)) {
+    normalized.erase(offset + 1, normalized.find_first_not_of("_-^#0123456789EO", offset + 1) - offset - 1);
   }
-  return false;
+  return normalized;
 }
+
+size_t count_directives(std::string_view format, std::string_view letters) {
+  const std::string normalized = normalize_directives(format);
+  size_t count = 0;
+  for (size_t i = 1; i < normalized.size(); ++i)
+    count += normalized[i - 1] == '%' && absl::StrContains(letters, normalized[i]);
+  return count;
+}
+
+bool has_directive(std::string_view format, std::string_view letters) { return count_directives(format, letters) > 0; }
 
 // The lengths of text's digit sequences that are longer than a day, a month or a part of a time.
 std::vector<size_t> list_long_number_lengths(std::string_view text) {
@@ -91,7 +101,8 @@ bool is_standard_date(std::span<const std::string> formats, std::string_view tex
   if (digit_count != kYearDigits && digit_count < kDateDigits) return std::ranges::none_of(text, absl::ascii_isdigit);
   const std::string year = fmt::format("%Y{}", text.substr(kYearDigits, digit_count == kYearDigits ? 1 : 0));
   return std::ranges::none_of(formats, [&](const std::string& format) {
-    return format.starts_with(year + "%d") || format.starts_with(year + "%e");
+    const std::string normalized = normalize_directives(format);
+    return normalized.starts_with(year + "%d") || normalized.starts_with(year + "%e");
   });
 }
 
@@ -156,6 +167,12 @@ Status check_value_format(const ValueFormat& format) {
     if (!has_date) {
       return make_error(ErrorCode::kInvalidParameterValue,
                         "--date-format {:?} lacks a year, a month or a day; an example is %d/%m/%Y", date_format);
+    }
+    // strptime() keeps the last value of a repeated field, and %s sets all fields.
+    for (const std::string_view letters : {"YyFDs", "mbBhFD", "deFD", "HIklRT", "MRT", "ST"}) {
+      if (count_directives(date_format, letters) <= 1) continue;
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "--date-format {:?} sets a field twice; minutes are %M, and seconds %S", date_format);
     }
     if (has_directive(date_format, "MS") && !has_directive(date_format, "HIklRTXrc")) {
       return make_error(ErrorCode::kInvalidParameterValue, "--date-format {:?} has minutes or seconds, but no hour",

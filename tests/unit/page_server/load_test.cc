@@ -187,6 +187,35 @@ TEST_F(PageServerLoadTest, EvictedServerFreesItsFullDiskOfALoadAfterTheLogWasTru
   EXPECT_TRUE(wait_until([&] { return list_files(kServerA, ".segment").empty(); }));
 }
 
+TEST_F(PageServerLoadTest, RepeatedPreparationNeedsNoDiskSpace) {
+  const TestLoad load = begin_load(0, 100);
+  stage_load(load);
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes());
+  EXPECT_TRUE(prepare_load(kServerA, load));
+}
+
+TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardTakesDeleteLoadsAndRefusesUpdateLoads) {
+  value_bytes = 2000;
+  const TestLoad base = begin_load(0, 8000);
+  stage_load(base);
+  publish_load(base);
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes() * 3 / 2);
+  const auto run_loads = [&](LoadMode mode) -> Status {
+    for (uint64_t round = 0; round < 14; ++round) {
+      const TestLoad load = begin_load(round * 2, 2, ConflictPolicy::kReplace, mode);
+      EXPECT_TRUE(upload_objects(kServerA, load));
+      for (const NodeName& server : {kServerA, kServerB}) SIDEDB_TRY(prepare_load(server, load));
+      publish_load(load);
+      simulation.run_for(1s);
+    }
+    return Ok{};
+  };
+  EXPECT_TRUE(run_loads(LoadMode::kDelete));
+  EXPECT_TRUE(run_loads(LoadMode::kUpdate).has_error(ErrorCode::kDiskFull));
+}
+
 TEST_F(PageServerLoadTest, UploadWaitsForTheBeginRecord) {
   log.set_stalled(kServerA, true);
   const TestLoad load = begin_load(0, 10);

@@ -253,7 +253,9 @@ Result<ParquetDescription> describe_parquet_file(File& file) {
   SIDEDB_ASSIGN(const Footer footer, read_footer(file));
   ParquetDescription description;
   for (const ParquetColumn& column : footer.schema.columns) {
-    if (column.field.kind == ParquetKind::kString || column.field.kind == ParquetKind::kBinary) {
+    const ParquetField* element = &column.field;
+    while (element->kind == ParquetKind::kList && !element->children.empty()) element = &element->children.front();
+    if (element->kind == ParquetKind::kString || element->kind == ParquetKind::kBinary) {
       description.string_columns.push_back(description.column_names.size());
     }
     description.column_names.push_back(column.field.name);
