@@ -43,6 +43,15 @@ Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Durati
   co_return make_error(ErrorCode::kUnavailable, "none of {} log nodes is available", state_channels.size());
 }
 
+Task<Term> read_skipped_term(LogNodeChannels& state_channels, Duration timeout) {
+  ConcurrentCalls<LogNodeState> calls(state_channels, GetLogNodeState{}, timeout);
+  Term skipped_term;
+  while (const auto response = co_await calls.wait_for_response()) {
+    if (response->result) skipped_term = std::max(skipped_term, response->result->skipped_term);
+  }
+  co_return skipped_term;
+}
+
 Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term first_term, Duration timeout) {
   const ClusterId own_id = get_environment().log_identity.get_identity().cluster_id;
   if (!own_id) co_return;
@@ -52,7 +61,7 @@ Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term fir
     const Result<LogNodeState>& state = response->result;
     if (!state || state->is_recovering) continue;
     if (state->cluster_id == own_id) {
-      if (!first_term || state->skipped_term <= first_term || state->committed.term < state->skipped_term) continue;
+      if (!first_term || state->skipped_term <= first_term) continue;
       co_return get_environment().restart_node(
           fmt::format("an operator has accepted a loss of commits since term {}", first_term));
     }

@@ -27,6 +27,9 @@ ClusterId remove_foreign_states(LogNodeStates& states, StoredIdentity own);
 // state_channels, which a majority has confirmed.
 Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Duration timeout);
 
+// The greatest LogNodeState::skipped_term among the log nodes that respond.
+Task<Term> read_skipped_term(LogNodeChannels& state_channels, Duration timeout);
+
 // Restarts the node if a majority of log nodes is active under another id than the process has learned.
 // The same if a loss of commits was accepted after first_term, the first term that the process has read (0 for none).
 Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term first_term, Duration timeout);

@@ -114,6 +114,8 @@ def test_the_log_moves_forward_if_the_replaced_versions_were_collected(create_cl
     assert "Only page servers had the commits" in cluster.run_command("log accept-data-loss").stdout
     assert_table_rows(cluster, "u", [(7, 7)])
     assert_loss_is_final(cluster, [(key, -key) for key in range(1, 5 if keeps_memtables else 6)])
+    # The primary has started after the loss, so it has no cache to discard.
+    assert "accepted a loss" not in (cluster.directory / "logs/primary-1.log").read_text()
 
 
 def test_shards_without_a_common_position_are_kept_only_with_force(create_cluster):
