@@ -22,6 +22,12 @@ restored, and brought the lost commits back.
 
 A page server now collects no history while it has no contact with the log, and keeps the catalogs since its flushed position.
 
+**Second attempt.** A model tester of the fix found that a server which had missed a restore passed for one that was ahead, so
+the log moved forward into the abandoned history. Histories are now compared by their terms: a replica is exact only if its
+server has the target's term, and the command refuses to choose between two groups of servers
+(`test_an_accepted_loss_does_not_adopt_the_history_of_a_server_that_missed_a_restore`). `--force` also moved the log past absent
+servers, which then gave up the only replicas of their shards. That is refused.
+
 **Not possible.** A page server keeps 5 s of history and flushes every 15 to 30 s. If the surviving log is older and the page
 servers have crashed too, no file may hold a consistent state. Keeping history since the cluster's oldest flush would
 guarantee one, but would delay every merge, and stop them all while a server is down.

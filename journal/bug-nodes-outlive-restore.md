@@ -10,6 +10,9 @@ before it for 2 s, or if the log has a new term and does not contain it. The del
 
 A running primary may also tell the log nodes what they had acknowledged. They then wait for an operator, as they should.
 
+A model tester of the fix found that `sidedb load` kept an extract position of lost commits while it read a pipe. The command
+now makes the same checks, and fails (`test_a_load_fails_if_its_extract_position_is_lost`).
+
 **Cost.** Each such node asks the log nodes for their state once a second.
 
 **Test.** `test_nodes_that_outlive_a_restore_of_all_directories_discard_their_caches`.

@@ -7,6 +7,7 @@
 #include "cli/load_arguments.h"
 #include "cli/load_progress_display.h"
 #include "common/diagnostics.h"
+#include "log_client/history_guard.h"
 
 namespace sidedb {
 namespace {
@@ -57,6 +58,7 @@ Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments&
     print_diagnostic("notice: {}\n", notice);
   };
   cancel_on_signals();
+  enable_history_checks();  // an extract position means nothing in another history of the log
 
   const TimePoint start_time = get_monotonic_time();
   const Result<LoadResult> result = co_await get_load_driver(cluster).run_load(std::move(options));

@@ -6,6 +6,7 @@
 #include "log_client/cluster_identity.h"
 #include "log_client/quorum.h"
 #include "protocol/recovery_messages.h"
+#include "runtime/log_locations.h"
 
 namespace sidedb {
 namespace {
@@ -36,6 +37,7 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
   AvailableLog log{.cluster_id = remove_foreign_states(states, StoredIdentity())};
   for (size_t index = 0; index < states.size(); ++index) {
     if (!states[index]) continue;
+    record_log_location(index, states[index]->location_hash);
     log.end = std::max(log.end, states[index]->flushed);
     if (log.end == states[index]->flushed) log.latest_node_index = index;
     log.committed_term = std::max(log.committed_term, states[index]->committed.term);

@@ -27,8 +27,9 @@ Task<Result<RewindTarget>> read_log_target(RpcChannel& log_channel, LogPosition 
   SIDEDB_CO_ASSIGN(const StoredLogSummary log, co_await log_channel.call(SummarizeStoredLog{}, kRequestTimeout));
   SIDEDB_CO_ASSIGN(CatalogPointer catalog, co_await log_channel.call(ReadStoredCatalog{position.lsn}, kRequestTimeout));
   RewindTarget target{position, std::move(catalog), log.start_lsn};
-  const auto later_end = std::ranges::upper_bound(log.term_ends, position.term, {}, &LogPosition::term);
-  if (later_end != log.term_ends.end()) target.next_term = later_end->term;
+  for (const LogPosition end : log.term_ends) {
+    if (end.term > position.term) target.later_terms.push_back(end.term);
+  }
   co_return target;
 }
 
@@ -58,6 +59,7 @@ Task<Status> PageServerRewinder::read_summaries() {
     if (!is_member) continue;
     SIDEDB_CO_ASSIGN(servers_[name], co_await call_server(name, SummarizeStoredData{}));
   }
+  share_term_ends(servers_);
   co_return Ok{};
 }
 
@@ -79,9 +81,8 @@ Task<Result<LogPosition>> PageServerRewinder::find_common_position(RpcChannel& l
   // If the servers are in a later term, the log may end with records that were never committed.
   std::optional<LogPosition> position;
   for (const auto& [name, server] : servers_) {
-    const auto term_end = std::ranges::find(server.term_ends, log_end.term, &LogPosition::term);
-    if (server.term_ends.back() > log_end && term_end != server.term_ends.end())
-      position = std::min(*term_end, log_end);
+    const LogPosition* term_end = find_term_end(server.term_ends, log_end.term);
+    if (server.term_ends.back() > log_end && term_end != nullptr) position = std::min(*term_end, log_end);
   }
   if (!position) {
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
@@ -118,7 +119,7 @@ Task<std::optional<RewindTarget>> PageServerRewinder::find_later_target(LogPosit
     }
     const RewindTarget target{{catalog->term, lsn}, catalog, lsn};
     if (target.position <= log_end) break;
-    if (select_exact_replicas(target, servers_, is_forced_)) co_return target;
+    if (select_exact_replicas(target, servers_, /*ignores_absent_servers=*/false)) co_return target;
   }
   co_return std::nullopt;
 }
@@ -127,7 +128,9 @@ Task<Result<RewindTarget>> PageServerRewinder::force_latest_target(LogPosition l
   const LogPosition position = get_latest_position();
   SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await read_server_catalog(position.lsn, log_end));
   const RewindTarget target{position, catalog, position.lsn};
+  SIDEDB_CO_TRY(check_no_shard_is_absent(target, servers_));
   is_consistent_ = false;
+  spdlog::warn("the shards have no position in common; from now on, the last transactions may be applied in part");
   // This precedes the change of the log, because a server gives up each replica that is behind the log's start.
   for (const KeptShards kept_shards = select_closest_replicas(target, servers_);
        const auto& [name, shards] : kept_shards) {
@@ -137,6 +140,7 @@ Task<Result<RewindTarget>> PageServerRewinder::force_latest_target(LogPosition l
 }
 
 Task<Result<ContinueLog>> PageServerRewinder::prepare_continuation(RpcChannel& log_channel, LogPosition log_end) {
+  SIDEDB_CO_TRY(check_single_history(servers_, log_end));
   // Page servers that were added by lost commits may have the only replicas of a shard.
   SIDEDB_CO_ASSIGN(const CatalogPointer latest_catalog,
                    co_await read_server_catalog(get_latest_position().lsn, log_end));
@@ -150,6 +154,7 @@ Task<Result<ContinueLog>> PageServerRewinder::prepare_continuation(RpcChannel& l
     SIDEDB_CO_TRY(co_await call_server(name, stop_request));
     SIDEDB_CO_ASSIGN(server, co_await call_server(name, SummarizeStoredData{}));
   }
+  share_term_ends(servers_);
   ContinueLog request{.expected_end = log_end, .position = log_end, .latest_term = latest_catalog->term};
   if (get_latest_position() <= log_end) co_return request;  // no checkpoint had a lost commit
 

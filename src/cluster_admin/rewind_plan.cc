@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 namespace sidedb {
 namespace {
 
@@ -26,12 +28,14 @@ ShardCopy examine_copy(const RewindTarget& target, MapId map, const Shard& shard
   if (server == servers.end()) return {CopyState::kAbsent};
   const auto& [term_ends, replicas] = server->second;
   // Such a server has passed the target in the log that continues.
-  const bool is_current = term_ends.back().term >= target.next_term;
+  const bool is_current = std::ranges::count(target.later_terms, term_ends.back().term) > 0;
+  const bool is_behind = term_ends.back() < target.position && term_ends.back().lsn < target.position.lsn;
+  const bool has_same_history = is_current || is_behind || find_term_end(term_ends, target.position.term) != nullptr;
   auto replica = std::ranges::partition_point(replicas, [&](const ReplicaSummary& other) {
     return other.map != map ? other.map < map : !other.range.is_before_end(shard.range.begin);
   });
   // After a split, several replicas cover the shard.
-  ShardCopy copy;
+  ShardCopy copy{has_same_history ? CopyState::kExact : CopyState::kInexact};
   for (std::string key = shard.range.begin; replica != replicas.end() && replica->map == map; ++replica) {
     if (!replica->range.contains(key)) break;
     if (!replica->is_complete) return {CopyState::kIncomplete};
@@ -105,12 +109,72 @@ KeptShards select_closest_replicas(const RewindTarget& target, const StoredDataS
   return kept_shards;
 }
 
+Status check_no_shard_is_absent(const RewindTarget& target, const StoredDataSummaries& servers) {
+  for (const auto& [map, shard_map] : target.catalog->maps) {
+    for (const Shard& shard : shard_map->shards) {
+      std::map<CopyState, NodeName> names;
+      for (const NodeName& name : shard.replicas) names[examine_copy(target, map, shard, name, servers).state] = name;
+      if (names.contains(CopyState::kExact) || names.contains(CopyState::kInexact) ||
+          !names.contains(CopyState::kAbsent))
+        continue;
+      Error error =
+          make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                     "{} does not respond, and no server that does has shard {} of table \"{}\"",
+                     names.at(CopyState::kAbsent), shard.id, target.catalog->find_table(shard_map->table)->name);
+      error.hint = "Start it, with an empty directory if its disk is lost.";
+      return error;
+    }
+  }
+  return Ok{};
+}
+
 std::optional<LogPosition> find_divergence(const StoredLogSummary& log, const StoredDataSummary& server) {
   const LogPosition position = server.term_ends.back();
   const auto later_end = std::ranges::upper_bound(log.term_ends, position.term, {}, &LogPosition::term);
   if (later_end == log.term_ends.begin() || later_end == log.term_ends.end()) return std::nullopt;
   const LogPosition term_end = *std::prev(later_end);
-  return position > term_end ? std::optional(term_end) : std::nullopt;
+  if (position <= term_end) return std::nullopt;
+  for (const LogPosition server_end : std::views::reverse(server.term_ends)) {
+    if (const LogPosition* log_end = find_term_end(log.term_ends, server_end.term))
+      return std::min(server_end, *log_end);
+  }
+  return term_end;
+}
+
+const LogPosition* find_term_end(const std::vector<LogPosition>& term_ends, Term term) {
+  const auto term_end = std::ranges::find(term_ends, term, &LogPosition::term);
+  return term_end == term_ends.end() ? nullptr : &*term_end;
+}
+
+void share_term_ends(StoredDataSummaries& servers) {
+  for (auto& [name, server] : servers) {
+    for (const auto& [other_name, other] : servers) {
+      const LogPosition* term_end = find_term_end(other.term_ends, server.term_ends.front().term);
+      if (term_end != nullptr && other_name != name)
+        server.term_ends.insert(server.term_ends.begin(), other.term_ends.data(), term_end);
+    }
+  }
+}
+
+Status check_single_history(const StoredDataSummaries& servers, LogPosition log_end) {
+  std::vector<NodeName> following_names;
+  std::vector<NodeName> unrelated_names;
+  for (const auto& [name, server] : servers) {
+    if (find_term_end(server.term_ends, log_end.term) != nullptr) {
+      following_names.push_back(name);
+    } else if (server.term_ends.back() > log_end) {
+      unrelated_names.push_back(name);
+    }
+  }
+  if (following_names.empty() || unrelated_names.empty()) return Ok{};
+  Error error = make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                           "the data of {} may belong to another history than the log and {}",
+                           fmt::join(unrelated_names, ", "), fmt::join(following_names, ", "));
+  error.hint =
+      "If the former have missed a restore, restore their directories too, or empty them, which destroys the shards "
+      "that "
+      "no other server has. If their data is the current one, stop the latter and run the command again.";
+  return error;
 }
 
 }  // namespace sidedb

@@ -12,9 +12,9 @@ using KeptShards = std::map<NodeName, std::vector<ShardId>>;
 
 struct RewindTarget {
   LogPosition position;
-  CatalogPointer catalog;                // at position
-  Lsn log_start_lsn;                     // the log has the records from here up to position
-  Term next_term = Term::get_maximum();  // that follows position in the log
+  CatalogPointer catalog;         // at position
+  Lsn log_start_lsn;              // the log has the records from here up to position
+  std::vector<Term> later_terms;  // of the log after position
 };
 
 // The replicas that have exactly the rows at target.position, or get them from the log. Fails with
@@ -26,7 +26,21 @@ Result<KeptShards> select_exact_replicas(const RewindTarget& target, const Store
 // As select_exact_replicas(), but a shard without such a replica gets the complete one that has flushed the most.
 KeptShards select_closest_replicas(const RewindTarget& target, const StoredDataSummaries& servers);
 
-// The position at which the history of server leaves the log, if it does and the log has a later term.
+// Fails if only absent servers may have a shard. They would give it up if the log started anew at target.position.
+Status check_no_shard_is_absent(const RewindTarget& target, const StoredDataSummaries& servers);
+
+// The position at which the history of server leaves the log, if it does and the log has a later term. Without a term
+// in common, it is the latest possible one, and no replica of server is exact there.
 std::optional<LogPosition> find_divergence(const StoredLogSummary& log, const StoredDataSummary& server);
+
+// Null if term_ends lacks term.
+const LogPosition* find_term_end(const std::vector<LogPosition>& term_ends, Term term);
+
+// Adds to each server the earlier terms that another one knows. Histories that share a term are equal before it.
+void share_term_ends(StoredDataSummaries& servers);
+
+// Fails if some servers have applied the term of log_end, and others are in a later term that may not have followed it,
+// as after a restore that they missed.
+Status check_single_history(const StoredDataSummaries& servers, LogPosition log_end);
 
 }  // namespace sidedb

@@ -9,6 +9,7 @@ struct ElectionResult {
   Term term;
   LogPosition start;   // the end of the most recent log among the voters, where the term's first record goes
   Lsn truncation_lsn;  // the latest start among the voters' logs
+  int64_t previous_unix_microseconds = 0;  // the last reading of the previous primary's clock that a voter knows
 };
 
 // Belongs to one loop.
@@ -28,6 +29,7 @@ class Candidate {
     Term highest_term;
     LogPosition latest_position;
     Lsn truncation_lsn;
+    int64_t unix_microseconds = 0;
   };
 
   // Returns nullopt unless a majority grants request, or every node if none has seen a term.

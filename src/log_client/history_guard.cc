@@ -10,6 +10,7 @@ constexpr Duration kReadInterval = 1s;
 constexpr Duration kRestartDelay = 2s;
 
 std::atomic<bool> is_enabled = false;
+std::atomic<bool> is_node = false;
 
 Task<> read_log_periodically(const ClusterConfig& cluster) {
   const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
@@ -19,8 +20,18 @@ Task<> read_log_periodically(const ClusterConfig& cluster) {
 }  // namespace
 
 void start_guarding_history(const ClusterConfig& cluster) {
-  is_enabled = true;
+  enable_history_checks();
+  is_node = true;
   spawn(read_log_periodically(cluster));
+}
+
+void enable_history_checks() { is_enabled = true; }
+
+Status HistoryGuard::check_confirmation(Status status) {
+  if (is_node && status.has_error(ErrorCode::kObjectNotInPrerequisiteState)) {
+    get_environment().restart_node(status.get_error().message);
+  }
+  return status;
 }
 
 void HistoryGuard::record_position(LogPosition committed) {
@@ -36,7 +47,7 @@ Status HistoryGuard::check_log_end(LogPosition log_end, LogPosition known_positi
       make_error(ErrorCode::kUnavailable, "the log ends at LSN {} of term {}, but had committed LSN {} of term {}",
                  log_end.lsn, log_end.term, known_position.lsn, known_position.term);
   if (!restart_time_) restart_time_ = get_monotonic_time() + kRestartDelay;
-  if (get_monotonic_time() >= *restart_time_) get_environment().restart_node(error.message);
+  if (is_node && get_monotonic_time() >= *restart_time_) get_environment().restart_node(error.message);
   return error;
 }
 

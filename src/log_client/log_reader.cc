@@ -178,10 +178,8 @@ class ReplicatedLogReader : public LogReader {
       SIDEDB_CO_ASSIGN(committed, co_await call_with_hedging(request, timeout));
     }
     if (known_position.term && known_position.term != committed.term) {
-      const Status status = co_await call_until_timeout(ConfirmPosition{known_position}, timeout);
-      if (status.has_error(ErrorCode::kObjectNotInPrerequisiteState))
-        get_environment().restart_node(status.get_error().message);
-      SIDEDB_CO_TRY(status);
+      SIDEDB_CO_TRY(
+          HistoryGuard::check_confirmation(co_await call_until_timeout(ConfirmPosition{known_position}, timeout)));
     }
     history_guard_.record_position(committed);
     identity.record_commit(committed.term, committed.lsn);

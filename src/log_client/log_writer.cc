@@ -55,7 +55,11 @@ class ElectedLogWriter : public LogWriter {
     const CatalogChange change = StartTerm{election.term, config_.name};
     std::string record;
     begin_log_record(record, std::span(&change, 1));
-    finish_log_record(record, get_unix_microseconds());
+    // If this clock is behind that of the previous primary, log nodes learn which times occur twice. That primary
+    // may have run for a while after its last heartbeat.
+    const int64_t previous_end_time =
+        election.previous_unix_microseconds + Duration(config_.settings.primary_lease_ms * 1ms) / 4 / 1us;
+    finish_log_record(record, std::max(get_unix_microseconds(), previous_end_time));
     const Lsn lsn = append(record);
 
     const Duration timeout = kStartTimeoutLeases * config_.settings.primary_lease_ms * 1ms;

@@ -44,7 +44,8 @@ Task<> follow_log_nodes(const ClusterConfig& cluster) {
   Term first_term;
   for (Term checked_term;; co_await sleep_for(kIdentityCheckInterval)) {
     const Term term = get_environment().log_identity.get_identity().term;
-    // A process that first reads the log between an accepted loss and the next election has cached nothing that is lost.
+    // A process that first reads the log between an accepted loss and the next election has cached nothing that is
+    // lost.
     if (!first_term && term) first_term = std::max(term, co_await read_skipped_term(state_channels, kStateTimeout));
     const bool has_new_term = std::exchange(checked_term, term) != term;
     if (std::exchange(*has_failed, false) || has_new_term) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "runtime/wall_clock.h"
+
 namespace sidedb {
 namespace {
 
@@ -243,7 +245,8 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
                                 truncation_lsn_,
                                 flush_lsns_,
                                 flush_incarnations_,
-                                {name_, {follower.start_token}, election_.term, {election_.term, get_end_lsn()}}};
+                                {name_, {follower.start_token}, election_.term, {election_.term, get_end_lsn()}},
+                                get_unix_microseconds()};
     const uint64_t round = started_round_;
     auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
     if (is_stopped_) break;

@@ -197,7 +197,8 @@ LogNodeState Acceptor::get_state() const {
           .available_bytes = directory_.get_available_bytes(),
           .skipped_term = record_.skipped_term,
           .start_lsn = positions.start.lsn,
-          .location_hash = location_hash_};
+          .location_hash = location_hash_,
+          .heartbeat_unix_microseconds = heartbeat_unix_microseconds_};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
@@ -252,6 +253,7 @@ Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request) {
   const TimePoint now = get_monotonic_time();
   record_.term = request.term;
   proof_.add_report(request.report);
+  heartbeat_unix_microseconds_ = request.unix_microseconds;
   if (request.lease_ms > 0) lease_expiration_time_ = now + lease_duration_;
   store_.advance_commit({request.term, request.commit_lsn});
   truncation_lsn_ = std::max(truncation_lsn_.load(), request.truncation_lsn);

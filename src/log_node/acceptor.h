@@ -90,6 +90,7 @@ class Acceptor {
   std::atomic<bool> is_recovering_ = true;
   std::atomic<Lsn> truncation_lsn_;
   TimePoint lease_expiration_time_ = TimePoint::min();
+  int64_t heartbeat_unix_microseconds_ = 0;
   TimePoint next_vote_time_;
   TimePoint commit_derivation_deadline_;
   TimePoint streaming_expiration_time_ = TimePoint::min();

@@ -70,8 +70,9 @@ Task<Status> CatalogFollower::apply_next_records() {
     remember_record({previous_catalog_lsn, lsn, std::string(catalog_changes)});
     return Ok{};
   };
+  const int64_t current_time = get_unix_microseconds();
   const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
-    record_times_.add_record(lsn, record.size, record.unix_microseconds);
+    record_times_.add_record(lsn, record.size, record.unix_microseconds, current_time);
     if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) spans_.add_part(*part, lsn);
     if (record.catalog_changes.empty()) return true;
     const Status applied = apply_record(lsn, record.catalog_changes);

@@ -149,8 +149,9 @@ class LogNode : public Node {
                            request.expected_end.lsn);
     }
     const Term term = acceptor_.get_state().skipped_term;
-    if (!co_await acceptor_.apply_fetched_entries(make_log_continuation(request, *catalog, term)) ||
-        !co_await store_.wait_for_flush(kContinuationFlushTimeout)) {
+    const bool is_applied = co_await acceptor_.apply_fetched_entries(make_log_continuation(request, *catalog, term));
+    const bool is_flushed = co_await store_.wait_for_flush(kContinuationFlushTimeout);
+    if (!is_applied || !is_flushed) {
       co_return make_error(ErrorCode::kUnavailable, "{} cannot write its log at LSN {}", config_.name,
                            request.position.lsn);
     }

@@ -13,7 +13,7 @@ constexpr std::array<int64_t, 3> kIntervalMicroseconds = {1, 1000, 1'000'000};
 // The clocks of two primaries differ, and earlier releases took a record's time before its position. So times are
 // slightly out of order. Beyond this, a clock was set back.
 constexpr int64_t kMaximumDisorderMicroseconds = 1'000'000;
-// If it was set back by more than this, the readings before were wrong.
+// If it was set back by more than this, and this node's clock is as far behind the readings before, those were wrong.
 constexpr int64_t kMaximumRepeatedMicroseconds = 3'600'000'000;
 
 // Makes the times from time up to the latest one uncertain, because the clock shows them for the second time.
@@ -25,10 +25,12 @@ void merge_repeated_times(Level& level, Lsn lsn, int64_t time) {
   level.push_back(merged);
 }
 
-void add_to_level(Level& level, int64_t interval_microseconds, Lsn begin_lsn, Lsn lsn, int64_t time) {
+void add_to_level(Level& level, int64_t interval_microseconds, Lsn begin_lsn, Lsn lsn, int64_t time,
+                  int64_t current_time) {
   if (!level.empty() && lsn <= level.back().lsn) return;
   const int64_t step_microseconds = level.empty() ? 0 : level.back().last_time - time;
-  if (step_microseconds > kMaximumRepeatedMicroseconds) {
+  if (step_microseconds > kMaximumRepeatedMicroseconds &&
+      level.back().last_time - current_time > kMaximumRepeatedMicroseconds) {
     while (!level.empty() && level.back().last_time > time) level.pop_back();
   } else if (step_microseconds > kMaximumDisorderMicroseconds) {
     return merge_repeated_times(level, lsn, time);
@@ -58,11 +60,11 @@ LsnBounds find_in_level(const Level& level, int64_t time) {
 
 }  // namespace
 
-void RecordTimes::add_record(Lsn lsn, uint64_t record_bytes, int64_t time) {
+void RecordTimes::add_record(Lsn lsn, uint64_t record_bytes, int64_t time, int64_t current_time) {
   if (time <= 0) return;
   const std::scoped_lock lock(mutex_);
   for (size_t i = 0; i < levels_.size(); ++i) {
-    add_to_level(levels_[i], kIntervalMicroseconds[i], Lsn(lsn.value - record_bytes), lsn, time);
+    add_to_level(levels_[i], kIntervalMicroseconds[i], Lsn(lsn.value - record_bytes), lsn, time, current_time);
   }
 }
 

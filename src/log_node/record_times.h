@@ -15,7 +15,8 @@ namespace sidedb {
 class RecordTimes {
  public:
   // Adds the committed record of record_bytes that ends at lsn, unless it is known. A time of zero is unknown.
-  void add_record(Lsn lsn, uint64_t record_bytes, int64_t time);
+  // current_time is by this node's clock.
+  void add_record(Lsn lsn, uint64_t record_bytes, int64_t time, int64_t current_time = 0);
   LsnBounds find_position(int64_t time) const;
 
   // The intervals by second, which may reach beyond the checkpoint that stores them.

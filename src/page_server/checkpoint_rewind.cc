@@ -97,9 +97,7 @@ Result<ServerCheckpoint> rewind_checkpoint(DataDirectory& directory, const Serve
                                            ServerCheckpoint checkpoint, const DiscardLostCommits& request) {
   const Lsn lsn = request.position.lsn;
   checkpoint.catalog_position = lsn;
-  StoredCatalogHistory& history = checkpoint.catalog_history;
-  std::erase_if(history.changes, [lsn](const auto& record) { return record.first > lsn; });
-  if (history.begin_lsn > lsn || view.catalog->lsn < request.catalog->lsn) history = {lsn, request.catalog};
+  checkpoint.catalog_history = {lsn, request.catalog};
   rewind_history(checkpoint.history_horizon, checkpoint.history_gaps, lsn);
 
   const std::set<ShardId> kept_shards(request.kept_shards.begin(), request.kept_shards.end());

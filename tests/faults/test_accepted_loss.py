@@ -1,6 +1,7 @@
 """`sidedb log accept-data-loss` with page servers that have stored commits which the surviving log lacks."""
 
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -114,8 +115,46 @@ def test_the_log_moves_forward_if_the_replaced_versions_were_collected(create_cl
     assert "Only page servers had the commits" in cluster.run_command("log accept-data-loss").stdout
     assert_table_rows(cluster, "u", [(7, 7)])
     assert_loss_is_final(cluster, [(key, -key) for key in range(1, 5 if keeps_memtables else 6)])
-    # The primary has started after the loss, so it has no cache to discard.
+
+
+def test_a_primary_that_starts_after_the_loss_does_not_restart(create_cluster):
+    # Log nodes wait for one lease before they vote, so the primary reads the log before its election.
+    settings = [*SHORT_HISTORY, "flush_interval_ms=3600000", "log_node.primary_lease_ms=4000"]
+    cluster = start_cluster_without_log_3(create_cluster, *settings)
+    execute(cluster, "UPDATE t SET v = -v")
+    wait_for_collection_and_flush(cluster)
+    lose_log_majority(cluster)
+    cluster.run_command("log accept-data-loss")
+    query_rows(cluster.connect_primary, "SELECT pg_sleep(2.5)")
     assert "accepted a loss" not in (cluster.directory / "logs/primary-1.log").read_text()
+
+
+def test_the_log_never_moves_past_the_only_replicas_of_a_shard(create_cluster):
+    cluster = start_cluster_without_log_3(
+        create_cluster, *SHORT_HISTORY, "flush_interval_ms=3600000", "replica_count=1"
+    )
+    execute(cluster, "UPDATE t SET v = -v; UPDATE u SET v = -v")
+    wait_for_collection_and_flush(cluster)
+    lose_log_majority(cluster, excluded_names=["page-1"])
+    assert "page-1 does not respond" in cluster.run_command("log accept-data-loss", "--force", check=False).stderr
+    cluster.start_node("page-1")
+    cluster.run_command("log accept-data-loss")
+    for table in ("t", "u"):
+        assert_table_rows(cluster, table, [(key, -key) for key in range(1, 6)])
+
+
+def test_a_load_fails_if_its_extract_position_is_lost(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000")
+    execute(cluster, "UPDATE u SET note = repeat('x', 1000)")
+    command = cluster.build_command("load", "--table=t", "--on-conflict=keep-newer", "-")
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as load:
+        load.stdin.write(b"k,v,note\n1,1," + b"x" * (1 << 21) + b"\n")  # returns once the load reads its input
+        lose_log_majority(cluster)
+        cluster.run_command("log accept-data-loss")
+        query_rows(cluster.connect_primary, "UPDATE t SET v = -1 WHERE k = 1 RETURNING k")
+        execute(cluster, "UPDATE u SET note = repeat('x', 2000)")
+    assert load.returncode == 1
+    assert query_rows(cluster.connect_primary, "SELECT v FROM t WHERE k = 1") == [(-1,)]
 
 
 def test_shards_without_a_common_position_are_kept_only_with_force(create_cluster):

@@ -327,6 +327,26 @@ def test_a_page_server_that_missed_the_restore_of_its_cluster_is_blocked(create_
     )
 
 
+def test_an_accepted_loss_does_not_adopt_the_history_of_a_server_that_missed_a_restore(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["flush_interval_ms=100"])
+    cluster.stop()
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup", ignore=shutil.ignore_patterns("page-1"))
+    cluster.start()
+    cluster.kill_node("primary-1")  # a second election gives the abandoned history the greater term
+    cluster.start()
+    query_rows(cluster.connect_primary, "INSERT INTO t VALUES (2) RETURNING k")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    cluster.stop()
+    for directory in list(backup.iterdir()):
+        shutil.rmtree(cluster.directory / "data" / directory.name)
+        directory.rename(cluster.directory / "data" / directory.name)
+    start_nodes(cluster, excluded_names=["page-1"])
+    query_rows(cluster.connect_primary, "INSERT INTO t VALUES (3) RETURNING k")
+    cluster.start_node("page-1")
+    assert "page-1 may belong to another history" in cluster.run_command("log accept-data-loss", check=False).stderr
+    assert query_rows(cluster.connect_scan, "SELECT k FROM t ORDER BY k") == [(1,), (3,)]
+
+
 def test_nodes_that_outlive_a_restore_of_all_directories_discard_their_caches(create_cluster, tmp_path):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0")
     cluster.stop()
@@ -406,6 +426,24 @@ def test_a_primary_whose_clock_has_stopped_returns_no_stale_row(
                 assert reader.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
         finally:
             primary.kill()
+
+
+def test_an_extract_time_that_a_slower_standby_repeats_is_refused(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster)
+    library, clock_file = compile_library("stopped_clock", tmp_path), tmp_path / "clock"
+    clock_file.write_bytes(struct.pack("qqq", 0, 0, 30))
+    standby_name = cluster.list_nodes("standby")[0]["name"]
+    cluster.kill_node(standby_name)
+    [(_, extract_time)] = query_rows(cluster.connect_primary, "SELECT pg_sleep(1), clock_timestamp()::text")
+    kill_nodes(cluster, "primary")
+    environment = {**os.environ, "LD_PRELOAD": str(library), "STOPPED_CLOCK_FILE": str(clock_file)}
+    with subprocess.Popen(cluster.build_command("serve", "--node", standby_name), env=environment) as standby:
+        try:
+            query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
+            options = ["--table=t", "--on-conflict=keep-newer", f"--since={extract_time}"]
+            assert "precede --since" in cluster.run_command("load", *options, "-", input="k\n1\n", check=False).stderr
+        finally:
+            standby.kill()
 
 
 def test_a_log_node_whose_write_stalls_still_confirms_reads(create_cluster, tmp_path):

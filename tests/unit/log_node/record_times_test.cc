@@ -78,6 +78,10 @@ TEST(RecordTimesTest, TimesThatAClockRepeatsAreUncertain) {
   EXPECT_EQ(find_bounds(times, 110 * kSecond), make_bounds(1, 1));
   EXPECT_EQ(find_bounds(times, 127 * kSecond), make_bounds(1, 5));
   EXPECT_EQ(find_bounds(times, 145 * kSecond), make_bounds(5, 5));
+  // This node's clock confirms the reading before a step of hours.
+  times.add_record(Lsn(7), 1, 9000 * kSecond, 9000 * kSecond);
+  times.add_record(Lsn(8), 1, 200 * kSecond, 9001 * kSecond);
+  EXPECT_EQ(find_bounds(times, 8999 * kSecond), make_bounds(6, 8));
 }
 
 }  // namespace
