@@ -40,8 +40,8 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
     }
     if (!vote.is_granted) continue;
     count.latest_position = std::max(count.latest_position, vote.position);
-    count.truncation_lsn = std::max(count.truncation_lsn, vote.state.start_lsn);
-    count.unix_microseconds = std::max(count.unix_microseconds, vote.state.heartbeat_unix_microseconds);
+    count.truncation_lsn = std::max(count.truncation_lsn, vote.start_lsn);
+    count.unix_microseconds = std::max(count.unix_microseconds, vote.heartbeat_unix_microseconds);
     voters[response->node_index] = std::move(vote.state);
     // A node that has not finished its first start counts as one that has lost its disk. If the first term began
     // without it, one real loss would leave too few intact nodes to rebuild either.

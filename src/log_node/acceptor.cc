@@ -196,9 +196,7 @@ LogNodeState Acceptor::get_state() const {
           .start_token = proof_.get_start_token(),
           .available_bytes = directory_.get_available_bytes(),
           .skipped_term = record_.skipped_term,
-          .start_lsn = positions.start.lsn,
-          .location_hash = location_hash_,
-          .heartbeat_unix_microseconds = heartbeat_unix_microseconds_};
+          .location_hash = location_hash_};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
@@ -221,7 +219,7 @@ Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
   if (co_await store_.wait_for_flush(kFlushTimeout)) status = co_await write_record();
   next_vote_time_ = get_monotonic_time() + lease_duration_ / kVoteHoldDivisor;
   SIDEDB_CO_TRY(status);
-  co_return LogVote{true, positions.boundary, get_state()};
+  co_return LogVote{true, positions.boundary, get_state(), positions.start.lsn, heartbeat_unix_microseconds_};
 }
 
 Task<Result<AppendResult>> Acceptor::handle_append(AppendEntries request) {

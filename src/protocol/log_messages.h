@@ -37,12 +37,10 @@ struct LogNodeState {
   // The last incarnation that replaced lost entries with the peers' log. What earlier ones acknowledged and no peer
   // had was not committed, so the node may lack it.
   uint64_t rebuilt_incarnation = 0;
-  uint64_t start_token = 0;                 // random for each process; see CandidateReport
-  uint64_t available_bytes = 0;             // that transactions may still add to the log after flushed
-  Term skipped_term;                        // to which the last accepted loss of commits has raised the term
-  Lsn start_lsn;                            // of the retained log
-  uint64_t location_hash = 0;               // see runtime/log_locations.h
-  int64_t heartbeat_unix_microseconds = 0;  // the primary's clock in the last heartbeat that this process received
+  uint64_t start_token = 0;      // random for each process; see CandidateReport
+  uint64_t available_bytes = 0;  // that transactions may still add to the log after flushed
+  Term skipped_term;             // to which the last accepted loss of commits has raised the term
+  uint64_t location_hash = 0;    // see runtime/log_locations.h
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;
@@ -104,6 +102,8 @@ struct LogVote {
   bool is_granted = false;
   LogPosition position;  // the voter's last record boundary, which is durable
   LogNodeState state;
+  Lsn start_lsn;                            // of the retained log
+  int64_t heartbeat_unix_microseconds = 0;  // the primary's clock in the last heartbeat that this process received
 };
 
 struct RequestVote {
