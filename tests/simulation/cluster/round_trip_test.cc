@@ -1,6 +1,9 @@
 // Counts the serial network round trips of the booking transactions, from a SQL client on a network with a fixed delay.
 #include <gmock/gmock.h>
 
+#include <numeric>
+#include <set>
+
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "pgwire/message_io.h"
@@ -100,6 +103,22 @@ Statements make_listing(uint64_t customer_id) {
   return {fmt::format("SELECT revision FROM shipments WHERE customer_id = $1 LIMIT 10 -- {}", customer_id)};
 }
 
+using Samples = std::multiset<double, std::greater<>>;
+using SamplesByKind = std::map<std::string, Samples>;
+
+double get_maximum(const Samples& samples) { return *samples.begin(); }
+double get_second_greatest(const Samples& samples) { return *std::next(samples.begin()); }
+double compute_mean(const Samples& samples) {
+  return std::reduce(samples.begin(), samples.end()) / static_cast<double>(samples.size());
+}
+
+std::map<std::string, double> summarize_samples(const SamplesByKind& samples_by_kind,
+                                                double (*summarize)(const Samples&)) {
+  std::map<std::string, double> summaries;
+  for (const auto& [kind, samples] : samples_by_kind) summaries[kind] = summarize(samples);
+  return summaries;
+}
+
 class RoundTripTest : public testing::Test {
  protected:
   explicit RoundTripTest(uint64_t disable_read_confirmation = 0)
@@ -176,12 +195,12 @@ class RoundTripTest : public testing::Test {
     }
   }
 
-  // The greatest number of round trips of each kind of transaction, all of whose rows are cache misses.
-  std::map<std::string, double> measure_bookings() {
+  // The round trips of transactions of each kind, all of whose rows are cache misses.
+  SamplesByKind sample_bookings() {
     SqlClient& client = open_prepared_client();
-    std::map<std::string, double> maximums;
+    SamplesByKind samples;
     const auto measure = [&](const std::string& name, Runner run, const Statements& statements) {
-      maximums[name] = std::max(maximums[name], measure_round_trips(client, run, statements));
+      samples[name].insert(measure_round_trips(client, run, statements));
     };
     for (uint64_t id = 10; id < 200; id += 10) {
       measure("pipelined amendment", &SqlClient::run_pipeline, make_amendment(id, id + 1, id));
@@ -190,8 +209,10 @@ class RoundTripTest : public testing::Test {
       measure("interactive creation", &SqlClient::run_interactively, make_creation(1, id + 3));
       measure("listing", &SqlClient::run_pipeline, make_listing(id + 4));
     }
-    return maximums;
+    return samples;
   }
+
+  std::map<std::string, double> measure_bookings() { return summarize_samples(sample_bookings(), get_maximum); }
 
   SimulatedMachine& get_client_machine() { return simulation_.get_machine("client"); }
 
@@ -211,10 +232,16 @@ TEST_F(RoundTripTest, IdleClusterAddsOnlyTheConfirmationOfReads) {
 
 TEST_F(RoundTripTest, BusyClusterConfirmsReadsDuringTheirMissesAndBarelyDelaysMessages) {
   start_other_writers();
-  EXPECT_THAT(
-      measure_bookings(),
-      ElementsAre(Pair("interactive amendment", Lt(12.4)), Pair("interactive creation", Lt(9.9)),
-                  Pair("listing", Lt(3.4)), Pair("pipelined amendment", Lt(3.5)), Pair("pipelined creation", Lt(3.5))));
+  const SamplesByKind samples = sample_bookings();
+  const auto are_below = [](double amendment, double creation, double listing, double pipeline) {
+    return ElementsAre(Pair("interactive amendment", Lt(amendment)), Pair("interactive creation", Lt(creation)),
+                       Pair("listing", Lt(listing)), Pair("pipelined amendment", Lt(pipeline)),
+                       Pair("pipelined creation", Lt(pipeline)));
+  };
+  // The other writers arrive at random, so the slowest interactive transaction varies by a round trip between seeds.
+  EXPECT_THAT(summarize_samples(samples, compute_mean), are_below(11.75, 9.45, 3.1, 3.2));
+  EXPECT_THAT(summarize_samples(samples, get_second_greatest), are_below(12.4, 9.9, 3.2, 3.35));
+  EXPECT_THAT(summarize_samples(samples, get_maximum), are_below(12.8, 10.25, 3.2, 3.35));
 }
 
 TEST_F(RoundTripTest, HotRowIsLockedForOneRoundTripOfTheClientAndNoneOfTheLog) {

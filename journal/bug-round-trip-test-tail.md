@@ -1,0 +1,12 @@
+# A test of round trips failed for about one seed in 25
+
+**Found.** By the model that changed the log's heartbeats. `BusyClusterConfirmsReadsDuringTheirMissesAndBarelyDelaysMessages`
+measured 12.5 round trips against a limit of 12.4.
+
+**Cause.** It bounded the maximum of 19 samples beside randomly arriving writers, and any new message changes the random
+sequence. Of 300 seeds, 13 failed; without the new messages, 9 did.
+
+**Fix.** The seed and the workload are unchanged. Over 200 seeds, an interactive amendment had a mean of 11.48-11.70, a second
+greatest value of up to 12.26, and a maximum of 11.64-12.67. The test now bounds the mean tightly, and applies the old limits
+to the second greatest value. The maxima of the two interactive kinds may be 0.4 and 0.35 greater than before; those of the other
+three must be smaller.
