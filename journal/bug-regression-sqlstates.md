@@ -16,3 +16,8 @@ query with only a constant `HAVING` [reads no rows](bug-unneeded-value-errors.md
 **Left.** Of the statements in 17.10's files, 7 on the primary instead of 65. Two pass the documented key size limit, which
 PostgreSQL meets by compressing the key. Five joins examine or return hundreds of thousands to 100 million rows, and pass the
 comparison's own timeout of 5 s.
+
+**Scans.** Most of their statements were the comparison's mistakes: it sent them `currval` and `lastval` without the session's
+`nextval`, row locks, and a query followed by DDL. It no longer does. One was a bug: `variance` of numerics near the largest value
+gave 22003 for its squares, and now gets the row executor's `0A000` (`REFUSED_QUERIES` in `test_scan_shapes.py`). In 17 RC1's
+files, two joins of 750,000 and 1.5 million rows remain, which pass the timeout of 5 s.

@@ -17,6 +17,7 @@
 a larger idle session.
 
 **Left.** Batches in flight and planning are outside the common limit. Exchange outputs and the row executor's table copies make
-queries spill, but fail none. Aggregates that collect their inputs do not spill.
+queries spill, but fail none. Three sessions of large, partly distributed groupings on 8 threads still took a worker
+with a `memory_bytes` of 512 MiB to a peak of 1,301 MiB. Aggregates that collect their inputs do not spill.
 
 **Test.** `tests/cluster/test_scan_memory_budget.py`, and `test_sort_with_a_large_offset_spills`.

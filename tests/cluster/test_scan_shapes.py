@@ -227,6 +227,7 @@ RACING_QUERIES = [
 ]
 
 REFUSED_QUERIES = [
+    "SELECT variance(1e70000 + id) FROM crates",
     "SELECT variance(n * 1e-9000) FROM generate_series(1, 3) n",
     "SELECT (SELECT min(i.id) FROM crates i GROUP BY GROUPING SETS (o.id, i.id) HAVING o.id = i.id) FROM crates o",
     "SELECT slot AS a, slot AS b FROM crates GROUP BY a, ROLLUP (b)",

@@ -112,6 +112,8 @@ ExpressionPointer ExpressionTranslator::make_aggregate(std::string_view name, Ex
     if (clauses.is_distinct || arguments[0]->volatility == Volatility::kVolatile)
       throw_unsupported_error(fmt::format("{} of DISTINCT or volatile numerics", name));
     const ExpressionPointer number = coerce_value(arguments[0], kNumeric);
+    // The squares can overflow where the variance does not. As for a subquery, the row executor then decides.
+    context_.has_fallible_subquery |= !context_.writer.write_expression(*number).type.is_decimal();
     return make_operation(
         kNumericVarianceFunction,
         {make_part("count", number), make_part("sum", number), make_part("sum", make_operation("*", {number, number})),
