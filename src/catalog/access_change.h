@@ -8,6 +8,10 @@ namespace sidedb {
 // A scan at an earlier position needs the last grants of a dropped object, if any has been revoked since.
 constexpr size_t kMaximumDroppedAccessCount = 1000;
 
+// The result of an edit that its author may no longer make. It fails the transaction, and never reaches the log.
+inline ChangeAccess make_denied_change() { return {.roles = {{kPublicRole, std::nullopt}}}; }
+inline bool is_denied_change(const ChangeAccess& change) { return change.roles.contains(kPublicRole); }
+
 // Writes the entries of change into access.
 void replace_access_entries(AccessControl& access, const ChangeAccess& change);
 

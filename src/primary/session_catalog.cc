@@ -18,6 +18,11 @@ bool can_merge_definitions(const Table& earlier, const Table& later) {
          earlier.checks.size() <= later.checks.size() && earlier.foreign_keys.size() <= later.foreign_keys.size();
 }
 
+Error make_denied_edit_error() {
+  return {ErrorCode::kInsufficientPrivilege, "permission denied to commit a change of roles or privileges",
+          "The role that made the change has lost the right to it since."};
+}
+
 }  // namespace
 
 const CatalogPointer& SessionCatalog::get_catalog() {
@@ -35,7 +40,9 @@ void SessionCatalog::rerun_access_edits() {
   for (size_t i = 0; i < changes_.size(); ++i) {
     if (const auto edit = access_edits_.find(i); edit != access_edits_.end()) {
       change_bytes_ -= serialize(changes_[i]).size();
-      changes_[i] = edit->second(access);
+      ChangeAccess result = edit->second(access);
+      if (is_denied_change(result)) denied_edit_indexes_.insert(i);
+      changes_[i] = denied_edit_indexes_.contains(i) ? ChangeAccess{} : std::move(result);
       change_bytes_ += serialize(changes_[i]).size();
     }
     if (const auto* change = std::get_if<ChangeAccess>(&changes_[i])) replace_access_entries(access, *change);
@@ -109,10 +116,18 @@ Status SessionCatalog::append_change(CatalogChange change) {
 
 Status SessionCatalog::add_access_edit(const AccessEdit& edit, SchemaLockUse lock_use) {
   const bool is_locked = needs_schema_lock() || lock_use == SchemaLockUse::kHeld;
-  SIDEDB_TRY(append_change(edit(*get_catalog()->access)));
+  ChangeAccess change = edit(*get_catalog()->access);
+  if (is_denied_change(change)) return make_denied_edit_error();
+  SIDEDB_TRY(append_change(std::move(change)));
   access_edits_[changes_.size() - 1] = edit;
   if (!is_locked) unlocked_change_count_ = changes_.size();
   return Ok{};
+}
+
+Status SessionCatalog::check_access_edits() {
+  get_catalog();
+  if (denied_edit_indexes_.empty()) return Ok{};
+  return make_denied_edit_error();
 }
 
 const Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) const {
@@ -184,6 +199,7 @@ void SessionCatalog::undo_changes(const Mark& mark) {
     }
   }
   access_edits_.erase(access_edits_.lower_bound(changes_.size()), access_edits_.end());
+  denied_edit_indexes_.erase(denied_edit_indexes_.lower_bound(changes_.size()), denied_edit_indexes_.end());
   unlocked_change_count_ = std::min(unlocked_change_count_, changes_.size());
   catalog_ = mark.catalog;
   rebase_changes();
@@ -199,6 +215,7 @@ void SessionCatalog::end_transaction() {
   changes_.clear();
   change_bytes_ = 0;
   access_edits_.clear();
+  denied_edit_indexes_.clear();
   unlocked_change_count_ = 0;
   private_sequences_.clear();
   replaced_sequences_.clear();

@@ -36,6 +36,8 @@ class SessionCatalog {
   Status add_change(CatalogChange change);
   // As EngineSession::change_access().
   Status add_access_edit(const AccessEdit& edit, SchemaLockUse lock_use);
+  // kInsufficientPrivilege if the newest roles and grants no longer permit one of the edits.
+  Status check_access_edits();
   // The state of a sequence that the transaction has created or replaced; else null.
   const Sequence* find_private_sequence(SequenceId sequence) const;
   // Marks value, which is the next one of that state, as used.
@@ -72,6 +74,7 @@ class SessionCatalog {
   std::vector<CatalogChange> changes_;
   std::map<size_t, AccessEdit> access_edits_;  // by the index of their result in changes_
   size_t unlocked_change_count_ = 0;           // these first changes do not need the schema lock
+  std::set<size_t> denied_edit_indexes_;       // their elements of changes_ are empty
   uint64_t change_bytes_ = 0;
   size_t marked_change_count_ = 0;  // a savepoint may need these first changes as they are
   std::map<SequenceId, Sequence> private_sequences_;

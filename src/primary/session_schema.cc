@@ -40,7 +40,7 @@ void Session::unlock_unchanged_schema() {
 Task<Status> Session::lock_catalog_commit() {
   SIDEDB_CO_TRY(co_await locks_.acquire_lock(kCatalogCommitLockTable, TableLockMode::kAccessExclusive,
                                              LockScope::kTransaction, LockWaitPolicy::kWait));
-  co_return Ok{};
+  co_return catalog_.check_access_edits();
 }
 
 Status Session::check_may_keep_schema_lock(RoleId login_role) const {

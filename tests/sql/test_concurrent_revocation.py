@@ -126,6 +126,25 @@ def test_disabled_role_loses_its_session_if_it_blocks_ddl(open_session, administ
     holder.close()
 
 
+@pytest.mark.parametrize(
+    ("promotion", "statement", "demotion"),
+    [
+        ("SUPERUSER", "ALTER ROLE {0} SUPERUSER", "ALTER ROLE {0} NOSUPERUSER"),
+        ("SUPERUSER", "SET ROLE sidedb; ALTER ROLE {0} SUPERUSER", "ALTER ROLE {0} NOSUPERUSER"),
+        ("SUPERUSER", "GRANT sidedb TO {0}", "ALTER ROLE {0} NOSUPERUSER"),
+        ("LOGIN", "REVOKE ALL ON owned FROM {0}_other", "ALTER TABLE owned OWNER TO {0}_other"),
+    ],
+)
+def test_demoted_role_cannot_commit_its_change(open_session, administrator, role, promotion, statement, demotion):
+    administrator.execute(f"ALTER ROLE {role} {promotion}")
+    with open_session(user=role, password="first") as holder:
+        holder.execute(f"BEGIN; {statement.format(role)}; SAVEPOINT changed")
+        administrator.execute(demotion.format(role))
+        assert run_simple_query(holder, "DELETE FROM secrets").sqlstate == "42501"
+        holder.execute("ROLLBACK TO changed")
+        assert run_simple_query(holder, "COMMIT").sqlstate == "42501"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one lock serializes all schema changes")
 def test_schema_change_does_not_block_ddl_on_another_table(open_session, administrator):
     with open_session() as holder, holder.transaction():

@@ -34,6 +34,8 @@ std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, c
                                                        RoleId creator);
 ObjectAccess define_new_object_access(const AccessControl& access, const DefaultPrivilegeKey& key);
 
+// As DdlContext::change_access(), but the commit fails if the current user may no longer make the change by then.
+Status change_access_as_current_user(const DdlContext& context, AccessEdit edit, SchemaLockUse lock_use);
 // Those that roles have defined or get.
 ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles);
 

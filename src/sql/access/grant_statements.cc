@@ -224,7 +224,7 @@ Task<Status> change_privileges(DdlContext& context, const PgQuery__GrantStmt& st
     }
     return change;
   };
-  co_return kinds.empty() ? Ok{} : context.change_access(edit_grants, lock_use);
+  co_return kinds.empty() ? Ok{} : change_access_as_current_user(context, edit_grants, lock_use);
 }
 
 Task<Status> change_default_privileges(DdlContext& context, const PgQuery__AlterDefaultPrivilegesStmt& statement) {
@@ -239,8 +239,8 @@ Task<Status> change_default_privileges(DdlContext& context, const PgQuery__Alter
       co_return make_unsupported_error("revoking a default privilege from the creating role itself");
     }
   }
-  co_return context.change_access(
-      [keys, edit](const AccessControl& access) { return edit_default_privileges(access, keys, edit); },
+  co_return change_access_as_current_user(
+      context, [keys, edit](const AccessControl& access) { return edit_default_privileges(access, keys, edit); },
       SchemaLockUse::kNone);
 }
 

@@ -50,6 +50,23 @@ Status change_owner(const DdlContext& context, std::vector<ObjectId> objects, Ro
 
 }  // namespace
 
+Status change_access_as_current_user(const DdlContext& context, AccessEdit edit, SchemaLockUse lock_use) {
+  const SessionAuthorization& authorization = get_authorization(context.get_session());
+  const auto checked_edit = [login_role = authorization.get_login_role(), role = authorization.get_current_roles().role,
+                             edit = std::move(edit)](const AccessControl& access) {
+    if (!can_set_role(access, login_role, role)) return make_denied_change();
+    const EffectiveRoles roles = get_effective_roles(access, role);
+    ChangeAccess change = edit(access);
+    const auto is_owner = [&](const auto& entry) { return roles.has_privileges_of(entry.second.owner); };
+    const auto is_creator = [&](const auto& entry) { return roles.has_privileges_of(entry.first.creator); };
+    if ((roles.is_superuser || change.roles.empty()) && std::ranges::all_of(change.objects, is_owner) &&
+        std::ranges::all_of(change.default_privileges, is_creator))
+      return change;
+    return make_denied_change();
+  };
+  return context.change_access(checked_edit, lock_use);
+}
+
 ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles) {
   ChangeAccess change;
   for (auto [key, grants] : access.default_privileges) {
@@ -193,7 +210,7 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
     }
     return change;
   };
-  co_return context.change_access(revoke_all, SchemaLockUse::kNone);
+  co_return change_access_as_current_user(context, revoke_all, SchemaLockUse::kNone);
 }
 
 }  // namespace sidedb

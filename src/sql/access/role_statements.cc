@@ -118,15 +118,18 @@ Status check_is_changeable(const AccessControl& access, RoleId role) {
 }
 
 // edit does not refer to the statement, and has no effect if the role is dropped before the commit.
-Status edit_role(const DdlContext& context, RoleId id, SchemaLockUse lock_use,
-                 std::function<void(DatabaseRole&)> edit) {
-  const auto edit_access = [id, edit = std::move(edit)](const AccessControl& access) {
+AccessEdit make_role_edit(RoleId id, std::function<void(DatabaseRole&)> edit) {
+  return [id, edit = std::move(edit)](const AccessControl& access) {
     if (!access.roles.contains(id)) return ChangeAccess{};
     DatabaseRole role = access.roles.at(id);
     edit(role);
     return ChangeAccess{.roles = {{id, std::move(role)}}};
   };
-  return context.change_access(edit_access, lock_use);
+}
+
+Status edit_role(const DdlContext& context, RoleId id, SchemaLockUse lock_use,
+                 std::function<void(DatabaseRole&)> edit) {
+  return change_access_as_current_user(context, make_role_edit(id, std::move(edit)), lock_use);
 }
 
 Status add_membership(const DdlContext& context, RoleId parent, RoleId member_id) {
@@ -252,9 +255,11 @@ Task<Status> alter_role(DdlContext& context, const PgQuery__AlterRoleStmt& state
   if (!sets_own_password) SIDEDB_CO_TRY(check_is_superuser(context, "alter role"));
   const AccessPointer access = context.get_catalog()->access;
   SIDEDB_CO_TRY(check_is_changeable(*access, id));
-  SIDEDB_CO_TRY(
-      edit_role(context, id, SchemaLockUse::kNone,
-                [attributes = RoleAttributes{options}](DatabaseRole& role) { attributes.apply_attributes(role); }));
+  const auto set_attributes = [attributes = RoleAttributes{options}](DatabaseRole& role) {
+    attributes.apply_attributes(role);
+  };
+  if (sets_own_password) co_return context.change_access(make_role_edit(id, set_attributes), SchemaLockUse::kNone);
+  SIDEDB_CO_TRY(edit_role(context, id, SchemaLockUse::kNone, set_attributes));
   co_return change_members(context, id, options.members, adds_members ? add_membership : remove_membership);
 }
 
