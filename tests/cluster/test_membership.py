@@ -6,10 +6,10 @@ import shutil
 import subprocess
 import threading
 import time
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import tomllib
 from faults.scenario import NEW_ROWS, assert_rows, pause_node, start_loaded_cluster, start_sealed_load
 from support.cluster import REPOSITORY, SIDEDB, run_cluster, run_program, wait_until
 from support.loading import wait_for_load
