@@ -20,3 +20,6 @@ omits them. Test: `test_anti_join_keeps_its_result_after_a_lock_wait`.
 **`EXISTS` and `IN`** that do not run as joins here accepted the new version if any row matched it, whereas PostgreSQL's semi
 join tries only the row that had matched. A model found this while testing the previous fix. The recheck now runs a copy of
 the subquery that requires one row to match both versions. Test: `test_semi_join_is_rechecked_with_the_row_that_matched`.
+
+Both fixes first also marked a subquery inside `LATERAL` that reads only the enclosing query, which PostgreSQL evaluates
+again. A model tester of the fixes found that.

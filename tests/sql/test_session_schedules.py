@@ -132,6 +132,7 @@ def test_locking_subquery_skips_a_row_that_its_statement_has_written(connect, co
         ("WHERE NOT EXISTS ({})", [1, 2]),
         ("WHERE NOT EXISTS ({} LIMIT 1)", [1, 2]),
         ("JOIN children ON NOT EXISTS ({})", [1, 2]),
+        (", LATERAL (SELECT FROM children WHERE NOT EXISTS ({})) filtered", [1]),
         ("WHERE NOT EXISTS ({} OFFSET 0)", [1]),
         ("WHERE value < 0 OR NOT EXISTS ({})", [1]),
     ],
@@ -152,6 +153,7 @@ def test_anti_join_keeps_its_result_after_a_lock_wait(sessions, executor, clause
     [
         ("EXISTS (SELECT FROM parents WHERE size * 10 = value AND code >= cells.id)", 0),
         ("EXISTS (SELECT FROM parents WHERE size < value AND code = cells.id)", 1),
+        ("EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 10 = value AND id >= cells.id)", 1),
         ("value IN (SELECT size * 10 FROM parents WHERE code >= cells.id)", 0),
         ("value IN (SELECT n FROM unnest(ARRAY[id * 10, 20]) n)", 0),
         ("id IN (SELECT max(size) FROM parents WHERE code * 10 = value)", 1),

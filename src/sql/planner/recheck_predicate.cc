@@ -63,6 +63,12 @@ bool is_never_merged(const RowSource& source) {
   return operation->options.set_operator != SetOperator::kUnion || !operation->options.keeps_duplicates;
 }
 
+// Whether source is a UNION ALL that PostgreSQL would merge into the enclosing query.
+bool is_merged_union(const RowSource& source) {
+  if (const QueryBlock* query = find_simple_subquery(source)) return query->source && is_merged_union(*query->source);
+  return std::holds_alternative<SetOperationSource>(source.definition) && !is_never_merged(source);
+}
+
 // What an outer join above a source means for its recheck.
 enum class RowPresence : uint8_t {
   kCertain,
@@ -183,6 +189,8 @@ bool is_planned_as_join(const BoundSubquery& subquery, const Expression& conjunc
   // The row of any other source depends on the outer values, so the recheck computes it again.
   const bool has_fixed_rows = query.source && query.source->outer_slots.empty() && !is_computed_row(*query.source);
   if (subquery.function->kind == SubqueryKind::kExists) {
+    // The recheck of such a semi join also sees other rows than the one that had matched.
+    if (has_fixed_rows && is_merged_union(*query.source) && find_negated_subquery(conjunct) == nullptr) return false;
     return has_fixed_rows && subquery.function->is_correlated && query.with_queries.empty() &&
            query.aggregate_calls.empty() && !query.having_predicate && !query.has_single_group() &&
            query.grouping_sets.empty() && query.windows.empty() && query.set_calls.empty() && !query.offset &&

@@ -117,16 +117,21 @@ RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
 }
 
 void Planner::mark_joined_subqueries(const RowSource& source, const ExpressionPointer& predicate) const {
-  for (const ExpressionPointer& conjunct : split_conjuncts(predicate)) {
+  const auto* join = std::get_if<JoinSource>(&source.definition);
+  ExpressionList conjuncts = split_conjuncts(predicate);
+  if (join != nullptr && join->kind == JoinKind::kInner)
+    std::ranges::move(split_conjuncts(join->condition), std::back_inserter(conjuncts));
+  for (const ExpressionPointer& conjunct : conjuncts) {
     const SubqueryFunction* function = find_negated_subquery(*conjunct);
     if (function == nullptr || function->kind != SubqueryKind::kExists) function = find_subquery_function(*conjunct);
     if (function == nullptr) continue;
     const BoundSubquery& subquery = get_subquery(*function);
-    subquery.function->is_join_in_postgres = is_planned_as_join(subquery, *conjunct);
+    // A join needs a column of this query, not only of an enclosing one.
+    subquery.function->is_join_in_postgres =
+        reads_any_slot(conjunct, list_output_slots(source)) && is_planned_as_join(subquery, *conjunct);
   }
-  const auto* join = std::get_if<JoinSource>(&source.definition);
   if (join == nullptr) return;
-  mark_joined_subqueries(*join->left, join->kind == JoinKind::kInner ? join->condition : nullptr);
+  mark_joined_subqueries(*join->left, nullptr);
   mark_joined_subqueries(*join->right, nullptr);
 }
 
