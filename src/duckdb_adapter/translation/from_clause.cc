@@ -3,6 +3,7 @@
 #include "duckdb_adapter/table_scan.h"
 #include "duckdb_adapter/translation/correlation_check.h"
 #include "duckdb_adapter/translation/expression_translator.h"
+#include "duckdb_adapter/translation/outer_join_condition.h"
 #include "sql/stack_limit.h"
 
 namespace sidedb {
@@ -116,14 +117,18 @@ class FromTranslator {
   Relation translate_source(const JoinSource& join, const ExpressionList& /*columns*/) {
     get_or_throw(check_stack_depth());
     const CorrelationCheck check(context_);
+    const size_t first_left_slot = context_.writer.get_slot_count();
     Relation left = translate_item(*join.left);
     mark_function_input(context_, left, *join.right);
     const size_t first_right_slot = context_.writer.get_slot_count();
     const Relation right = translate_item(*join.right);
+    const JoinSlots slots{first_left_slot, first_right_slot, context_.writer.get_slot_count()};
     const ConstructCounts earlier_counts = context_.counts;
-    const ExpressionPointer predicate = ExpressionTranslator(context_).translate_expression(join.condition);
+    ExpressionPointer predicate = ExpressionTranslator(context_).translate_expression(join.condition);
     context_.check_not_volatile(earlier_counts, "a join condition");
     check.check_join(join.kind, predicate, right, first_right_slot);
+    if (join.kind != JoinKind::kInner && !right.is_lateral)
+      predicate = make_hashable_condition(predicate, join.kind, slots);
     const std::string_view keyword = join.kind == JoinKind::kInner  ? "INNER"
                                      : join.kind == JoinKind::kLeft ? "LEFT"
                                                                     : "FULL";

@@ -1,0 +1,11 @@
+# An outer join on a key ran as a nested loop
+
+**Found** by a model tester of clients. With `AND s.status <> 's1'` in its `ON`, a `LEFT JOIN` of 90,000 rows passed a timeout of 10 s.
+
+**Cause.** DuckDB hashes an outer join only if each conjunct compares the two sides.
+
+**Fix.** A conjunct that reads one side is written as `condition = (other_key IS NOT NULL)`.
+
+**Left.** A conjunct that can fail, has a subquery, or is an `OR` over both sides still causes a nested loop.
+
+**Test.** `tests/sql/test_outer_join_conditions.py`.

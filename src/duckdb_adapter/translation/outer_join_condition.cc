@@ -1,0 +1,59 @@
+#include "duckdb_adapter/translation/outer_join_condition.h"
+
+#include <algorithm>
+
+#include "duckdb_adapter/translation/expression_writer.h"
+#include "sql/functions/function.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kLeftSide = 0;
+constexpr size_t kRightSide = 1;
+
+// nullopt unless expression reads columns of one side, and no other slot.
+std::optional<size_t> find_side(const ExpressionPointer& expression, const JoinSlots& join) {
+  const SlotSet slots = list_slots({&expression, 1});
+  if (slots.empty() || *slots.begin() < join.left_begin || *slots.rbegin() >= join.right_end) return std::nullopt;
+  if (*slots.rbegin() < join.right_begin) return kLeftSide;
+  return *slots.begin() >= join.right_begin ? std::optional(kRightSide) : std::nullopt;
+}
+
+// The operands of an equality between the sides, indexed by side; empty if there is none.
+ExpressionList find_join_keys(const ExpressionList& conjuncts, const JoinSlots& slots) {
+  for (const ExpressionPointer& conjunct : conjuncts) {
+    if (conjunct->kind != ExpressionKind::kCall || conjunct->function->name != "=") continue;
+    ExpressionList keys = conjunct->arguments;
+    if (find_side(keys[0], slots) == kRightSide) std::ranges::reverse(keys);
+    // IS NOT NULL of a record also tests its fields.
+    if (find_side(keys[0], slots) == kLeftSide && find_side(keys[1], slots) == kRightSide &&
+        keys[0]->type.id != TypeId::kRecord)
+      return keys;
+  }
+  return {};
+}
+
+bool contains_fallible_operation(const ExpressionPointer& expression) {
+  return is_fallible_operation(*expression) || std::ranges::any_of(expression->arguments, contains_fallible_operation);
+}
+
+}  // namespace
+
+ExpressionPointer make_hashable_condition(const ExpressionPointer& condition, JoinKind kind, const JoinSlots& slots) {
+  ExpressionList conjuncts = split_conjuncts(condition);
+  const ExpressionList keys = find_join_keys(conjuncts, slots);
+  if (keys.empty() || conjuncts.size() == 1) return condition;
+  const FunctionRegistry& registry = FunctionRegistry::get_instance();
+  const Function& equality = *std::ranges::find(
+      *registry.find_overloads("="), std::vector{TypeId::kBoolean, TypeId::kBoolean}, &Function::parameter_types);
+  for (ExpressionPointer& conjunct : conjuncts) {
+    const std::optional<size_t> side = find_side(conjunct, slots);
+    // DuckDB filters the right side of a left join beforehand. It computes a key also for rows without a match.
+    if (!side || (*side == kRightSide && kind == JoinKind::kLeft) || contains_fallible_operation(conjunct)) continue;
+    // The other side's key is not NULL in any match.
+    conjunct = make_call(equality, {conjunct, make_call(registry.get_function(kIsNotNullFunction), {keys[1 - *side]})});
+  }
+  return make_conjunction(std::move(conjuncts));
+}
+
+}  // namespace sidedb
