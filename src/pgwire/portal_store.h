@@ -18,6 +18,7 @@ struct BoundPortal {
   PortalLifetime lifetime = PortalLifetime::kTransaction;
   uint64_t number = 0;                        // of a named portal, ascending from 1
   std::unique_ptr<PortalState> cursor_state;  // the handler's, for FETCH
+  uint64_t executed_row_count = 0;            // by Execute messages, since the last FETCH
   MemoryCharge name_memory;
 };
 

@@ -307,6 +307,8 @@ Task<Status> QueryProcessor::process_execute(std::string_view body) {
     append_empty_message(channel_.get_output(), kEmptyQueryResponse);
   } else if (bound->is_runnable) {
     co_return co_await execute_portal(*bound, message.row_limit, false);
+  } else if (handler_.get_transaction_status() == TransactionStatus::kFailed) {
+    co_return make_failed_transaction_error();
   } else if (bound->completed_command) {
     append_command_complete(channel_.get_output(), *bound->completed_command, 0);
   } else {
@@ -372,6 +374,7 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   monitor_.end_statement();
   bound.is_runnable = result && result->is_suspended;
   SIDEDB_CO_TRY(result);
+  bound.executed_row_count += result->row_count.value_or(0);
   if (result->is_suspended) {
     append_empty_message(channel_.get_output(), kPortalSuspended);
     co_return Ok{};

@@ -21,6 +21,11 @@ namespace sidedb {
 
 enum class TransactionStatus : char { kIdle = 'I', kInTransaction = 'T', kFailed = 'E' };
 
+inline Error make_failed_transaction_error() {
+  return {ErrorCode::kInFailedSqlTransaction,
+          "current transaction is aborted, commands ignored until end of transaction block"};
+}
+
 // Handlers derive from it to attach their plan.
 struct WireStatement {
   virtual ~WireStatement() = default;

@@ -585,7 +585,7 @@ class ScanSession final : public BaseSession {
         {"sidedb_snapshot_lsn", Value::make_integer(static_cast<int64_t>(snapshot.get_lsn().value))},
         {"now", transaction_time},
         {"transaction_timestamp", transaction_time},
-        {"statement_timestamp", Value::make_integer(get_current_timestamp())},
+        {"statement_timestamp", Value::make_integer(get_transaction().statement_timestamp)},
         {"version", Value::make_string(fmt::format("PostgreSQL {} compatible, SideDB scan worker", server_version))},
         {"current_user", Value::make_string(get_authorization().get_current_user_name())},
         {"session_user", Value::make_string(get_authorization().get_session_user_name())},

@@ -186,6 +186,7 @@ class SqlSession final : public BaseSession {
       SIDEDB_ASSIGN(statement->plan, plan_statement(statement->get_node(), *engine_->get_catalog(), options));
       // The computation has not counted the plan's small nodes, which take about as much as the parse tree.
       statement->uncounted_bytes += std::max(statement->uncounted_bytes, computation.get_allocated_bytes());
+      statement->maximum_plan_bytes = 2 * statement->uncounted_bytes;
       statement->parameter_types = statement->plan->parameter_types;
       statement->returns_rows = statement->plan->returns_rows;
       statement->columns = statement->plan->columns;

@@ -39,6 +39,22 @@ def test_execute_message_moves_a_scroll_cursor(cluster, endpoint):
         assert list_integers(exchange_messages(connection, build_execute_message("c"))) == [5]
 
 
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+def test_fetch_absolute_counts_the_rows_of_execute_messages(cluster, endpoint):
+    with getattr(cluster, f"connect_{endpoint}")(sslmode="disable") as connection:
+        connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 9)")
+        assert list_integers(exchange_messages(connection, build_execute_message("c", 2))) == [1, 2]
+        assert connection.execute("FETCH ABSOLUTE 4 c").fetchall() == [(4,)]
+
+
+def test_failed_transaction_rejects_execute_of_a_completed_portal(cluster):
+    with cluster.connect_primary(sslmode="disable") as connection:
+        connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH ALL c")
+        connection.pgconn.exec_(b"SELECT 1 / 0")
+        [(kind, body)] = exchange_messages(connection, build_execute_message("c"))
+        assert kind == b"E" and b"C25P02" in body
+
+
 @pytest.mark.parametrize("is_disconnected", [True, False])
 def test_waiting_statement_with_a_long_pipeline_ends_only_with_its_client(cluster, is_disconnected):
     padding = [(b"d", bytes(1000))] * 300  # more than the server reads ahead; it ignores CopyData outside COPY

@@ -49,7 +49,7 @@ Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, con
 }
 
 ExecutionContext RowExpressions::make_context(SessionState& session) const {
-  ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
+  ExecutionContext context{.session = &session};
   context.frame.slots.resize(plan_.slot_count);
   context.frame.rows.resize(1);
   return context;

@@ -141,7 +141,7 @@ std::string write_insert_statement(const Table& table, const CopyOptions& option
 
 Task<Result<ExecutionResult>> copy_from_client(SessionState& session, const PgQuery__CopyStmt& statement,
                                                ResultWriter& writer) {
-  ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
+  ExecutionContext context{.session = &session};
   SIDEDB_CO_ASSIGN(const auto table,
                    co_await lock_table_by_name(session, *statement.relation, TableLockMode::kRowExclusive));
   SIDEDB_CO_TRY(check_relation_privileges(session, {RelationKind::kTable, table}, kInsertPrivilege));

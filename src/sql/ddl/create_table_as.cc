@@ -76,7 +76,7 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
   SIDEDB_CO_TRY(get_authorization(context.get_session()).check_requirements(query->privilege_requirements));
   SIDEDB_CO_ASSIGN(Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
   SIDEDB_CO_TRY(set_storage_options(table, SIDEDB_NODE_LIST(target, options)));
-  ExecutionContext execution{.session = &context.get_session(), .statement_timestamp = get_current_timestamp()};
+  ExecutionContext execution{.session = &context.get_session()};
   get_system_catalog(execution);  // now, so that the query does not find the new table in the system catalogs
   SIDEDB_CO_TRY(context.change_catalog(PutTable{table}));
   if (target.skip_data != 0) co_return ExecutionResult{kCommand};

@@ -23,6 +23,7 @@ struct TransactionProperties {
   std::optional<uint32_t> snapshot_object_id;
   std::shared_ptr<ForeignKeyQueue> foreign_key_queue;  // null until it is needed
   bool is_deferrable = false;                          // only shown: a read-only transaction never fails to serialize
+  int64_t statement_timestamp = start_timestamp;
 };
 
 // The part of a session that outlives statements.
@@ -74,7 +75,6 @@ struct RowFrame {
 struct ExecutionContext {
   SessionState* session = nullptr;  // null only for expressions that need at most the text options
   std::span<const Value> parameters;
-  int64_t statement_timestamp = 0;
   RowFrame frame;
   uint64_t examined_row_count = 0;
   MemoryCharge buffered_memory;

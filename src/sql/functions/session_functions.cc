@@ -19,7 +19,7 @@ Result<Value> get_transaction_timestamp(const FunctionCall& call) {
 }
 
 Result<Value> get_statement_timestamp(const FunctionCall& call) {
-  return Value::make_integer(call.context.statement_timestamp);
+  return Value::make_integer(call.context.session->transaction.statement_timestamp);
 }
 
 Result<Value> get_clock_timestamp(const FunctionCall& /*call*/) { return Value::make_integer(get_current_timestamp()); }

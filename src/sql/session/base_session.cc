@@ -75,6 +75,7 @@ Result<std::vector<std::string_view>> BaseSession::split_query(std::string_view 
     statements.push_back(sql.substr(tree->get_statement_offset(i), tree->get_statement_text(i).size()));
   }
   is_in_multi_statement_query_ = statements.size() > 1;
+  is_at_query_start_ = true;
   return statements;
 }
 
@@ -144,6 +145,8 @@ Task<Result<ExecutionResult>> BaseSession::execute_portal(Portal& portal, Result
   const ParseNode& node = get_parsed_statement(portal).get_node();
   SIDEDB_CO_TRY(transaction_.check_statement_allowed(node));
   transaction_.begin_implicit_transaction();
+  if (dynamic_cast<NestedWriter*>(&writer) == nullptr)  // otherwise another statement, such as EXECUTE, runs this one
+    transaction_.update_statement_timestamp(std::exchange(is_at_query_start_, false) || !is_in_multi_statement_query_);
   if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
     SIDEDB_CO_ASSIGN(const std::string_view command_tag,
                      co_await transaction_.execute_statement(*node.transaction_stmt));

@@ -64,6 +64,7 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   TransactionProperties transaction_properties_;
   TransactionControl transaction_{connection_, transaction_properties_, *this};
   bool is_in_multi_statement_query_ = false;
+  bool is_at_query_start_ = false;  // no statement of the last Query message has run
 };
 
 }  // namespace sidedb

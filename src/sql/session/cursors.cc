@@ -232,6 +232,8 @@ Task<Result<ExecutionResult>> fetch_from_cursor(SessionHandler& session, PortalS
     cursor->is_runnable = false;  // and it stays so after an error
     if (is_relative_to_end(fetch))
       SIDEDB_CO_TRY(co_await extend_buffered_rows(session, state, kMaximumRowCount, writer));
+  } else {
+    state.position += std::exchange(cursor->executed_row_count, 0);
   }
   if (!portal.state) {
     SIDEDB_CO_ASSIGN(portal.state, plan_movement(fetch, state));

@@ -13,7 +13,12 @@ namespace {
 
 using PlanPointer = std::shared_ptr<const Plan>;
 
-Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statement, MapId newest_usable_index) {
+struct SizedPlan {
+  PlanPointer plan;
+  uint64_t size_bytes = 0;
+};
+
+Result<SizedPlan> plan_again(SessionState& session, const SqlStatement& statement, MapId newest_usable_index) {
   const Computation computation(session.control);
   std::shared_ptr<const ParseTree> tree = statement.tree;
   if (!statement.literal_values.empty()) {  // unlike parameters, literals take the new types of the columns
@@ -23,7 +28,7 @@ Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statem
   options.search_path = &session.connection.get_settings().get_search_path();
   SIDEDB_ASSIGN(PlanPointer plan, plan_statement(tree->get_statement(0), *session.engine.get_catalog(), options));
   if (plan->columns != statement.columns) return make_changed_result_error();
-  return plan;
+  return SizedPlan{std::move(plan), computation.get_allocated_bytes()};
 }
 
 // Returns a plan that stays valid until the transaction ends or changes the schema itself, and that the current
@@ -33,13 +38,16 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
   get_authorization(session);  // for "$user" in the search path
   const uint64_t search_path_hash = session.connection.get_settings().get_search_path_hash();
   while (true) {
-    if (statement.search_path_hash != search_path_hash ||
-        !statement.plan->is_valid_for(*session.engine.get_catalog())) {
-      SIDEDB_CO_ASSIGN(statement.plan, plan_again(session, statement, MapId::get_maximum()));
-      statement.search_path_hash = search_path_hash;
-      statement.has_replaced_plan = true;
-    }
     PlanPointer plan = statement.plan;
+    if (statement.search_path_hash != search_path_hash || !plan->is_valid_for(*session.engine.get_catalog())) {
+      SIDEDB_CO_ASSIGN(const SizedPlan replacement, plan_again(session, statement, MapId::get_maximum()));
+      plan = replacement.plan;
+      if (replacement.size_bytes <= statement.maximum_plan_bytes) {
+        statement.plan = plan;
+        statement.search_path_hash = search_path_hash;
+        statement.has_replaced_plan = true;
+      }
+    }
     for (const TableReference& reference : plan->table_references) {
       SIDEDB_CO_TRY(co_await session.engine.lock_table(reference.table->id, reference.lock_mode));
     }
@@ -190,7 +198,8 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
     return make_unsupported_error("a cursor WITH HOLD that locks rows or uses a sequence");
   session.begin_statement();
   if (const MapId newest_index = get_newest_usable_index(session, *plan); plan->newest_scanned_index > newest_index) {
-    SIDEDB_ASSIGN(plan, plan_again(session, statement, newest_index));
+    SIDEDB_ASSIGN(const SizedPlan replacement, plan_again(session, statement, newest_index));
+    plan = replacement.plan;
   }
   if (plan->key_prefetches.size() > 1) prefetch_plan_rows(*plan, context.parameters, session.engine);
   context.frame.slots.resize(plan->slot_count);
@@ -203,7 +212,7 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
 Task<Status> start_plan(SessionState& session, Portal& portal) {
   auto& statement = static_cast<SqlStatement&>(*portal.statement);
   if (!statement.plan || !can_suspend(*statement.plan)) co_return Ok{};
-  ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
+  ExecutionContext context{.session = &session};
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, statement));
   SIDEDB_CO_TRY(begin_execution(portal, plan, context));
   try_suspend_query(plan, context, portal);
@@ -211,7 +220,7 @@ Task<Status> start_plan(SessionState& session, Portal& portal) {
 }
 
 Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer) {
-  ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
+  ExecutionContext context{.session = &session};
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, static_cast<SqlStatement&>(*portal.statement)));
   SIDEDB_CO_TRY(begin_execution(portal, plan, context));
   if (plan->returns_rows && writer.get_remaining_row_count() != kAllRows) {

@@ -12,6 +12,8 @@ struct SqlStatement : ParsedStatement {
   std::shared_ptr<const Plan> plan;
   // Once plan is replaced, a new preparation of the text could give other parameter types and columns.
   bool has_replaced_plan = false;
+  // Sessions and caches count only the first plan, so a much larger one serves one execution and does not replace it.
+  uint64_t maximum_plan_bytes = std::numeric_limits<uint64_t>::max();
   // If tree and the first plan have parameters in place of literals, their values, and the text with the literals, from
   // which later plans are made. The client sees no parameters.
   std::vector<Value> literal_values;

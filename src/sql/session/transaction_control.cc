@@ -38,8 +38,7 @@ Status TransactionControl::check_statement_allowed(const ParseNode& statement) c
   if (statement.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT &&
       recovers_from_failure(*statement.transaction_stmt))
     return Ok{};
-  return Error{ErrorCode::kInFailedSqlTransaction,
-               "current transaction is aborted, commands ignored until end of transaction block"};
+  return make_failed_transaction_error();
 }
 
 void TransactionControl::begin_implicit_transaction() {
@@ -49,7 +48,13 @@ void TransactionControl::begin_implicit_transaction() {
   properties_ = {*parse_isolation_level(settings.get_default_isolation()), settings.is_default_read_only(),
                  get_current_timestamp()};
   properties_.is_deferrable = settings.is_default_deferrable();
+  is_first_command_ = true;
   backend_.begin_transaction();
+}
+
+void TransactionControl::update_statement_timestamp(bool is_new_command) {
+  if (!std::exchange(is_first_command_, false) && is_new_command)
+    properties_.statement_timestamp = get_current_timestamp();
 }
 
 Task<Status> TransactionControl::commit_implicit_transaction() {
@@ -94,6 +99,7 @@ void TransactionControl::begin_chained_block() {
   const TransactionOptions options = get_options();
   begin_implicit_transaction();
   SIDEDB_CHECK(apply_options(options));
+  is_first_command_ = false;
   state_ = State::kInBlock;
 }
 
@@ -141,6 +147,7 @@ void TransactionControl::roll_back_to_savepoint(size_t index) {
   backend_.roll_back_to_savepoint(index);
   connection_.get_settings().roll_back_to_mark(savepoint.settings);
   savepoint.properties.snapshot_object_id = properties_.snapshot_object_id;  // the snapshot stays
+  savepoint.properties.statement_timestamp = properties_.statement_timestamp;
   properties_ = savepoint.properties;
   if (properties_.foreign_key_queue) properties_.foreign_key_queue->roll_back_to_mark(savepoint.foreign_keys);
 }

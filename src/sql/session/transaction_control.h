@@ -42,6 +42,9 @@ class TransactionControl {
 
   // Starts an implicit transaction, unless a transaction is open.
   void begin_implicit_transaction();
+  // For each statement. Those of one Query message are one command, and the first command has the transaction's
+  // timestamp.
+  void update_statement_timestamp(bool is_new_command);
   Task<Status> commit_implicit_transaction();
   // Rolls back at once, to the newest savepoint if there is one, releasing the locks. A block stays failed until the
   // client rolls back too.
@@ -75,6 +78,7 @@ class TransactionControl {
   TransactionProperties& properties_;
   TransactionBackend& backend_;
   State state_ = State::kIdle;
+  bool is_first_command_ = false;      // of the transaction
   std::vector<Savepoint> savepoints_;  // while there is one, the backend's transaction is open even in a failed block
 };
 

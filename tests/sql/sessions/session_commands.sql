@@ -19,6 +19,11 @@ EXECUTE by_id (3) -- error 26000
 PREPARE by_id AS SELECT name FROM ordinals WHERE id = 1; EXECUTE by_id (3)
 DEALLOCATE ALL
 
+SELECT statement_timestamp() = now() FROM ordinals WHERE id = 1
+BEGIN; SELECT statement_timestamp() = now() FROM ordinals WHERE id = 1
+SELECT statement_timestamp() > now() FROM ordinals WHERE id = 1
+COMMIT
+
 DECLARE c CURSOR FOR SELECT 1 -- error 25P01
 FETCH c -- error 34000
 CLOSE c -- error 34000
