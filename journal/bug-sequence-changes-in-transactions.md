@@ -14,7 +14,8 @@ again, so the position is rounded up.
 
 That still stopped at the old definition's last value, so a model tester repeated a value beyond it by retrying the change.
 The position now becomes that value even outside the old limits: the sequence is exhausted, and continues after it once it
-is extended. To save log records, the stored position is ahead by a sixteenth of its distance from the limit. One position
+is extended. To save log records, the stored position is ahead by a sixteenth of the values drawn beyond the limit (a model
+tester showed that a sixteenth of the whole distance grows exponentially with retries). One position
 cannot record values on both sides, so a rolled back reversal of the direction is like a `RESTART`.
 
 The refusal of `nextval` after an uncommitted `ALTER SEQUENCE` is gone, and a comparison with PostgreSQL replaces its

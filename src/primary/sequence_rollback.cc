@@ -11,9 +11,11 @@ constexpr int kMarginDivisor = 16;
 // The position to store for value, which is beyond the last value of committed.
 int64_t add_reservation_margin(const Sequence& committed, const Sequence& private_state, int64_t value) {
   const int64_t limit = committed.increment > 0 ? committed.maximum : committed.minimum;
-  const absl::int128 margin_count = std::clamp<absl::int128>((absl::int128(value) - limit) / private_state.increment, 0,
-                                                             count_unreserved_values(private_state) - 1) /
-                                    kMarginDivisor;
+  // The distance from the limit includes earlier margins, but reserved_count starts anew at each stored position.
+  const uint64_t maximum_count = std::min(private_state.reserved_count, count_unreserved_values(private_state) - 1);
+  const absl::int128 margin_count =
+      std::clamp<absl::int128>((absl::int128(value) - limit) / private_state.increment, 0, maximum_count) /
+      kMarginDivisor;
   return static_cast<int64_t>(value + margin_count * private_state.increment);
 }
 

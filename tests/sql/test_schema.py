@@ -103,3 +103,11 @@ def test_values_beyond_a_rolled_back_limit_stay_used(cluster, sign, limit, begin
             assert run_simple_query(primary, "SELECT nextval('altered')").sqlstate == "2200H"
         primary.execute(f"ALTER SEQUENCE altered NO {limit}")
         assert 1000 < sign * primary.execute("SELECT nextval('altered')").fetchone()[0] < 1100
+
+
+def test_retries_beyond_a_rolled_back_limit_skip_no_values(cluster):
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE SEQUENCE retried MAXVALUE 5")
+        primary.execute("BEGIN; ALTER SEQUENCE retried NO MAXVALUE; SELECT nextval('retried'); ROLLBACK;" * 100)
+        primary.execute("ALTER SEQUENCE retried NO MAXVALUE")
+        assert primary.execute("SELECT nextval('retried')").fetchone() == (101,)
