@@ -70,7 +70,7 @@ QueryBindingState& BindContext::get_query_state() {
 }
 
 Status BindContext::add_explicit_collation(std::string_view name) {
-  if (view_ != nullptr) return Ok{};  // its creation has accepted them
+  if (options_.definition_kind == DefinitionKind::kStored) return Ok{};  // its creation has accepted them
   const std::string previous = std::exchange(explicit_collation_, name);
   if (previous.empty() || previous == name || (is_column_collation(previous) && is_column_collation(name))) return Ok{};
   return make_unsupported_error(fmt::format(R"(COLLATE "{}" together with COLLATE "{}")", name, previous));

@@ -245,6 +245,15 @@ TEST_F(SqlSessionTest, ViewsOfAnEarlierReleaseRunOrFailAlone) {
   EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("b"));
 }
 
+TEST_F(SqlSessionTest, DefaultOfAnEarlierReleaseMayMixCollations) {
+  run_query("CREATE TABLE t (x text DEFAULT now()::text)");
+  Table table = *database_.catalog->find_table("t");
+  table.columns[0].default_value.expression = R"(('a' COLLATE "C") || ('b' COLLATE "POSIX"))";
+  const CatalogChange change = PutTable{std::move(table)};
+  database_.catalog = *database_.catalog->apply({&change, 1}, Lsn(database_.catalog->lsn.value + 1));
+  EXPECT_THAT(run_query("INSERT INTO t DEFAULT VALUES RETURNING x"), ElementsAre("ab"));
+}
+
 TEST_F(SqlSessionTest, DefaultsAreClassifiedForLoaders) {
   run_query(
       "CREATE TABLE t (a int DEFAULT NULL, b numeric(4,2) DEFAULT 1 + 2, c serial, d timestamptz DEFAULT "
