@@ -87,141 +87,170 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 
 Each of these files records who found a bug, its cause, the fix or the failed attempts, and its test.
 
-- [A cancel through another gateway missed a waiting statement](bug-gateway-cancel-waiting-statement.md)
+- [Commits that `accept-data-loss` gave up came back with their node](bug-accepted-loss-returns.md)
+- [An added node exited if it started before the log](bug-added-node-exits.md)
+- [`node add --dir` ignored the cluster's port range](bug-added-node-ports.md)
+- [Advisory locks were outside the memory budget](bug-advisory-lock-memory.md)
+- [Concurrent groupings returned a group twice, crashed, or did not spill](bug-aggregate-partition-counts.md)
+- [A backup that is copied over the directories is not restored](bug-backup-copied-over-directories.md)
+- [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
 - [A canceled unique index kept rejecting rows](bug-canceled-index-rejects-rows.md)
-- [A client with a long pipeline kept its locks after it disconnected](bug-pipelined-client-disconnect.md)
-- [A correlated aggregate under IN was NULL in scans](bug-scan-correlated-total.md)
-- [A correlated volatile query ran once for equal outer values](bug-correlated-volatile-query.md)
-- [A deferred check ignored cancel and transaction_timeout](bug-deferred-check-ignores-cancel.md)
+- [ALTER COLUMN TYPE used the wrong context](bug-column-type-changes.md)
+- [Four commands differed from their documentation](bug-command-line-differences.md)
+- [`--since TIMESTAMP` overwrote later commits](bug-commit-time-before-validation.md)
+- [The primary missed a commit that a scan had returned](bug-commit-visible-to-scans-first.md)
+- [DROP INDEX CONCURRENTLY never ended beside overlapping transactions](bug-concurrent-index-drop-never-ends.md)
 - [A failed pipeline undid CREATE INDEX CONCURRENTLY](bug-concurrent-index-not-committed.md)
-- [A file that was rewritten during its decoding was published as a mixture](bug-load-file-rewritten.md)
-- [A filtered join with LIMIT crashed the scan worker](bug-scan-limit-flushes-earlier-operators.md)
-- [A foreign key error was not a recorded read](bug-serializable-foreign-key-error.md)
-- [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
-- [A grant or password took effect before it was durable](bug-undurable-grant.md)
+- [Concurrent `node remove` commands removed a role's last node](bug-concurrent-node-removals.md)
+- [A returning log node overwrote commits made after an accepted loss](bug-constant-term-skip.md)
+- [Constraint errors showed rows to a role without SELECT](bug-constraint-detail-shows-rows.md)
+- [The documents contradicted each other](bug-contradicting-documents.md)
+- [A scan COPY changed values](bug-copy-changes-values.md)
+- [A scan COPY stayed published after its pipeline had failed](bug-copy-in-pipeline.md)
+- [A scan COPY showed stored values and used sequences without privileges](bug-copy-privileges.md)
+- [`cluster up` of a copy reported the running original as its own](bug-copy-reports-original.md)
+- [One COPY line exhausted memory](bug-copy-row-expansion.md)
+- [A scan COPY loaded another table than the one that it had checked](bug-copy-table-by-name.md)
+- [A copy of a cluster used the added nodes of its original](bug-copy-uses-added-nodes.md)
+- [A correlated volatile query ran once for equal outer values](bug-correlated-volatile-query.md)
+- [SCROLL and WITH HOLD cursors ignored a SET between fetches](bug-cursor-computed-at-declare.md)
+- [COMMIT and ROLLBACK without BEGIN left cursors open](bug-cursor-outlives-implicit-transaction.md)
+- [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
+- [A load was published with lost or damaged files](bug-damaged-staged-files.md)
+- [DDL that waited for other DDL blocked its table's readers](bug-ddl-waits-with-table-lock.md)
+- [A deferred check ignored cancel and transaction_timeout](bug-deferred-check-ignores-cancel.md)
+- [A delete load hid keys without a row from keep-newer](bug-delete-load-of-absent-key.md)
+- [Files that were deleted under a running page server went unnoticed](bug-deleted-segment.md)
+- [Printed expressions changed their meaning](bug-deparsed-expressions.md)
+- [A page server with lost commits was confirmed by a truncated log](bug-diverged-server-behind-truncated-log.md)
+- [Snapshots lost a dropped index or table whose shard had moved](bug-dropped-staging-map.md)
+- [An index run was merged endlessly under a long snapshot](bug-endless-index-merge.md)
+- [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
+- [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
+- [One far-future clock reading stopped tombstone collection](bug-far-future-clock.md)
+- [After the loss of a log majority, whole shards were lost](bug-flushed-commits-after-accepted-loss.md)
+- [Another segment's block or file passed the checksums](bug-foreign-block.md)
+- [Full log disks were never truncated](bug-full-log-disks.md)
+- [`DROP TABLE` could not free a full page server disk](bug-full-page-server-disk.md)
+- [A cancel through another gateway missed a waiting statement](bug-gateway-cancel-waiting-statement.md)
 - [A grant showed a relation's earlier definition](bug-grant-shows-earlier-definition.md)
-- [A held scan cursor used the settings of later transactions](bug-scan-held-cursor-settings.md)
+- [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
+- [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
+- [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
+- [keep-newer overwrote the commits during a stream](bug-keep-newer-stream.md)
+- [Can a role make another role's load be skipped?](bug-label-of-another-role.md)
+- [DDL on a large table ignored the session's time zone](bug-large-table-ddl-time-zone.md)
+- [With a large catalog, no standby took over](bug-large-transfer-timeout.md)
+- [An update load evaluated CHECK constraints in UTC](bug-load-check-time-zone.md)
 - [A load skipped a link without a target](bug-load-dangling-link.md)
-- [A load waited without end beside overlapping transactions](bug-publish-starvation.md)
-- [A log node that was reached under two names counted as a majority](bug-node-counted-twice.md)
-- [A long cast in a scan ignored cancel and timeout](bug-scan-cast-ignores-cancel.md)
+- [A file that was rewritten during its decoding was published as a mixture](bug-load-file-rewritten.md)
+- [Files on several loaders lost their order](bug-load-imported-file-order.md)
+- [Loads stored other values than their input had](bug-load-input-misread.md)
+- [Loads misread empty and bracketed option values](bug-load-option-values.md)
+- [Loads repeated sequence values beside ALTER SEQUENCE](bug-load-repeats-sequence-values.md)
+- [Loads refused valid input](bug-load-valid-input-refused.md)
+- [Row and table locks differed from PostgreSQL](bug-lock-differences.md)
 - [A long queue for one lock stalled the primary](bug-lock-queue-stalls-primary.md)
-- [A missing import directory made replace-table delete rows](bug-missing-import-directory.md)
-- [A page server that missed a restore served the abandoned history](bug-repeated-term-after-restore.md)
+- [Nodes kept state from before an accepted loss](bug-log-checkpoint-after-accepted-loss.md)
+- [A recovering log node never freed its full disk](bug-log-repair-on-full-disk.md)
+- [Printing arrays of long numbers ignored timeouts](bug-long-number-conversion-timeout.md)
+- [Files that were lost under a running log node went unnoticed](bug-lost-log-files.md)
+- [The migration steps depended on the source's output formats](bug-migration-output-formats.md)
+- [Settings were misread or wrongly refused](bug-misread-settings.md)
+- [`cluster down` left a node running, and `cluster start` started nothing](bug-missed-node-processes.md)
+- [An unmounted volume made replace-table delete rows](bug-missing-import-directory.md)
+- [Parsing SET (a, b) = ... took exponential memory](bug-multiple-column-assignment-memory.md)
+- [Defaults, views and type changes differed from PostgreSQL](bug-names-in-stored-definitions.md)
+- [A rollback through nested savepoints hid committed rows](bug-nested-savepoint-hides-rows.md)
+- [An older executable overwrote the log's control file](bug-newer-log-format.md)
+- [Some booking nights had stalls of hundreds of milliseconds](bug-night-stalls.md)
+- [A log node that was reached under two names counted as a majority](bug-node-counted-twice.md)
+- [Nodes that outlived a restore kept the abandoned history](bug-nodes-outlive-restore.md)
 - [A page server that was over half full could not be rebuilt](bug-old-files-block-rebuild.md)
-- [A page server whose writes failed counted as healthy](bug-unwritable-page-server.md)
+- [ON CONFLICT DO NOTHING failed beside an index that was being dropped](bug-on-conflict-ignores-pending-index.md)
+- [IN, BETWEEN and equal expressions differed from PostgreSQL](bug-operand-types-and-equal-expressions.md)
+- [A transaction with much DDL aborted the primary](bug-oversized-ddl-record.md)
+- [Page servers exceeded their memory budget in three ways](bug-page-server-memory.md)
+- [Removing a page server failed DDL, or was refused after its drain](bug-page-server-removal.md)
+- [`log accept-data-loss` damaged page servers that it rewound](bug-page-server-rewind.md)
+- [Partial partitions stopped maintenance](bug-partial-partitions.md)
+- [The test of a paused load timed out on a busy machine](bug-paused-load-test-timeout.md)
 - [A pinned scan lost its privileges on a dropped table](bug-pinned-scan-dropped-grants.md)
 - [A pipeline lost all but its last index](bug-pipeline-discards-index.md)
-- [A prepared scan read its literals in the current time zone](bug-scan-literal-time-zone.md)
+- [A client with a long pipeline kept its locks after it disconnected](bug-pipelined-client-disconnect.md)
+- [Window keys and array conversions ignored timeouts](bug-planning-ignores-timeout.md)
+- [Bind with Flush took no snapshot, and Execute refused a SCROLL cursor](bug-portal-snapshot-and-scroll.md)
+- [Prepared statements kept the old types of their literals](bug-prepared-literal-types.md)
 - [A primary that reached no page server was never replaced](bug-primary-without-page-servers.md)
+- [A load waited without end beside overlapping transactions](bug-publish-starvation.md)
+- [A waiting publish held its table locks](bug-publish-table-locks.md)
 - [A publish waited for unrelated inserts and loads](bug-publish-unrelated-waits.md)
-- [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
-- [A recovering log node never freed its full disk](bug-log-repair-on-full-disk.md)
-- [A recursive scan that met a NaN failed with an internal error](bug-scan-recursion-nan.md)
-- [A regular expression with an empty group did not match in scans](bug-scan-empty-regex-group.md)
-- [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
+- [The recheck after a lock wait skipped rows or kept old LATERAL values](bug-read-committed-recheck.md)
+- [A second reader restarted a recursive WITH query](bug-recursive-query-read-twice.md)
+- [Copies did not fit, and were never placed elsewhere](bug-redundancy-not-restored.md)
+- [Statements that PostgreSQL runs failed with another SQLSTATE than 0A000](bug-regression-sqlstates.md)
+- [Renames and catalog lookups skipped privilege checks](bug-rename-privileges.md)
+- [Sessions followed the old name of a renamed role](bug-renamed-role-in-sessions.md)
+- [Reordered log nodes made an intact node declare its disk lost](bug-reordered-log-nodes.md)
+- [A page server that missed a restore served the abandoned history](bug-repeated-term-after-restore.md)
+- [Replaced large rows were never reclaimed](bug-replaced-large-rows.md)
+- [`TRUNCATE` and rewrites lowered a table's replica count](bug-replica-count-after-rewrite.md)
+- [DISCARD ALL dropped the role of the startup packet](bug-reset-drops-startup-role.md)
 - [A restart soon after a drop lost another table](bug-restart-after-drop.md)
 - [A resumed load kept sequence values that setval had released](bug-resumed-load-setval.md)
-- [A role without privileges could block its own revocation](bug-unprivileged-schema-lock.md)
-- [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
-- [A rollback through nested savepoints hid committed rows](bug-nested-savepoint-hides-rows.md)
-- [A rolled back restart advanced its sequence](bug-rolled-back-sequence-restart.md)
+- [A failover let the log exceed `log_retention_limit_bytes`](bug-retention-limit-after-failover.md)
 - [A rolled-back log directory lost acknowledged commits](bug-rolled-back-log-directory.md)
-- [A scan COPY changed values](bug-copy-changes-values.md)
-- [A scan COPY loaded another table than the one that it had checked](bug-copy-table-by-name.md)
-- [A scan COPY showed stored values and used sequences without privileges](bug-copy-privileges.md)
-- [A scan COPY stayed published after its pipeline had failed](bug-copy-in-pipeline.md)
-- [A scan lost the rows of a subquery with LIMIT](bug-scan-limit-loses-rows.md)
-- [A second reader restarted a recursive WITH query](bug-recursive-query-read-twice.md)
-- [A subquery without an alias shifted the statements after it](bug-subquery-alias-offsets.md)
-- [A transaction with much DDL aborted the primary](bug-oversized-ddl-record.md)
-- [A view of a whole row depended on every column](bug-whole-row-view-dependency.md)
-- [A waiting publish held its table locks](bug-publish-table-locks.md)
-- [ALTER COLUMN TYPE used the wrong context](bug-column-type-changes.md)
-- [Advisory locks were outside the memory budget](bug-advisory-lock-memory.md)
-- [An added node exited if it started before the log](bug-added-node-exits.md)
-- [An idle scan worker kept gigabytes of free memory](bug-scan-worker-keeps-free-memory.md)
-- [An index run was merged endlessly under a long snapshot](bug-endless-index-merge.md)
-- [An older executable overwrote the log's control file](bug-newer-log-format.md)
-- [An outer range join that ended early never returned](bug-scan-range-join-hang.md)
-- [An update load evaluated CHECK constraints in UTC](bug-load-check-time-zone.md)
-- [Another segment's block or file passed the checksums](bug-foreign-block.md)
-- [Bind with Flush took no snapshot, and Execute refused a SCROLL cursor](bug-portal-snapshot-and-scroll.md)
-- [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
-- [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
-- [Commits that `accept-data-loss` gave up came back with their node](bug-accepted-loss-returns.md)
-- [Concurrent `node remove` commands removed a role's last node](bug-concurrent-node-removals.md)
-- [Concurrent groupings returned a group twice, crashed, or did not spill](bug-aggregate-partition-counts.md)
-- [Constraint errors showed rows to a role without SELECT](bug-constraint-detail-shows-rows.md)
-- [Copies did not fit, and were never placed elsewhere](bug-redundancy-not-restored.md)
-- [DDL on a large table ignored the session's time zone](bug-large-table-ddl-time-zone.md)
-- [DDL that waited for other DDL blocked its table's readers](bug-ddl-waits-with-table-lock.md)
-- [DISCARD ALL dropped the role of the startup packet](bug-reset-drops-startup-role.md)
-- [DROP INDEX CONCURRENTLY never ended beside overlapping transactions](bug-concurrent-index-drop-never-ends.md)
-- [Defaults, views and type changes differed from PostgreSQL](bug-names-in-stored-definitions.md)
-- [Files on several loaders lost their order](bug-load-imported-file-order.md)
-- [Files that were deleted under a running page server went unnoticed](bug-deleted-segment.md)
-- [Files that were lost under a running log node went unnoticed](bug-lost-log-files.md)
-- [Following the advice of `accept-data-loss` destroyed whole tables](bug-flushed-commits-after-accepted-loss.md)
-- [Full log disks were never truncated](bug-full-log-disks.md)
-- [Groupings failed instead of spilling](bug-scan-grouping-memory.md)
-- [IN, BETWEEN and equal expressions differed from PostgreSQL](bug-operand-types-and-equal-expressions.md)
-- [Idle cursors took the memory of other scans, and exceeded every budget](bug-scan-idle-cursor-memory.md)
-- [Interrupting planning inside a noexcept function: not reproduced](bug-scan-planning-interrupt-in-noexcept.md)
-- [Invalid window frames had the wrong SQLSTATE](bug-window-frame-sqlstate.md)
-- [Loads refused valid input](bug-load-valid-input-refused.md)
-- [Loads repeated sequence values beside ALTER SEQUENCE](bug-load-repeats-sequence-values.md)
-- [Loads stored other values than their input had](bug-load-input-misread.md)
-- [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
-- [Nodes kept state from before an accepted loss](bug-log-checkpoint-after-accepted-loss.md)
-- [ON CONFLICT DO NOTHING failed beside an index that was being dropped](bug-on-conflict-ignores-pending-index.md)
-- [One COPY line exhausted memory](bug-copy-row-expansion.md)
-- [One far-future clock reading stopped tombstone collection](bug-far-future-clock.md)
-- [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
-- [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
-- [Page servers exceeded their memory budget in three ways](bug-page-server-memory.md)
-- [Parsing SET (a, b) = ... took exponential memory](bug-multiple-column-assignment-memory.md)
-- [Prepared statements kept the old types of their literals](bug-prepared-literal-types.md)
-- [Printed expressions changed their meaning](bug-deparsed-expressions.md)
-- [Printing arrays of long numbers ignored timeouts](bug-long-number-conversion-timeout.md)
-- [Removing a page server failed DDL, or was refused after its drain](bug-page-server-removal.md)
-- [Renames and catalog lookups skipped privilege checks](bug-rename-privileges.md)
-- [Reordered log nodes made an intact node declare its disk lost](bug-reordered-log-nodes.md)
-- [Replaced large rows were never reclaimed](bug-replaced-large-rows.md)
-- [Row and table locks differed from PostgreSQL](bug-lock-differences.md)
-- [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
+- [A rolled back restart advanced its sequence](bug-rolled-back-sequence-restart.md)
+- [A test of round trips failed for about one seed in 25](bug-round-trip-test-tail.md)
+- [`update` loads grew a row until the primary could not read it](bug-row-growth.md)
+- [Some aggregates had wrong results on scans](bug-scan-aggregate-translation.md)
+- [A long cast in a scan ignored cancel and timeout](bug-scan-cast-ignores-cancel.md)
+- [A correlated aggregate under IN was NULL in scans](bug-scan-correlated-total.md)
 - [Scan cursors computed rows that were never fetched](bug-scan-cursor-computes-ahead.md)
-- [Scans cannot pin a position after an interrupted election](bug-scans-after-interrupted-election.md)
-- [Scans of unreadable shards waited too long, or failed too widely](bug-unreadable-shard-errors.md)
-- [Sequence functions skipped privilege checks](bug-sequence-privileges.md)
+- [Scan cursors ignored a SET between their fetches](bug-scan-cursor-ignores-settings.md)
+- [A regular expression with an empty group did not match in scans](bug-scan-empty-regex-group.md)
+- [Groupings failed instead of spilling](bug-scan-grouping-memory.md)
+- [A held scan cursor used the settings of later transactions](bug-scan-held-cursor-settings.md)
+- [Idle cursors took the memory of other scans, and exceeded every budget](bug-scan-idle-cursor-memory.md)
+- [A filtered join with LIMIT crashed the scan worker](bug-scan-limit-flushes-earlier-operators.md)
+- [A correlated LIMIT ignored the order of its input](bug-scan-limit-ignores-input-order.md)
+- [A scan lost the rows of a subquery with LIMIT](bug-scan-limit-loses-rows.md)
+- [A prepared scan read its literals in the current time zone](bug-scan-literal-time-zone.md)
+- [LOCK took the snapshot of a REPEATABLE READ scan](bug-scan-lock-takes-snapshot.md)
+- [Interrupting planning could end the scan worker](bug-scan-planning-interrupt-in-noexcept.md)
+- [An outer join on a key ran as a nested loop](bug-scan-quadratic-outer-join.md)
+- [An outer range join that ended early never returned](bug-scan-range-join-hang.md)
+- [A recursive scan that met a NaN failed with an internal error](bug-scan-recursion-nan.md)
+- [Several large DISTINCT aggregates failed instead of spilling](bug-scan-several-distinct-aggregates.md)
+- [A scan worker used three times its memory_bytes](bug-scan-total-memory.md)
+- [Window frames of scans had negative sizes, or missed infinite peers](bug-scan-window-frames.md)
+- [An idle scan worker kept gigabytes of free memory](bug-scan-worker-keeps-free-memory.md)
+- [Scans could not pin a position after an interrupted election](bug-scans-after-interrupted-election.md)
 - [Sequences did not follow their transaction](bug-sequence-changes-in-transactions.md)
+- [Sequence functions skipped privilege checks](bug-sequence-privileges.md)
+- [A foreign key error was not a recorded read](bug-serializable-foreign-key-error.md)
 - [Session statements differed from PostgreSQL](bug-session-statement-differences.md)
-- [Sessions followed the old name of a renamed role](bug-renamed-role-in-sessions.md)
-- [Settings were misread or wrongly refused](bug-misread-settings.md)
-- [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
-- [Several large DISTINCT aggregates fail instead of spilling (open)](bug-scan-several-distinct-aggregates.md)
+- [`node remove` killed another page server](bug-shared-data-directory.md)
 - [Slow log disks prevented elections and recovery](bug-slow-log-syncs.md)
 - [Stale index entries failed a one-row query](bug-stale-entries-exceed-row-budget.md)
-- [Statements that PostgreSQL runs failed with another SQLSTATE than 0A000](bug-regression-sqlstates.md)
-- [Test changes and fixes without a second review](bug-unreviewed-test-changes.md)
-- [The migration steps depended on the source's output formats](bug-migration-output-formats.md)
-- [The primary missed a commit that a scan had returned](bug-commit-visible-to-scans-first.md)
-- [The recheck after a lock wait skipped rows or kept old LATERAL values](bug-read-committed-recheck.md)
+- [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
 - [The statement cache grew without a bound](bug-statement-cache-memory.md)
-- [The test of a paused load timed out on a busy machine](bug-paused-load-test-timeout.md)
-- [Two single-row inserts deadlocked](bug-upsert-lock-order.md)
-- [Update loads had no backpressure](bug-update-load-backpressure.md)
-- [VALIDATE CONSTRAINT missed an orphan that changed its key](bug-validation-misses-moved-orphan.md)
+- [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
+- [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
 - [Views of release 0.1.0 failed after the upgrade](bug-stored-views-after-upgrade.md)
-- [Window frames of scans had negative sizes, or missed infinite peers](bug-scan-window-frames.md)
-- [Window keys and array conversions ignored timeouts](bug-planning-ignores-timeout.md)
-- [With a large catalog, no standby took over](bug-large-transfer-timeout.md)
-- [`DROP TABLE` could not free a full page server disk](bug-full-page-server-disk.md)
-- [`TRUNCATE` and rewrites lowered a table's replica count](bug-replica-count-after-rewrite.md)
-- [`cluster down` left a node running, and `cluster start` started nothing](bug-missed-node-processes.md)
-- [`cluster up` of a copy reported the running original as its own](bug-copy-reports-original.md)
-- [`log accept-data-loss` damaged page servers that it rewound](bug-page-server-rewind.md)
-- [`node remove` killed another page server](bug-shared-data-directory.md)
-- [`update` loads grew a row until the primary could not read it](bug-row-growth.md)
-- [keep-newer overwrote the commits during a stream](bug-keep-newer-stream.md)
+- [A subquery without an alias shifted the statements after it](bug-subquery-alias-offsets.md)
+- [Under systemd, bulk work competed with transactions as an equal](bug-systemd-scheduling-groups.md)
+- [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
+- [A grant or password took effect before it was durable](bug-undurable-grant.md)
+- [Errors in values that PostgreSQL never computes](bug-unneeded-value-errors.md)
+- [A role without privileges could block its own revocation](bug-unprivileged-schema-lock.md)
+- [Scans of unreadable shards waited too long, or failed too widely](bug-unreadable-shard-errors.md)
+- [Test changes and fixes without a second review](bug-unreviewed-test-changes.md)
+- [A page server whose writes failed counted as healthy](bug-unwritable-page-server.md)
+- [Update loads had no backpressure](bug-update-load-backpressure.md)
+- [An UPDATE succeeded because of a commit that was not durable](bug-update-succeeds-on-lost-commit.md)
+- [Two single-row inserts deadlocked](bug-upsert-lock-order.md)
+- [VALIDATE CONSTRAINT missed an orphan that changed its key](bug-validation-misses-moved-orphan.md)
 - [pg_get_viewdef failed or changed the meaning of a view](bug-view-definition-text.md)
+- [A view of a whole row depended on every column](bug-whole-row-view-dependency.md)
+- [Invalid window frames had the wrong SQLSTATE](bug-window-frame-sqlstate.md)

@@ -11,6 +11,6 @@ relied on the lease.
 **Cost.** One round trip to the log nodes, without a sync, for each statement of an interactive transaction after its
 first lock. Pipelined and single-statement transactions pay nothing.
 In the simulator, an interactive amendment takes 14.3 round trips instead of about 11 on an idle cluster, and 12.0 instead
-of under 10.9 on a busy one. A creation takes 10.2 and 9.5 instead of about 7. A hot row keeps its rate of updates.
+of under 10.9 on a busy one. [Nights](cost-of-the-fixes.md) show 1.5 ms more. A creation takes 10.2 and 9.5 instead of about 7. A hot row keeps its rate of updates.
 
 **Test.** `test_a_primary_whose_clock_has_stopped_returns_no_stale_row[freeze with a row lock]`.

@@ -1,0 +1,20 @@
+# What the fixes of 0.3.0 cost
+
+Release 0.2.0 (439e76b) and commit 49cb4df alternated on a new virtual machine with 32 AMD EPYC cores that ran nothing else, with
+`run_night.py --table-rows 10000000 --idle-seconds 15`. Each cell has the three runs in their order. No run had a wrong answer, a failed
+transaction or a failed query, and compaction ended in all.
+
+| | 0.2.0, pipelined | 49cb4df, pipelined | 0.2.0, interactive | 49cb4df, interactive |
+| --- | --- | --- | --- | --- |
+| Transaction p99 ratio | 183, 1.36, 1.50 | 1.58, 1.63, 1.38 | 6.95, 1.49, 1.92 | 1.62, 1.67, 1.93 |
+| The same until the last publish | 199, 1.38, 1.47 | 1.90, 1.76, 1.44 | 9.35, 1.58, 1.94 | 1.72, 1.99, 2.22 |
+| Commit p99 ratio | 4.11, 1.22, 1.49 | 1.31, 1.52, 1.34 | 1.38, 1.31, 1.31 | 1.33, 1.36, 1.76 |
+| Idle p99, ms | 3.1, 2.9, 2.6 | 2.7, 2.7, 2.9 | 6.5, 6.6, 6.2 | 8.2, 8.1, 7.2 |
+| Loaded p99, ms | 562, 3.9, 3.9 | 4.2, 4.5, 4.0 | 45, 9.9, 11.8 | 13.3, 13.6, 13.9 |
+| Refresh, thousand rows/s | 216, 286, 302 | 223, 303, 258 | 212, 129, 130 | 147, 145, 85 |
+| Scans, million rows/s | 31, 27, 36 | 12, 32, 21 | 15, 17, 24 | 36, 30, 28 |
+| Stolen cores, loaded | 0.02, 0.01, 0.01 | 0.01, 0.03, 0.01 | 0.04, 0.09, 0.05 | 0.02, 0.04, 0.16 |
+
+The one clear cost is that of [confirming each statement](bug-stale-read-under-row-lock.md): an interactive transaction's idle median
+rose from 2.7-2.9 ms to 4.2-4.4 ms. The rates of scans vary too much between runs to show a difference. The first two runs followed
+the builds, and probably met [the flush of their files](bug-night-stalls.md).
