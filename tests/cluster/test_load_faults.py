@@ -4,7 +4,6 @@ import contextlib
 import gzip
 import os
 import signal
-import time
 
 import pytest
 from support.cluster import wait_until
@@ -12,6 +11,7 @@ from support.loading import (
     create_items_table,
     generate_items,
     get_load_state,
+    has_pending_publish,
     lock_row,
     read_rows,
     run_load,
@@ -143,16 +143,10 @@ def test_a_killed_driver_leaves_nothing_and_its_label_is_taken_over(cluster, row
 
 def stop_sealed_load(cluster, load, signal_number):
     """A lock must block the load's publish."""
-
-    def count_attempts():
-        return (cluster.directory / "logs/primary-1.log").read_text().count('publish of load "night"')
-
-    # A load is sealed some time before its first publish request.
-    wait_until(count_attempts, "the first publish has timed out")
+    wait_until(lambda: has_pending_publish(cluster, "night"), "a publish is pending")
     load.send_signal(signal_number)
-    # A pending request would succeed once the row is unlocked. There is none if the signal came between two.
-    attempt_count, deadline = count_attempts(), time.monotonic() + 5
-    wait_until(lambda: count_attempts() > attempt_count or time.monotonic() > deadline, "no publish is pending")
+    # Otherwise the pending publish request would succeed once the row is unlocked.
+    wait_until(lambda: not has_pending_publish(cluster, "night"), "the publish has timed out")
 
 
 def kill_sealed_load(cluster, arguments):

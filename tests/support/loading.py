@@ -72,6 +72,11 @@ def get_load_state(cluster, label):
     return loads[0]["state"] if loads else None
 
 
+def has_pending_publish(cluster, label):
+    log = (cluster.directory / "logs/primary-1.log").read_text()
+    return log.count(f'trying to publish load "{label}"') > log.count(f'publish of load "{label}"')
+
+
 def sum_loader_metric(cluster, name):
     return sum(node["metrics"].get(name, 0) for node in cluster.list_nodes("loader"))
 

@@ -90,6 +90,7 @@ Status Publisher::check_definitions(const Attempt& attempt) const {
 
 Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   const OpenLoad& load = attempt.load;
+  spdlog::info("trying to publish load \"{}\"", load.begin.label);
   const TimePoint start_time = get_monotonic_time();
   const Duration warmup_timeout = shared_.settings.publish_warmup_ms * 1ms;
   const uint64_t maximum_filter_bytes =
