@@ -6,9 +6,9 @@ import shutil
 
 import pytest
 from support.cluster import run_psql, wait_until
-from support.loading import get_load_state, run_load, start_load, wait_for_load, write_csv
+from support.loading import get_load_state, has_pending_publish, run_load, start_load, wait_for_load, write_csv
 
-from faults.injector.nodes import flip_byte, has_byte
+from faults.injector.nodes import flip_byte, has_byte, is_recovered
 from faults.scenario import (
     NEW_ROWS,
     OLD_ROWS,
@@ -180,6 +180,55 @@ def test_uploads_that_are_lost_beside_a_paused_replica_while_the_publish_waits_d
             for path in list_new_segments(cluster, old_files, "page-1"):
                 path.unlink()
             wait_until(lambda: "page-1 does not hold" in load.stderr.readline(), "the load waits for its files")
+
+
+def wait_for_message(load, text):
+    os.set_blocking(load.stderr.fileno(), False)
+    wait_until(lambda: text in load.stderr.readline(), f"the load prints {text!r}", timeout=25)
+    os.set_blocking(load.stderr.fileno(), True)
+
+
+@pytest.mark.parametrize("timeout_ms", [200, 120_000], ids=["between_attempts", "during_an_attempt"])
+def test_a_load_is_not_published_while_no_replica_of_a_shard_responds(create_cluster, timeout_ms):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=[f"publish_timeout_ms={timeout_ms}"])
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        with pause_node(cluster, "page-1"), pause_node(cluster, "page-2"):
+            wait_for_message(load, "no replica of shard")
+            blocker.rollback()
+            wait_until(lambda: not has_pending_publish(cluster, "new"), "the attempt has ended")
+            assert get_load_state(cluster, "new") == "sealed"
+        wait_for_load(load)
+    assert_rows(cluster, NEW_ROWS)
+
+
+def test_uploads_that_all_replicas_lose_during_the_last_attempt_are_built_again(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["publish_timeout_ms=120000"])
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        with pause_node(cluster, "page-1"), pause_node(cluster, "page-2"):
+            for path in list_new_segments(cluster, old_files, "page-*"):
+                path.unlink()
+        wait_for_message(load, "no replica of shard")
+        blocker.rollback()
+        wait_for_load(load)
+    cluster.stop()
+    cluster.start()
+    assert_rows(cluster, NEW_ROWS)
+
+
+def test_an_empty_replica_regains_the_uploads_during_an_attempt(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["publish_timeout_ms=120000"])
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        destroy_node(cluster, "page-1")
+        cluster.start_node("page-1")
+        wait_until(lambda: is_recovered(cluster.get_status()), "page-1 has the load", timeout=25)
+        destroy_node(cluster, "page-2")
+        blocker.rollback()
+        wait_for_load(load)
+    assert_rows(cluster, NEW_ROWS)
 
 
 def test_sequence_values_of_a_load_are_not_repeated_after_a_restart(create_cluster):
