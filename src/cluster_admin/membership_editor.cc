@@ -181,7 +181,15 @@ Status MembershipEditor::check_node_is_dispensable(const NodeConfig& node) const
 
 std::string MembershipEditor::describe_replicas(const NodeConfig& node) const {
   const uint64_t replica_count = count_replicas_by_server(*catalog_)[node.name];
-  return replica_count == 0 ? "" : fmt::format("holds replicas of {} shards", replica_count);
+  if (replica_count == 0) return "";
+  std::string description = fmt::format("holds replicas of {} shards", replica_count);
+  // Each move would invalidate the seal, so the controller starts none.
+  for (const auto& [id, load] : catalog_->open_loads) {
+    if (load.seal.load != id) continue;
+    description +=
+        fmt::format("; the tables of load \"{}\" are not moved until it is published or aborted", load.begin.label);
+  }
+  return description;
 }
 
 Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node) {

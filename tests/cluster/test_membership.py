@@ -267,6 +267,21 @@ def test_a_page_server_without_replicas_is_removed_although_it_has_objects_of_an
     assert_rows(cluster, NEW_ROWS)
 
 
+def test_a_drain_names_the_sealed_load_that_it_waits_for(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=3")
+    name = max(cluster.list_nodes("page_server"), key=lambda node: node["replicas"])["name"]
+    with (
+        start_sealed_load(cluster) as (load, blocker),
+        subprocess.Popen(cluster.build_command("node drain", name), stderr=subprocess.PIPE, text=True) as drain,
+    ):
+        message = drain.stderr.readline()
+        blocker.commit()
+        wait_for_load(load)
+        assert drain.wait(timeout=120) == 0
+    assert 'load "new"' in message
+    assert_rows(cluster, NEW_ROWS)
+
+
 def test_concurrent_removals_keep_the_last_node_of_a_role(create_cluster):
     cluster = create_cluster("--page-servers=1", "--loaders=2", "--scan-workers=0", "--standbys=0")
     with pause_node(cluster, "primary-1"):
