@@ -377,6 +377,16 @@ def test_a_page_with_a_wrong_checksum_is_refused(write_column, read_refusal, opt
     assert "wrong CRC checksum" in read_refusal(path, "bigint").split('column "v"')[1]
 
 
+def test_the_lz4_pages_of_fastparquet_have_no_frames(write_column, load_texts):
+    def set_legacy_codec(metadata, _):
+        row_groups_field, chunks_field, chunk_metadata_field, codec_field, lz4_codec = 4, 1, 3, 4, 5
+        for chunk in metadata[row_groups_field][1][1][0][chunks_field][1][1]:
+            chunk[chunk_metadata_field][1][codec_field] = footer.INT32, lz4_codec
+
+    path = footer.edit_footer(write_column(["a" * 100, None], compression="lz4"), set_legacy_codec)
+    assert load_texts(set_writer(path, b"fastparquet-python version 2024.11.0 (build 0)"), "text") == ["a" * 100, None]
+
+
 def test_names_that_mean_something_to_duckdb_and_empty_row_groups(cluster, primary, tmp_path):
     rows = pa.table({"id": [1, 2], "file_row_number": [7, 8], "ID": [3, 4]})
     with pq.ParquetWriter(tmp_path / "a.parquet", rows.schema) as writer:

@@ -10,10 +10,22 @@ namespace sidedb {
 namespace {
 
 // The field ids of parquet.thrift.
-enum MetadataField : uint8_t { kVersionField = 1, kSchemaField, kRowCountField, kRowGroupsField, kEncryptionField = 8 };
+enum MetadataField : uint8_t {
+  kVersionField = 1,
+  kSchemaField,
+  kRowCountField,
+  kRowGroupsField,
+  kCreatedByField = 6,
+  kEncryptionField = 8
+};
 enum RowGroupField : uint8_t { kChunksField = 1, kGroupRowCountField = 3 };
 enum ChunkField : uint8_t { kFilePathField = 1, kChunkMetadataField = 3 };
-enum ChunkMetadataField : uint8_t { kChunkBytesField = 7, kDataOffsetField = 9, kDictionaryOffsetField = 11 };
+enum ChunkMetadataField : uint8_t {
+  kCodecField = 4,
+  kChunkBytesField = 7,
+  kDataOffsetField = 9,
+  kDictionaryOffsetField = 11
+};
 enum PageHeaderField : uint8_t { kPageBytesField = 3, kChecksumField };
 
 constexpr std::string_view kMagic = "PAR1";
@@ -35,6 +47,20 @@ struct Footer {
   ParquetSchema schema;
   std::vector<RowGroup> row_groups;  // without the empty ones
 };
+
+// fastparquet writes the pages of the codec LZ4_RAW under the name of LZ4, whose pages have Hadoop's frames.
+void replace_lz4_codec(Footer& footer) {
+  // The encoded values of CompressionCodec.
+  constexpr std::string_view kLz4 = "\x0a";
+  constexpr char kLz4Raw = '\x0e';
+  for (const RowGroup& group : footer.row_groups) {
+    for (const std::string_view chunk : ThriftStruct::parse_element(group.bytes).list_elements(kChunksField)) {
+      const std::optional<ThriftStruct> metadata = ThriftStruct::parse_element(chunk).find_struct(kChunkMetadataField);
+      const std::string_view codec = metadata ? metadata->find_bytes(kCodecField) : "";
+      if (codec == kLz4) (*footer.bytes)[codec.data() - footer.bytes->data()] = kLz4Raw;
+    }
+  }
+}
 
 Result<Footer> read_footer(File& file) {
   SIDEDB_ASSIGN(const uint64_t size_bytes, file.get_size());
@@ -69,6 +95,7 @@ Result<Footer> read_footer(File& file) {
     return make_parquet_error(
         fmt::format("the file has {} rows, and its row groups have {}", row_count, total_row_count));
   }
+  if (metadata.find_string(kCreatedByField).value_or("").starts_with("fastparquet")) replace_lz4_codec(footer);
   return footer;
 }
 

@@ -110,6 +110,11 @@ std::optional<ThriftStruct> ThriftStruct::find_struct(int64_t id) const {
   return parse_element(field->bytes);
 }
 
+std::string_view ThriftStruct::find_bytes(int64_t id) const {
+  const Field* field = find_field(id);
+  return field == nullptr ? std::string_view() : field->bytes;
+}
+
 std::vector<std::string_view> ThriftStruct::list_elements(int64_t id) const {
   const Field* field = find_field(id);
   if (field == nullptr || field->type != kList) return {};

@@ -37,6 +37,8 @@ class ThriftStruct {
   std::optional<int64_t> find_integer(int64_t id) const;
   std::optional<std::string_view> find_string(int64_t id) const;
   std::optional<ThriftStruct> find_struct(int64_t id) const;
+  // The encoded value of a field of any type. Empty if it is missing.
+  std::string_view find_bytes(int64_t id) const;
   // The encoded elements of a list of structs.
   std::vector<std::string_view> list_elements(int64_t id) const;
   // The id of the field that a union has, or zero.
