@@ -29,6 +29,8 @@ uint32_t get_maximum_text_bytes(SqlType type) {
   return is_string_type(type.id) && type.id != TypeId::kName && type.modifier < 0 ? kMaximumValueBytes : 0;
 }
 
+TypeId get_scalar_type(TypeId type) { return is_array_type(type) ? get_element_type(type) : type; }
+
 // A typed value of Parquet is decoded in the standard spelling, whatever the options declare.
 bool is_typed_field(const InputFile& file, uint32_t field_index) {
   return file.parquet_rows && !std::ranges::binary_search(file.parquet_rows->string_columns, field_index);
@@ -44,7 +46,10 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const Inp
   for (size_t i = 0; i < layout.sources.size(); ++i) {
     const Column& column = layout.table->columns[i];
     Conversion conversion{layout.sources[i].field_index.value_or(kNoField), column.type};
-    if (has_declared_spelling(layout.value_format, column.type.id) && !is_typed_field(file, conversion.field_index)) {
+    const bool has_json_intervals =
+        file.syntax.format == FileFormat::kJsonLines && get_scalar_type(column.type.id) == TypeId::kInterval;
+    if (has_json_intervals ||
+        (has_declared_spelling(layout.value_format, column.type.id) && !is_typed_field(file, conversion.field_index))) {
       conversion.spelling = Spelling::kDeclared;
     }
     if (is_array_type(column.type.id) && (file.parquet_rows || file.syntax.format == FileFormat::kJsonLines)) {
@@ -157,7 +162,7 @@ inline bool FieldConverter::try_fast_path(const Conversion& conversion, std::str
     const Result<Cell> result = field == nullptr ? compute_default(column_index, record_index, arena)
                                 : conversion.spelling == Spelling::kStandard
                                     ? parse_cell(conversion.type, field->text, time_zone_, arena)
-                                    : parse_other_spelling(conversion, field->text, arena);
+                                    : parse_other_spelling(conversion, *field, arena);
     if (!result) [[unlikely]]
       return make_value_error(column_index, fields, result.get_error());
     // A copy of the whole cell would wait for the narrower stores that have just written it.
@@ -186,18 +191,22 @@ inline bool FieldConverter::try_fast_path(const Conversion& conversion, std::str
                     format_field(fields.back().text), counts);
 }
 
-Result<Cell> FieldConverter::parse_other_spelling(const Conversion& conversion, std::string_view text,
+Result<Cell> FieldConverter::parse_other_spelling(const Conversion& conversion, const TextField& field,
                                                   CellArena& arena) const {
+  const TypeId type = conversion.type.id;
+  std::string_view text = field.text;
   std::string& standard_text = arena.allocate_string();
   if (conversion.spelling == Spelling::kJsonArray) {
-    append_array_literal(standard_text, conversion.type.id, text);
+    SIDEDB_TRY(append_array_literal(standard_text, type, text, /*has_decimal_comma=*/false));
   } else {
     std::string literal;
     if (conversion.spelling == Spelling::kDeclaredJsonArray) {
-      append_array_literal(literal, conversion.type.id, text);
+      SIDEDB_TRY(append_array_literal(literal, type, text, is_number_type(get_element_type(type))));
       text = literal;
+    } else if (!field.is_quoted) {
+      SIDEDB_TRY(check_json_value_has_unit(type, text));  // an interval has this spelling only in JSON
     }
-    SIDEDB_TRY(rewrite_spelling(layout_.value_format, conversion.type.id, text, standard_text));
+    SIDEDB_TRY(rewrite_spelling(layout_.value_format, type, text, standard_text));
   }
   return parse_cell(conversion.type, standard_text, time_zone_, arena);
 }

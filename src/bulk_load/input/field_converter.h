@@ -45,7 +45,7 @@ class FieldConverter {
   Status convert_other_field(size_t column_index, std::span<const TextField> fields, uint64_t record_index, Cell& cell,
                              CellArena& arena);
   Status check_fields(std::span<const TextField> fields) const;
-  Result<Cell> parse_other_spelling(const Conversion& conversion, std::string_view text, CellArena& arena) const;
+  Result<Cell> parse_other_spelling(const Conversion& conversion, const TextField& field, CellArena& arena) const;
   Result<Cell> compute_default(size_t column_index, uint64_t record_index, CellArena& arena);
   Error make_value_error(size_t column_index, std::span<const TextField> fields, Error error) const;
 

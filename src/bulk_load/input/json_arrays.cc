@@ -1,5 +1,6 @@
 #include "bulk_load/input/json_arrays.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 
@@ -11,7 +12,8 @@ namespace sidedb {
 namespace {
 
 // document is part of a valid JSON text. A literal with too many dimensions stays invalid, though it is cut short.
-void append_element(std::string& output, std::string_view document, bool has_json_elements, size_t depth) {
+Status append_element(std::string& output, std::string_view document, TypeId type, bool has_decimal_comma,
+                      size_t depth) {
   const JsonKind kind = get_json_kind(document);
   if (kind == JsonKind::kNull) {
     output += "NULL";
@@ -19,13 +21,17 @@ void append_element(std::string& output, std::string_view document, bool has_jso
     output += '{';
     for (std::string_view separator; const std::string_view element : split_json_container(document)) {
       output += std::exchange(separator, ",");
-      append_element(output, element, has_json_elements, depth + 1);
+      SIDEDB_TRY(append_element(output, element, type, has_decimal_comma, depth + 1));
     }
     output += '}';
+  } else if (kind == JsonKind::kString && !is_json_type(type)) {
+    append_quoted_element(output, *decode_json_string(document));
   } else {
-    const bool is_decoded = kind == JsonKind::kString && !has_json_elements;
-    append_quoted_element(output, is_decoded ? *decode_json_string(document) : std::string(document));
+    SIDEDB_TRY(check_json_value_has_unit(type, document));
+    append_quoted_element(output,
+                          has_decimal_comma ? absl::StrReplaceAll(document, {{".", ","}}) : std::string(document));
   }
+  return Ok{};
 }
 
 }  // namespace
@@ -34,12 +40,22 @@ void append_quoted_element(std::string& output, std::string_view text) {
   absl::StrAppend(&output, "\"", absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}), "\"");
 }
 
-void append_array_literal(std::string& output, TypeId array_type, std::string_view text) {
+Status check_json_value_has_unit(TypeId type, std::string_view value) {
+  if (value.starts_with('-')) value.remove_prefix(1);
+  if (type != TypeId::kInterval || value.empty() || !absl::ascii_isdigit(value.front())) return Ok{};
+  return make_error(
+      ErrorCode::kInvalidDatetimeFormat,
+      "a JSON number has no unit, so it is no interval; write a string such as \"90 seconds\" or \"PT90S\", "
+      "as pandas does with date_format=\"iso\"");
+}
+
+Status append_array_literal(std::string& output, TypeId array_type, std::string_view text, bool has_decimal_comma) {
   // Type jsonb would change the spelling of numbers and the keys of objects.
   if (text.starts_with('[') && parse_text_value(TypeId::kJson, text) && check_unicode_escapes(text)) {
-    return append_element(output, text, is_json_type(get_element_type(array_type)), 0);
+    return append_element(output, text, get_element_type(array_type), has_decimal_comma, 0);
   }
   output += text;
+  return Ok{};
 }
 
 }  // namespace sidedb

@@ -10,6 +10,7 @@
 #include "bulk_load/input/input_errors.h"
 #include "types/array_format.h"
 #include "types/datetime.h"
+#include "types/text_format.h"
 
 namespace sidedb {
 namespace {
@@ -131,14 +132,32 @@ Status rewrite_datetime(const ValueFormat& value_format, std::string& text) {
   return Ok{};
 }
 
-Status rewrite_datetime_array(const ValueFormat& value_format, std::string& text) {
+// ISO 8601-2 negates a whole duration with a sign, as in -PT90S. The input function accepts signs only inside it.
+Status rewrite_signed_duration(std::string& text) {
+  if (!text.starts_with("-P")) return Ok{};
+  SIDEDB_ASSIGN(const Value magnitude, parse_text_value(TypeId::kInterval, std::string_view(text).substr(1)));
+  text = format_value(TypeId::kInterval, magnitude) + " ago";
+  return Ok{};
+}
+
+Status rewrite_scalar(const ValueFormat& value_format, TypeId type, std::string& text) {
+  if (is_datetime_type(type)) return rewrite_datetime(value_format, text);
+  if (type == TypeId::kInterval) return rewrite_signed_duration(text);
+  if (absl::StrContains(text, '.')) {
+    return make_error(ErrorCode::kInvalidTextRepresentation, "with --decimal-comma, a number cannot have a point");
+  }
+  std::ranges::replace(text, ',', '.');
+  return Ok{};
+}
+
+Status rewrite_array(const ValueFormat& value_format, TypeId element_type, std::string& text) {
   SIDEDB_ASSIGN(const Value array, parse_text_array(TypeId::kTextArray, text, TimeZone()));
   ArrayReader reader(array.get_string());
   ArrayBuilder builder;
   while (!reader.is_at_end()) {
     const Cell cell = reader.read_cell();
     std::string element(cell.bytes);
-    if (cell.kind == CellKind::kBytes) SIDEDB_TRY(rewrite_datetime(value_format, element));
+    if (cell.kind == CellKind::kBytes) SIDEDB_TRY(rewrite_scalar(value_format, element_type, element));
     builder.append_cell({cell.kind, 0, element});
   }
   SIDEDB_ASSIGN(const Value rewritten, builder.build_array(reader.get_dimensions()));
@@ -190,19 +209,15 @@ Status check_value_format(const ValueFormat& format) {
 }
 
 bool has_declared_spelling(const ValueFormat& format, TypeId type) {
-  if (is_datetime_type(is_array_type(type) ? get_element_type(type) : type)) return !format.date_formats.empty();
+  if (is_array_type(type)) type = get_element_type(type);
+  if (is_datetime_type(type)) return !format.date_formats.empty();
   return format.has_decimal_comma && is_number_type(type) && !is_integer_type(type);
 }
 
 Status rewrite_spelling(const ValueFormat& format, TypeId type, std::string_view text, std::string& output) {
   output = text;
-  if (is_datetime_type(type)) return rewrite_datetime(format, output);
-  if (is_array_type(type)) return rewrite_datetime_array(format, output);
-  if (absl::StrContains(text, '.')) {
-    return make_error(ErrorCode::kInvalidTextRepresentation, "with --decimal-comma, a number cannot have a point");
-  }
-  std::ranges::replace(output, ',', '.');
-  return Ok{};
+  return is_array_type(type) ? rewrite_array(format, get_element_type(type), output)
+                             : rewrite_scalar(format, type, output);
 }
 
 std::string suggest_option(TypeId type, std::string_view text, ErrorCode code) {

@@ -15,7 +15,8 @@ Result<TimeZone> load_time_zone_or_utc(std::string_view name);
 Status check_value_format(const ValueFormat& format);
 
 bool has_declared_spelling(const ValueFormat& format, TypeId type);
-// Requires has_declared_spelling(). Replaces the contents of output.
+// Requires has_declared_spelling(), or intervals, which may then be signed ISO 8601 durations. Replaces the contents of
+// output.
 Status rewrite_spelling(const ValueFormat& format, TypeId type, std::string_view text, std::string& output);
 
 // Names the option that may make text, which is invalid for type, valid. Empty if there is none.
