@@ -34,7 +34,8 @@ bool has_interactive_threads(Role role) {
   return role == Role::kPrimary || role == Role::kStandby || role == Role::kLogNode || role == Role::kPageServer;
 }
 
-Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, const NodeConfig& config) {
+Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, const NodeConfig& config,
+                                               const std::string& cluster_path) {
   // These have no bulk work, but the gate also reports the delays of transactions.
   if (has_interactive_threads(config.role) && config.role != Role::kPageServer) BulkGate::start_gate(cluster, config);
   switch (config.role) {
@@ -46,7 +47,7 @@ Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, con
     case Role::kPageServer:
       return start_page_server(cluster, config);
     case Role::kLoader:
-      return start_extended_loader(cluster, config, add_benchmark_handlers);
+      return start_extended_loader(cluster, config, cluster_path, add_benchmark_handlers);
     case Role::kGateway:
       return start_gateway(cluster, config);
     case Role::kScanWorker:
@@ -98,7 +99,7 @@ Task<> exit_after_removal(const ClusterConfig& cluster, NodeName name) {
   std::_Exit(EXIT_SUCCESS);
 }
 
-Status serve_node(const ClusterConfig& cluster, const std::string& name) {
+Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path, const std::string& name) {
   const bool is_in_file = cluster.find_node(name) != nullptr;
   if (!is_in_file) SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return read_added_nodes(cluster, name); }));
   SIDEDB_ASSIGN(const NodeConfig* config, cluster.get_node(name));
@@ -126,7 +127,8 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
     if (role != Role::kLogNode && role != Role::kPageServer) start_guarding_history(cluster);
     spawn(exit_after_removal(cluster, name));
   });
-  SIDEDB_ASSIGN(const auto node, run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config); }));
+  SIDEDB_ASSIGN(const auto node,
+                run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config, cluster_path); }));
   SIDEDB_TRY(mark_node_listening(*config));
   spdlog::info("{} {} listens on {}", format_role(config->role), name, config->get_rpc_address());
   for (;;) pause();
@@ -137,8 +139,9 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
 void add_serve_command(CLI::App& application) {
   CLI::App* command = application.add_subcommand("serve", "Run one node in the foreground");
   const CLI::Option* name = command->add_option("--node", "The node's name")->type_name("NAME")->required();
-  set_cluster_action(*command,
-                     [name](const ClusterConfig& cluster) { return serve_node(cluster, name->as<std::string>()); });
+  set_cluster_action(*command, [command, name](const ClusterConfig& cluster) {
+    return serve_node(cluster, command->get_option("--cluster")->as<std::string>(), name->as<std::string>());
+  });
 }
 
 }  // namespace sidedb

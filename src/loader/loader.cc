@@ -26,8 +26,9 @@ constexpr std::chrono::milliseconds kMemoryRetention = 60s;
 // Except for the status handler, everything runs on bulk_loop_ and the two pools.
 class Loader : public Node {
  public:
-  Loader(const ClusterConfig& cluster, const NodeConfig& config, Environment& environment)
+  Loader(const ClusterConfig& cluster, const NodeConfig& config, std::string cluster_path, Environment& environment)
       : config_(config),
+        cluster_path_(std::move(cluster_path)),
         gate_(BulkGate::start_gate(cluster, config)),
         file_system_(environment.get_file_system()),
         bulk_loop_(environment.create_event_loop("loader", gate_->get_priority())),
@@ -48,6 +49,8 @@ class Loader : public Node {
       });
       server->add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     }
+    bulk_server_.add_handler<CompareImportDirectories>(
+        [this](auto request) { return compare_directories(std::move(request)); });
     bulk_server_.add_handler<ListImportFiles>([this](auto request) { return list_files(std::move(request)); });
     bulk_server_.add_handler<DecodeImportFile>([this](auto request) { return decode_file(std::move(request)); });
     bulk_server_.add_handler<ReadDecodedSplit>([this](auto request) { return read_decoded_split(std::move(request)); });
@@ -87,6 +90,19 @@ class Loader : public Node {
                                      {"shuffled_bytes", resources_.shuffled_bytes},
                                      {"spill_file_bytes", resources_.spill_directory.used_bytes},
                                      {"spilled_bytes", resources_.spill_directory.written_bytes}}};
+  }
+
+  Task<Result<bool>> compare_directories(CompareImportDirectories request) {
+    const auto has_same_files = [this](const NodeConfig* other) {
+      return other != nullptr && other->host == config_.host && other->import_directories == config_.import_directories;
+    };
+    if (!has_same_files(resources_.cluster.find_node(request.loader))) co_return false;
+    if (cluster_path_.empty()) co_return true;
+    // The other loader may have been restarted with an edited file.
+    SIDEDB_CO_ASSIGN(const ClusterConfig current,
+                     co_await run_blocking(io_pool_, [&] { return read_cluster_config(cluster_path_); }));
+    const NodeConfig* other = current.find_node(request.loader);
+    co_return other == nullptr || has_same_files(other);
   }
 
   Task<Result<std::vector<InputFile>>> list_files(ListImportFiles request) {
@@ -266,6 +282,7 @@ class Loader : public Node {
   }
 
   const NodeConfig& config_;
+  const std::string cluster_path_;
   std::shared_ptr<BulkGate> gate_;
   FileSystem& file_system_;
   EventLoop& bulk_loop_;
@@ -288,12 +305,12 @@ class Loader : public Node {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_loader(const ClusterConfig& cluster, const NodeConfig& config) {
-  return start_extended_loader(cluster, config, nullptr);
+  return start_extended_loader(cluster, config, "", nullptr);
 }
 
 Task<Result<std::unique_ptr<Node>>> start_extended_loader(const ClusterConfig& cluster, const NodeConfig& config,
-                                                          LoaderExtension extension) {
-  auto loader = std::make_unique<Loader>(cluster, config, get_environment());
+                                                          std::string cluster_path, LoaderExtension extension) {
+  auto loader = std::make_unique<Loader>(cluster, config, std::move(cluster_path), get_environment());
   SIDEDB_CO_TRY(loader->listen(extension));
   co_return std::unique_ptr<Node>(std::move(loader));
 }

@@ -15,7 +15,8 @@ class RpcServer;
 // Adds handlers to a loader's bulk server. They may run jobs on its task threads, pool.
 using LoaderExtension = void (*)(const ClusterConfig&, const NodeConfig&, RpcServer& server, Executor& pool);
 
+// cluster was read from cluster_path, unless that is empty.
 Task<Result<std::unique_ptr<Node>>> start_extended_loader(const ClusterConfig& cluster, const NodeConfig& config,
-                                                          LoaderExtension extension);
+                                                          std::string cluster_path, LoaderExtension extension);
 
 }  // namespace sidedb

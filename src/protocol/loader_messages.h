@@ -19,6 +19,14 @@ struct GetImportDirectories {
   using Response = std::vector<std::string>;
 };
 
+// True if the recipient has the host and the import directories of loader, according to its cluster file as it was at
+// its start and as it is now.
+struct CompareImportDirectories {
+  static constexpr std::string_view kMethod = "loader.compare_import_directories";
+  using Response = bool;
+  NodeName loader;
+};
+
 // The matching files inside the loader's import directories.
 struct ListImportFiles {
   static constexpr std::string_view kMethod = "loader.list_import_files";

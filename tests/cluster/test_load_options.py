@@ -2,8 +2,10 @@
 
 import dataclasses
 import os
+import shutil
 
 import pytest
+from support.cluster import run_program
 from support.loading import run_failing_load, run_load, write_csv
 from support.parquet import write_parquet
 
@@ -72,6 +74,26 @@ CASES = {
     ),
     "typed_json_number": Case(
         "a numeric", {"a.jsonl": '{"a":1.5}\n{"a":"2,5"}'}, ["--decimal-comma"], ["(1.5)", "(2.5)"]
+    ),
+    "decimal_comma_in_arrays": Case(
+        "a numeric[]",
+        {
+            "a.csv": 'a\n"{""1,5"",2,NULL}"\n',
+            "b.jsonl": '{"a": [[3.5], ["4,5"]]}',
+            "c.parquet": "SELECT ['5,5'] AS a",
+            "d.parquet": "SELECT [6.5] AS a",
+        },
+        ["--decimal-comma"],
+        ['("{1.5,2,NULL}")', '("{{3.5},{4.5}}")', "({5.5})", "({6.5})"],
+    ),
+    "point_in_array": Case("a float8[]", {"a.csv": "a\n{1.500}\n"}, ["--decimal-comma"], "cannot have a point"),
+    "json_number_as_interval": Case("a interval", {"a.jsonl": '{"a": 3600000}'}, [], "has no unit"),
+    "json_numbers_as_intervals": Case("a interval[]", {"a.jsonl": '{"a": [-1.5]}'}, [], "has no unit"),
+    "json_durations": Case(
+        "a interval, b interval[]",
+        {"a.jsonl": '{"a": "-PT3600.5S", "b": ["-P1M2DT3H", "90", null]}\n{"a": "90"}'},
+        [],
+        ['(-01:00:00.5,"{""-1 mons -2 days -03:00:00"",00:01:30,NULL}")', "(00:01:30,)"],
     ),
     "json_array_elements": Case(
         "a text[], b float8[]", {"a.jsonl": '{"a": [ 1e2 ], "b": [-0.0]}'}, [], ["({1e2},{-0})"]
@@ -210,6 +232,28 @@ def test_an_older_cluster_file_misses_no_import_directory(create_cluster):
     with cluster.connect_primary() as primary:
         primary.execute("CREATE TABLE parts (name text)")
     assert run_load(cluster, "--table=parts", "--on-workers", "*.csv")["rows"] == 2
+
+
+@pytest.mark.parametrize("restarts_other_loader", [False, True])
+def test_replace_table_fails_if_only_a_dead_loader_knew_its_import_directory(create_cluster, restarts_other_loader):
+    cluster = create_cluster("--loaders=2", "--scan-workers=1")
+    older_file = shutil.copy(cluster.cluster_file, cluster.directory / "older.toml")
+    write_csv(cluster.import_directory / "a.csv", [[1]], ["id"])
+    command = [cluster.executable, "load", "--cluster", older_file, "--table=parts", "--on-workers", "*.csv"]
+    cluster.kill_node("loader-1")
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE parts (id int)")
+        assert "does not respond" not in run_program(*command, "--mode=replace-table").stderr
+        primary.execute("INSERT INTO parts VALUES (2)")
+        cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("[ 'import' ]", "[ 'volume' ]", 1))
+        if restarts_other_loader:
+            cluster.kill_node("loader-2")
+            cluster.start_node("loader-2")
+            shutil.copy(older_file, cluster.cluster_file)
+        result = run_program(*command, "--mode=replace-table", check=False)
+        assert result.returncode == 75 and "loader-1 does not respond" in result.stderr
+        assert "loader-1 does not respond" in run_program(*command).stderr
+        assert primary.execute("SELECT id FROM parts ORDER BY id").fetchall() == [(1,), (1,), (2,)]
 
 
 def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster):

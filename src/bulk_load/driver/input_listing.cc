@@ -16,28 +16,11 @@ constexpr Duration kListingTimeout = 60s;
 using Files = std::vector<InputFile>;
 // Loaders with the same host and import directories, which therefore see the same files.
 using LoaderGroup = std::vector<const NodeConfig*>;
+using GroupKey = std::pair<std::string, std::vector<std::string>>;
 
-// The cluster file of the driver may be older than that of a loader, so it counts only for those that do not respond.
-Task<std::vector<LoaderGroup>> group_loaders(const ClusterConfig& cluster) {
-  const std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
-  RpcChannelPool channels;
-  std::vector<Task<Result<std::vector<std::string>>>> calls;
-  calls.reserve(loaders.size());
-  for (const NodeConfig* loader : loaders) {
-    calls.push_back(channels.get_channel(loader->get_rpc_address()).call(GetImportDirectories{}, kStatusTimeout));
-  }
-  const auto responses = co_await wait_for_all(std::move(calls));
-  std::map<std::pair<std::string, std::vector<std::string>>, size_t> group_indexes;
-  std::vector<LoaderGroup> groups;
-  for (size_t i = 0; i < loaders.size(); ++i) {
-    const NodeConfig* loader = loaders[i];
-    const std::vector<std::string>& directories = responses[i] ? *responses[i] : loader->import_directories;
-    if (directories.empty()) continue;
-    const auto [entry, is_new] = group_indexes.try_emplace({loader->host, directories}, groups.size());
-    if (is_new) groups.emplace_back();
-    groups[entry->second].push_back(loader);
-  }
-  co_return groups;
+Error make_unknown_files_error(const NodeConfig& loader) {
+  return make_error(ErrorCode::kUnavailable, "{} does not respond, so the files that only it can see are unknown",
+                    loader.name);
 }
 
 template <typename Request>
@@ -48,8 +31,60 @@ Task<Result<typename Request::Response>> call_group(const LoaderGroup& group, Re
     auto response = co_await channels.get_channel(loader->get_bulk_address()).call(request, kListingTimeout);
     if (response || !is_retryable(response.get_error().code)) co_return response;
   }
-  co_return make_error(ErrorCode::kUnavailable, "{} does not respond, so the files that only it can see are unknown",
-                       group.front()->name);
+  co_return make_unknown_files_error(*group.front());
+}
+
+// The key of the group that confirms that loader belongs to it, or nullopt.
+Task<std::optional<GroupKey>> find_group_of_loader(const std::map<GroupKey, LoaderGroup>& groups,
+                                                   const NodeConfig& loader) {
+  for (const auto& [key, group] : groups) {
+    if (key.first != loader.host) continue;
+    const CompareImportDirectories request{loader.name};
+    const Result<bool> is_member = co_await call_group(group, request);
+    if (is_member && *is_member) co_return key;
+  }
+  co_return std::nullopt;
+}
+
+// The cluster file of the driver may be older than that of a loader, so only the loaders of a host know its import
+// directories. The other modes than replace-table delete nothing, and use the driver's file if those do not respond.
+Task<Result<std::vector<LoaderGroup>>> group_loaders(LoadContext& context) {
+  const std::vector<const NodeConfig*> loaders = context.resources.clients.get_cluster().list_nodes(Role::kLoader);
+  RpcChannelPool channels;
+  std::vector<Task<Result<std::vector<std::string>>>> calls;
+  calls.reserve(loaders.size());
+  for (const NodeConfig* loader : loaders) {
+    calls.push_back(channels.get_channel(loader->get_rpc_address()).call(GetImportDirectories{}, kStatusTimeout));
+  }
+  const auto responses = co_await wait_for_all(std::move(calls));
+  std::map<GroupKey, LoaderGroup> responsive_groups;
+  for (size_t i = 0; i < loaders.size(); ++i) {
+    if (responses[i]) responsive_groups[{loaders[i]->host, *responses[i]}].push_back(loaders[i]);
+  }
+  std::map<GroupKey, size_t> group_indexes;
+  std::vector<LoaderGroup> groups;
+  for (size_t i = 0; i < loaders.size(); ++i) {
+    const NodeConfig* loader = loaders[i];
+    GroupKey key{loader->host, responses[i] ? *responses[i] : loader->import_directories};
+    if (!responses[i]) {
+      if (std::optional<GroupKey> confirmed_key = co_await find_group_of_loader(responsive_groups, *loader)) {
+        key = *std::move(confirmed_key);
+      } else if (context.options.mode == LoadMode::kReplaceTable) {
+        Error error = make_unknown_files_error(*loader);
+        error.hint =
+            "replace-table would delete the rows of those files. Start the loader, or remove it with \"sidedb node "
+            "remove\".";
+        co_return error;
+      } else {
+        context.report_notice(make_unknown_files_error(*loader).message);
+      }
+    }
+    if (key.second.empty()) continue;
+    const auto [entry, is_new] = group_indexes.try_emplace(std::move(key), groups.size());
+    if (is_new) groups.emplace_back();
+    groups[entry->second].push_back(loader);
+  }
+  co_return groups;
 }
 
 // Two groups or import directories have a file of one name, size and sampled contents, and only its whole contents can
@@ -180,7 +215,9 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
   const ClusterConfig& cluster = context.resources.clients.get_cluster();
   std::vector<ListedFile> files;
   std::vector<LoaderGroup> groups;
-  if (options.is_on_workers) groups = co_await group_loaders(cluster);
+  if (options.is_on_workers) {
+    SIDEDB_CO_ASSIGN(groups, co_await group_loaders(context));
+  }
   std::string volume_notice;
   for (size_t i = 0; i < options.inputs.size(); ++i) {
     const LoadInput& input = options.inputs[i];
