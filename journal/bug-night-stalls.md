@@ -35,5 +35,25 @@ pace another program's writes.
 | `--interactive` | 1.58 | 1.43 | 0.44 | |
 | Twice the loaders and analysts | Meaningless | 2.93 | 2.65 | 4.6 cores were stolen in the first idle period, and the second had the last row above |
 
-**Still open.** With a session for each node, transaction threads waited longer for cores outside the stall too. And `sidedb load`
-writes decoded input to `$TMPDIR` through the page cache, so it can cause such a flush itself; that is from reading.
+**All nights of commit b58e327**, in a row, after that flush. None had a wrong answer, a failed transaction or a failed query, and
+compaction ended in all. The host was shared. Stolen cores are the means of the first idle, the loaded and the second idle period.
+
+| Night | p99 ratio | Commit ratio | Slowest loaded commit, ms | Stolen cores |
+| --- | --- | --- | --- | --- |
+| Pipelined | 0.98 | 0.93 | 15 | 0.78, 0.31, 0.87 |
+| Pipelined | 1.37 | 1.28 | 17 | 0.59, 0.92, 0.31 |
+| Pipelined | 1.42 | 1.28 | 43 | 0.68, 0.76, 0.71 |
+| Pipelined | **2.18** | 1.85 | 61 | 0.69, 1.21, 0.22 |
+| Pipelined | 0.85 | 0.76 | 70 | 2.62, 0.91, 2.01 |
+| Pipelined | 1.67 | 1.46 | 18 | 0.99, 0.60, 0.44 |
+| `--setsid` | **3.00** | **2.53** | 30 | 0.07, 0.73, 0.97 |
+| `--pin-snapshot` | 1.61 | 1.41 | 12 | 1.05, 0.28, 0.28 |
+| `--kill-page-server` | **21.9** | **2.18** | 88 | 0.93, 1.96, 1.70 |
+| Twice the loaders and analysts | 1.47 | 1.24 | 22 | 0.66, 0.69, 0.75 |
+
+No commit took hundreds of milliseconds any more. But these are not six clean nights, and the host distorts the ratios in both
+directions: with 2.6 stolen cores the idle p99 was 9.3 ms, against 2.4 ms with none. The night with the killed server had a p99 of
+2.6-5.8 ms in each second of the repair. Its backlog came 20 s later, when the host took 9 cores and bulk work was at its smallest disk share.
+
+**Still open.** With a session for each node, transaction threads wait for cores even when none is stolen: Linux then shares the CPU
+equally between the sessions, whatever the priorities of their threads.

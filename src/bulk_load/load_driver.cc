@@ -143,7 +143,7 @@ SpillDirectory make_spool_directory(Environment& environment, std::string path, 
   // A command's temporary directory may be small, or share its disk with a log node.
   const Result<uint64_t> free_bytes = file_system.get_free_bytes(path);
   const uint64_t reserved_bytes = std::min<uint64_t>(Settings().reserved_disk_bytes, free_bytes ? *free_bytes / 4 : 0);
-  return {file_system, std::move(path), reserved_bytes, Caching::kBuffered, std::move(name_prefix)};
+  return {file_system, std::move(path), reserved_bytes, Caching::kWriteThrough, std::move(name_prefix)};
 }
 
 class ClusterLoadDriver : public LoadDriver {

@@ -144,7 +144,7 @@ class DescriptorCache::CachedFile final : public File {
 
 Result<std::unique_ptr<File>> DescriptorCache::open_file(const std::string& path, OpenMode mode, Caching caching) {
   SIDEDB_ASSIGN(std::unique_ptr<File> file, base_.open_file(path, mode, caching));
-  if (caching == Caching::kBuffered) return file;
+  if (caching != Caching::kDirect) return file;
   auto entry = std::make_shared<Entry>(*this, path, mode);
   entry->register_file(std::move(file));
   return std::make_unique<CachedFile>(std::move(entry));

@@ -67,7 +67,9 @@ enum class OpenMode : uint8_t {
   kCreate /* read-write; replaces the contents of an existing file */
 };
 // Bulk writes use kDirect: flushing a large page cache stalls the log's fsync on a shared disk.
-enum class Caching : uint8_t { kBuffered, kDirect };
+// kWriteThrough avoids that too, and needs no support from the file system: each write waits until its pages are on the
+// disk, though not durably, and only one such write of a process is under way.
+enum class Caching : uint8_t { kBuffered, kDirect, kWriteThrough };
 
 // Attributes of a file that no copy of it shares.
 struct FileStamp {

@@ -22,8 +22,8 @@ Status write_back_range(const std::string& path, uint64_t offset, uint64_t size_
   for (const uint64_t end = offset + size_bytes; offset < end; offset += DiskSchedule::kMaximumRequestBytes) {
     const size_t request_bytes = std::min<uint64_t>(end - offset, DiskSchedule::kMaximumRequestBytes);
     const BulkDiskRequest request(DiskSchedule::get_schedule(attributes.st_dev), request_bytes);
-    constexpr unsigned kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-    if (sync_file_range(file.get_number(), offset, request_bytes, kFlags) != 0) return make_writeback_error();
+    if (sync_file_range(file.get_number(), offset, request_bytes, kWriteBackAndWait) != 0)
+      return make_writeback_error();
   }
   return Ok{};
 }

@@ -3,11 +3,15 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <fcntl.h>
 
 #include "common/result.h"
 #include "runtime/bulk_pacing.h"
 
 namespace sidedb {
+
+// The flags of sync_file_range().
+constexpr unsigned kWriteBackAndWait = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
 
 // Thread-safe, also on threads that are no Executor.
 class PacedWriteback {

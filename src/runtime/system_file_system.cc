@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <mutex>
 
 #include "runtime/bulk_pacing.h"
 #include "runtime/descriptor_cache.h"
@@ -14,6 +15,7 @@
 #include "runtime/file_release.h"
 #include "runtime/file_system.h"
 #include "runtime/open_file_limit.h"
+#include "runtime/paced_writeback.h"
 #include "runtime/scheduler_statistics.h"
 #include "runtime/system_clock.h"
 #include "runtime/system_environment.h"
@@ -94,6 +96,7 @@ class SystemFile final : public File {
         return TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), request_bytes, offset));
       });
       SIDEDB_TRY(check_system_call(size, "write", path_));
+      if (caching_ == Caching::kWriteThrough) SIDEDB_TRY(write_back_range(offset, size));
       bytes.remove_prefix(size);
       offset += size;
     }
@@ -120,11 +123,17 @@ class SystemFile final : public File {
   }
 
  private:
+  Status write_back_range(uint64_t offset, size_t size) {
+    static std::mutex mutex;
+    const std::scoped_lock lock(mutex);
+    return check_system_call(sync_file_range(descriptor_, offset, size, kWriteBackAndWait), "write", path_);
+  }
+
   // Calls transfer once, for up to size bytes. On a bulk thread, a direct request first waits for its turn. A buffered
   // one usually takes only CPU time.
   ssize_t transfer_bytes(size_t size, absl::FunctionRef<ssize_t(size_t)> transfer) {
     pace_bulk_thread();
-    if (caching_ == Caching::kBuffered || !is_paced_thread()) return transfer(size);
+    if (caching_ != Caching::kDirect || !is_paced_thread()) return transfer(size);
     size = std::min(size, DiskSchedule::kMaximumRequestBytes);
     const BulkDiskRequest request(get_disk_schedule(), size);
     return transfer(size);

@@ -71,9 +71,8 @@ class SimulatedDisk::SimulatedFile final : public File {
 
  private:
   void check_alignment(uint64_t offset, const void* data, size_t size) const {
-    SIDEDB_CHECK(
-        caching_ == Caching::kBuffered || (offset | reinterpret_cast<uintptr_t>(data) | size) % kBlockSize == 0,
-        "direct I/O of {} bytes at offset {} is not aligned", size, offset);
+    SIDEDB_CHECK(caching_ != Caching::kDirect || (offset | reinterpret_cast<uintptr_t>(data) | size) % kBlockSize == 0,
+                 "direct I/O of {} bytes at offset {} is not aligned", size, offset);
   }
 
   void mark_dirty(uint64_t begin, uint64_t end) {
