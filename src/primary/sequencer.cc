@@ -49,10 +49,10 @@ Status Sequencer::check_log_space(uint64_t record_bytes) const {
   return error;
 }
 
-bool Sequencer::try_use_log_reserve(uint64_t record_bytes) {
+bool Sequencer::try_use_log_reserve(uint64_t record_bytes, bool is_repeatable) {
   const std::scoped_lock lock(append_mutex_);
   const uint64_t used_bytes = used_reserve_bytes_ + record_bytes + kMinimumWriteBytes;
-  if (used_bytes > kUsableReserveBytes) return false;
+  if (used_bytes > (is_repeatable ? kUsableReserveBytes / 2 : kUsableReserveBytes)) return false;
   used_reserve_bytes_ = used_bytes;
   return true;
 }

@@ -58,8 +58,8 @@ class Sequencer {
   // kDiskFull unless has_log_space().
   Status check_log_space(uint64_t record_bytes) const;
   // For a record that frees space on page servers, without which the log may never be truncated. Returns true for a few
-  // small ones after the last append that had space.
-  bool try_use_log_reserve(uint64_t record_bytes);
+  // small ones after the last append that had space. Repeatable ones, as of TRUNCATE, leave half for the others.
+  bool try_use_log_reserve(uint64_t record_bytes, bool is_repeatable);
 
   // Fails, without any effect, only if request.changes do not apply or request.condition fails. If there are too many
   // commits to check under the mutex, that is kPreconditionFailed.

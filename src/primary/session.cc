@@ -39,8 +39,8 @@ TableLockMode get_lock_mode(const AdvisoryLock& lock) {
   return lock.is_shared ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
 }
 
-bool drops_map(const Catalog& committed, const Catalog& changed) {
-  return std::ranges::any_of(committed.maps, [&](const auto& entry) { return !changed.find_map(entry.first); });
+bool has_additional_map(const Catalog& catalog, const Catalog& other) {
+  return std::ranges::any_of(catalog.maps, [&](const auto& entry) { return !other.find_map(entry.first); });
 }
 
 }  // namespace
@@ -232,10 +232,12 @@ bool Session::needs_parts() const {
 
 Task<Status> Session::wait_for_log_backlog() {
   const TracedWait wait(owner_.get_trace(), DelayCause::kLog);
-  if (catalog_.has_changes() && drops_map(*shared_.sequencer.get_catalog().catalog, *catalog_.get_catalog()) &&
-      !shared_.sequencer.has_log_space(estimate_commit_bytes()) &&
-      shared_.sequencer.try_use_log_reserve(estimate_commit_bytes())) {
-    co_return Ok{};
+  if (catalog_.has_changes() && !shared_.sequencer.has_log_space(estimate_commit_bytes())) {
+    const CatalogPointer changed = catalog_.get_catalog();
+    const CatalogPointer committed = shared_.sequencer.get_catalog().catalog;
+    const bool drops_map = has_additional_map(*committed, *changed);
+    const bool creates_map = has_additional_map(*changed, *committed);
+    if (drops_map && shared_.sequencer.try_use_log_reserve(estimate_commit_bytes(), creates_map)) co_return Ok{};
   }
   while (is_log_backlogged()) {
     SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, estimate_commit_bytes()));

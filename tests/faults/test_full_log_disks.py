@@ -68,7 +68,9 @@ def fill_and_release_log(directory):
             with cluster.connect_primary() as connection:
                 assert not all(try_statement(connection, statement) for _ in range(2000))
         with cluster.connect_primary() as connection:
-            assert try_statement(connection, "TRUNCATE counters") and try_statement(connection, "DROP TABLE counters")
+            assert try_statement(connection, "TRUNCATE counters")
+            assert not all(try_statement(connection, "TRUNCATE counters") for _ in range(2000))
+            assert try_statement(connection, "DROP TABLE counters")
         cluster.stop()
         for _ in range(20):
             for name in LOG_NODES:
