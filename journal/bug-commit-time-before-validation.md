@@ -12,9 +12,19 @@ over a second, become one uncertain interval, so a load that names one is refuse
 
 **Second attempt.** A model tester of the fix found that a slower standby went unnoticed if the old primary had committed nothing
 after the extract. Heartbeats now carry the primary's clock, and the first record of a term has at least the last such reading
-that its voters remember. They forget it when they restart.
+that its voters remember.
 
-**Costs and limits.** The record's checksum is now computed under the append mutex, like its copy. A step of over an hour still
+**Third attempt.** Log nodes forgot that reading when they restarted. They now store it in the flush mark, rounded up to half a lease,
+and a rebuilt node takes it from its peers. A new primary repeats it in its heartbeats until its first record has committed. The
+clock of an idle primary could also be set back unnoticed: the sequencer now samples it every 50 ms, and writes a record with the
+time before the step and one with the time after it.
+
+**Rejected.** Storing only the difference between the clocks of the primary and the log node. It needs no periodic write, but misses a
+step of all clocks during a restart, as on a single machine.
+
+**Costs and limits.** An idle log node syncs one block twice per lease; a busy one synced its flush mark more often already.
+The record's checksum is now computed under the append mutex, like its copy. A step of over an hour still
 erases the later times if they are also over an hour ahead of the log node's clock; otherwise one far-future reading would make every timestamp uncertain.
 
-**Tests.** `test_a_commit_with_a_slow_validation_has_the_time_at_which_it_became_visible`, `TimesThatAClockRepeatsAreUncertain`.
+**Tests.** `test_a_commit_with_a_slow_validation_has_the_time_at_which_it_became_visible`, `TimesThatAClockRepeatsAreUncertain`,
+`tests/faults/test_extract_times.py`.

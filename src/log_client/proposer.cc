@@ -239,6 +239,9 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
     const TimePoint send_time = get_monotonic_time();
     // Holding a minority's leases without reaching a majority would only block a standby that can reach one.
     const bool requests_lease = send_time - find_majority_value(&Follower::response_time) < lease_duration_;
+    // Until this term's first record has the previous primary's last time, the log nodes must not forget it.
+    const bool has_committed = commit_watermark_.get_lsn() > election_.start.lsn;
+    const int64_t minimum_unix_microseconds = has_committed ? 0 : election_.previous_unix_microseconds;
     const SendHeartbeat request{election_.term,
                                 requests_lease ? static_cast<uint64_t>(lease_duration_ / 1ms) : 0,
                                 commit_watermark_.get_lsn(),
@@ -246,7 +249,7 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
                                 flush_lsns_,
                                 flush_incarnations_,
                                 {name_, {follower.start_token}, election_.term, {election_.term, get_end_lsn()}},
-                                get_unix_microseconds()};
+                                std::max(get_unix_microseconds(), minimum_unix_microseconds)};
     const uint64_t round = started_round_;
     auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
     if (is_stopped_) break;

@@ -18,6 +18,8 @@ constexpr Duration kAcknowledgmentWriteInterval = 1s;
 constexpr int kVoteHoldDivisor = 3;
 // A node that has just recovered withholds its vote for this long while it polls its peers for the commit position.
 constexpr Duration kCommitDerivationTimeout = 250ms;
+// The stored time of the primary is ahead by at most this fraction of a lease, which has passed by the next election.
+constexpr int kStoredTimeDivisor = 2;
 
 Error make_flush_error() { return make_error(ErrorCode::kUnavailable, "the log's disk is full or stalled"); }
 
@@ -81,6 +83,7 @@ Task<Status> Acceptor::recover_state() {
   record_.term = std::max(record_.term, recovered.highest_term);
   if (!record_.cluster_id && recovered.mark) record_.cluster_id = recovered.mark->cluster_id;
   cluster_id_ = record_.cluster_id;
+  if (recovered.mark) heartbeat_unix_microseconds_ = recovered.mark->primary_unix_microseconds;
   proposed_cluster_id_ = 1 + get_environment().draw_random() % (kUpgradedClusterFlag - 1);
   // Later writes replace the evidence, so the control file must have its result first.
   if (record_lost_entries(recovered)) SIDEDB_CO_TRY(co_await write_record());
@@ -121,6 +124,13 @@ Task<Status> Acceptor::skip_forgotten_terms(Term known_term) {
   return write_record();
 }
 
+void Acceptor::store_heartbeat_time() {
+  if (is_recovering_ || heartbeat_unix_microseconds_ <= 0) return;
+  const int64_t step_microseconds = std::max<int64_t>(lease_duration_ / kStoredTimeDivisor / 1us, 1);
+  directory_.set_primary_time((heartbeat_unix_microseconds_ - 1) / step_microseconds * step_microseconds +
+                              step_microseconds);
+}
+
 Task<Status> Acceptor::write_record() {
   const Semaphore::Permit permit = co_await record_mutex_.acquire();
   co_return co_await write_control_file(record_);
@@ -147,6 +157,7 @@ Task<Status> Acceptor::mark_state_lost() {
 void Acceptor::merge_peer_state(const LogNodeState& peer) {
   record_.term = std::max(record_.term, peer.term);
   record_.skipped_term = std::max(record_.skipped_term, peer.skipped_term);
+  heartbeat_unix_microseconds_ = std::max(heartbeat_unix_microseconds_, peer.heartbeat_unix_microseconds);
   for (size_t index = 0; index < node_count_; ++index) {
     record_.incarnations[index] = std::max(record_.incarnations[index], peer.get_incarnation(index));
   }
@@ -171,6 +182,7 @@ Task<Status> Acceptor::finish_recovery(uint64_t incarnation) {
   store_.advance_commit(record_.committed);
   commit_derivation_deadline_ = get_monotonic_time() + kCommitDerivationTimeout;
   is_recovering_ = false;
+  store_heartbeat_time();
   co_return Ok{};
 }
 
@@ -252,6 +264,7 @@ Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request) {
   record_.term = request.term;
   proof_.add_report(request.report);
   heartbeat_unix_microseconds_ = request.unix_microseconds;
+  store_heartbeat_time();
   if (request.lease_ms > 0) lease_expiration_time_ = now + lease_duration_;
   store_.advance_commit({request.term, request.commit_lsn});
   truncation_lsn_ = std::max(truncation_lsn_.load(), request.truncation_lsn);
@@ -284,13 +297,16 @@ Task<Result<LogNodeState>> Acceptor::handle_announcement(AnnounceIncarnation req
   // take the node's disk for an old copy.
   const Semaphore::Permit permit = co_await record_mutex_.acquire();
   // On a slow disk, the sender repeats a request that has timed out.
-  if (announced_incarnations_[request.node_index] >= request.incarnation) co_return get_state();
-  AcceptorRecord new_record = record_;
-  raise_incarnation(new_record);
-  SIDEDB_CO_TRY(co_await write_control_file(std::move(new_record)));
-  raise_incarnation(record_);
-  announced_incarnations_[request.node_index] = request.incarnation;
-  co_return get_state();
+  if (announced_incarnations_[request.node_index] < request.incarnation) {
+    AcceptorRecord new_record = record_;
+    raise_incarnation(new_record);
+    SIDEDB_CO_TRY(co_await write_control_file(std::move(new_record)));
+    raise_incarnation(record_);
+    announced_incarnations_[request.node_index] = request.incarnation;
+  }
+  LogNodeState state = get_state();
+  state.heartbeat_unix_microseconds = heartbeat_unix_microseconds_;
+  co_return state;
 }
 
 Task<bool> Acceptor::apply_fetched_entries(FetchedEntries fetched) {

@@ -69,6 +69,8 @@ class Acceptor {
  private:
   // Adds to record_ the signs of lost entries that the store has found. Returns true if that changes it.
   bool record_lost_entries(const LogStore::RecoveryResult& recovered);
+  // The flush mark gets a slightly later time, so that heartbeats do not each cause a sync.
+  void store_heartbeat_time();
   Task<Status> write_record();
   // Requires record_mutex_.
   Task<Status> write_control_file(AcceptorRecord record);
@@ -90,7 +92,7 @@ class Acceptor {
   std::atomic<bool> is_recovering_ = true;
   std::atomic<Lsn> truncation_lsn_;
   TimePoint lease_expiration_time_ = TimePoint::min();
-  int64_t heartbeat_unix_microseconds_ = 0;
+  int64_t heartbeat_unix_microseconds_ = 0;  // see LogVote
   TimePoint next_vote_time_;
   TimePoint commit_derivation_deadline_;
   TimePoint streaming_expiration_time_ = TimePoint::min();

@@ -23,6 +23,8 @@ struct FlushRecord {
   // The size of each file that may receive the next writes or hold the last one, by sequence number.
   std::vector<std::pair<uint64_t, uint64_t>> file_sizes;
   uint64_t directory_stamp = 0;  // unused; earlier releases have stored it
+  // The primary's clock has shown no later time in a heartbeat. Zero in the marks of releases up to 0.2.0.
+  int64_t primary_unix_microseconds = 0;
 };
 
 // payload has passed the checksum of the file at path. If it does not parse, the file is not damaged, and must not be

@@ -157,7 +157,10 @@ Status LogDirectory::mark_files(std::optional<AllocatedFile> new_spare) {
   }
   if (new_spare) add_file(*new_spare);
   SIDEDB_TRY(measure_free_space());
-  SIDEDB_TRY(mark_.update_record([&](FlushRecord& record) { record.file_sizes = std::move(file_sizes); }));
+  SIDEDB_TRY(mark_.update_record([&](FlushRecord& record) {
+    record.file_sizes = std::move(file_sizes);
+    if (const int64_t time = primary_unix_microseconds_) record.primary_unix_microseconds = time;
+  }));
   return mark_.sync_record();
 }
 

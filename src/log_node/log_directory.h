@@ -39,6 +39,9 @@ class LogDirectory {
   // Durably changes the flush mark.
   Task<Status> update_mark(std::function<void(FlushRecord&)> change_record);
 
+  // The next maintain_files() stores it in the flush mark. Thread-safe.
+  void set_primary_time(int64_t unix_microseconds) { primary_unix_microseconds_ = unix_microseconds; }
+
   // See FlushMark::repair_file().
   Task<Status> repair_mark();
 
@@ -130,6 +133,7 @@ class LogDirectory {
 
   std::atomic<bool> has_lost_file_ = false;
   std::atomic<uint64_t> checkpoint_bytes_ = 0;
+  std::atomic<int64_t> primary_unix_microseconds_ = 0;
   std::atomic<uint64_t> free_bytes_ = 0;  // at the last measure_free_space()
 
   mutable std::mutex mutex_;

@@ -107,6 +107,7 @@ Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& che
   spawn(drop_recent_versions());
   spawn(resize_row_cache());
   spawn(drop_relocations());
+  spawn(sample_clock());
 }
 
 Task<> Retention::watch_page_servers() {
@@ -219,6 +220,10 @@ Task<> Retention::drop_recent_versions() {
     }
     shared_.has_dropped_unapplied_versions = sequencer.get_dropped_lsn() > applied_lsn_;
   }
+}
+
+Task<> Retention::sample_clock() {
+  for (;; co_await sleep_for(Sequencer::kClockSampleInterval)) shared_.sequencer.sample_clock();
 }
 
 Task<> Retention::drop_relocations() {

@@ -16,6 +16,7 @@ class Retention {
   Task<> drop_recent_versions();
   Task<> resize_row_cache();
   Task<> drop_relocations();
+  Task<> sample_clock();
   Task<> renew_read_lease();
   // Those that have not been responsive at any call within page_server_timeout_ms.
   std::set<NodeName> list_dead_servers(const PageServerStates& servers);

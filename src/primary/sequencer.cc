@@ -10,6 +10,8 @@ constexpr size_t kMaximumConditionCommits = 32;
 constexpr uint64_t kUsableReserveBytes = uint64_t{1} << 20;
 // The space that a sync of one small record takes on a log disk.
 constexpr uint64_t kMinimumWriteBytes = 4096;
+// After a smaller step back of the clock, records keep the latest time until the clock reaches it again.
+constexpr int64_t kMaximumIgnoredStepMicroseconds = 1'000'000;
 
 bool is_large_commit(const WriteSet& writes) { return writes.estimate_memory_bytes() > uint64_t{1} << 20; }
 
@@ -77,13 +79,44 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   } else {
     visible_lsn_ = lsn;
   }
-  // The time follows the visibility, so an extract that begins after that time has the commit.
-  finish_log_record(request.record, get_unix_microseconds());
   if (used_reserve_bytes_ > 0 && has_log_space(0)) used_reserve_bytes_ = 0;
   // Last, because from here on a scan may read the commit, and every later snapshot must then include it.
-  const Lsn appended_lsn = log_.append(request.record);
-  SIDEDB_CHECK(appended_lsn == lsn, "record has LSN {} instead of {}", appended_lsn, lsn);
+  append_with_time(request.record);
   return lsn;
+}
+
+bool Sequencer::is_clock_set_back(int64_t unix_microseconds) const {
+  return latest_unix_microseconds_ - unix_microseconds > kMaximumIgnoredStepMicroseconds;
+}
+
+void Sequencer::append_with_time(std::string& record) {
+  const auto append = [this](std::string& bytes, int64_t unix_microseconds) {
+    finish_log_record(bytes, unix_microseconds);
+    const Lsn lsn = log_.append(bytes);
+    SIDEDB_CHECK(lsn == get_visible_lsn(), "record has LSN {} instead of {}", lsn, get_visible_lsn());
+  };
+  // The time follows the visibility, so an extract that begins after that time has the commit.
+  const int64_t now = get_unix_microseconds();
+  if (!is_clock_set_back(now)) {
+    latest_unix_microseconds_ = std::max(latest_unix_microseconds_, now);
+    return append(record, latest_unix_microseconds_);
+  }
+  // This record gets the time before the step, which followed the last sample, and an empty one the time after it.
+  append(record, std::exchange(latest_unix_microseconds_, now) + 2 * kClockSampleInterval / 1us);
+  std::string empty_record;
+  begin_log_record(empty_record, {});
+  visible_lsn_ = Lsn(get_visible_lsn().value + empty_record.size());
+  append(empty_record, now);
+}
+
+void Sequencer::sample_clock() {
+  {
+    const std::scoped_lock lock(append_mutex_);
+    const int64_t now = get_unix_microseconds();
+    latest_unix_microseconds_ = std::max(latest_unix_microseconds_, now);
+    if (!is_clock_set_back(now)) return;
+  }
+  std::ignore = append_changes({});  // cannot fail without changes
 }
 
 Result<Lsn> Sequencer::append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch) {

@@ -41,6 +41,8 @@ class Sequencer {
   };
   using CommitPin = std::unique_ptr<Sequencer, CommitUnpinner>;
 
+  static constexpr Duration kClockSampleInterval = std::chrono::milliseconds(50);
+
   explicit Sequencer(LogWriter& log);
 
   // The newest snapshot.
@@ -65,6 +67,9 @@ class Sequencer {
   // commits to check under the mutex, that is kPreconditionFailed.
   Result<Lsn> append_record(AppendRequest request);
   Result<Lsn> append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch = {});
+  // Call it every kClockSampleInterval. If the clock was set back, it appends records that show log nodes which times
+  // occur twice, although no commit may have had those times.
+  void sample_clock();
   // While the result exists, the removal of a page server fails with kPreconditionFailed, and its sender repeats it.
   // So the servers that the caller chooses from the current catalog are still members at its append.
   std::shared_ptr<const void> defer_server_removals() const;
@@ -89,6 +94,9 @@ class Sequencer {
 
  private:
   // These need append_mutex_.
+  // Also advances visible_lsn_ if it adds a record after a step of the clock.
+  void append_with_time(std::string& record);
+  bool is_clock_set_back(int64_t unix_microseconds) const;
   std::vector<WriteSetPointer> copy_commits_after(Lsn lsn, size_t limit) const;
   Status check_condition(const AppendCondition& condition) const;
   Result<CatalogPointer> apply_changes(const AppendRequest& request, Lsn lsn) const;
@@ -105,6 +113,7 @@ class Sequencer {
   alignas(64) mutable SpinningMutex append_mutex_;
   std::deque<WriteSetPointer> commits_;
   uint64_t used_reserve_bytes_ = 0;
+  int64_t latest_unix_microseconds_ = 0;  // the greatest reading since the clock was last set back
   const std::shared_ptr<const void> removal_guard_ = std::make_shared<bool>();  // copied only under append_mutex_
   std::atomic<uint64_t> small_commit_bytes_ = 0;
   std::atomic<uint64_t> large_commit_bytes_ = 0;

@@ -41,6 +41,8 @@ struct LogNodeState {
   uint64_t available_bytes = 0;  // that transactions may still add to the log after flushed
   Term skipped_term;             // to which the last accepted loss of commits has raised the term
   uint64_t location_hash = 0;    // see runtime/log_locations.h
+  // See LogVote. It is set only in the response to AnnounceIncarnation.
+  int64_t heartbeat_unix_microseconds = 0;
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;
@@ -103,7 +105,7 @@ struct LogVote {
   LogPosition position;  // the voter's last record boundary, which is durable
   LogNodeState state;
   Lsn start_lsn;                            // of the retained log
-  int64_t heartbeat_unix_microseconds = 0;  // the primary's clock in the last heartbeat that this process received
+  int64_t heartbeat_unix_microseconds = 0;  // the primary's clock in the last heartbeat, also across restarts
 };
 
 struct RequestVote {

@@ -1,0 +1,85 @@
+"""`--since TIMESTAMP` for a time that occurs twice, although no commit had it at its first occurrence."""
+
+import os
+import shutil
+import struct
+
+import pytest
+from support.cluster import wait_until
+
+from faults.test_log_recovery import compile_library, kill_nodes, query_rows, start_cluster_with_row, start_nodes
+
+
+@pytest.fixture
+def clock(tmp_path, monkeypatch):
+    class Clock:
+        """The wall clock of the nodes that start_nodes() starts."""
+
+        path = tmp_path / "clock"
+        library = compile_library("stopped_clock", tmp_path)
+
+        def set_back(self, seconds):
+            descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT)  # without truncation, because nodes map the file
+            os.write(descriptor, struct.pack("qqq", 0, 0, seconds))
+            os.close(descriptor)
+
+        def start_nodes(self, cluster):
+            with monkeypatch.context() as patch:
+                patch.setenv("LD_PRELOAD", str(self.library))
+                patch.setenv("STOPPED_CLOCK_FILE", str(self.path))
+                start_nodes(cluster)
+
+    return Clock()
+
+
+def read_extract_time(cluster):
+    """Over a second after the last commit."""
+    return query_rows(cluster.connect_primary, "SELECT pg_sleep(1.5), clock_timestamp()::text")[0][1]
+
+
+def assert_later_deletion_is_kept(cluster, extract_time):
+    query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
+    options = ["--table=t", "--on-conflict=keep-newer", f"--since={extract_time}"]
+    assert "precede --since" in cluster.run_command("load", *options, "-", input="k\n1\n", check=False).stderr
+    assert query_rows(cluster.connect_primary, "TABLE t") == []
+
+
+@pytest.mark.parametrize("replaces_log_directories", [False, True])
+def test_restarted_log_nodes_notice_a_slower_primary(create_cluster, clock, replaces_log_directories):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    extract_time = read_extract_time(cluster)
+    kill_nodes(cluster, "primary")
+    kill_nodes(cluster, "log_node")
+    start_nodes(cluster, excluded_names=["primary-1"])
+    for node in cluster.list_nodes("log_node") if replaces_log_directories else []:
+        wait_until(lambda: all(peer["state"] == "up" for peer in cluster.list_nodes("log_node")), "the log is up")
+        cluster.kill_node(node["name"])
+        shutil.rmtree(node["data_directory"])
+        cluster.start_node(node["name"])
+    clock.set_back(60)
+    clock.start_nodes(cluster)
+    assert_later_deletion_is_kept(cluster, extract_time)
+
+
+def test_an_idle_primary_notices_that_its_clock_is_set_back(create_cluster, clock):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    kill_nodes(cluster, "primary")
+    clock.set_back(0)
+    clock.start_nodes(cluster)
+    extract_time = read_extract_time(cluster)
+    clock.set_back(60)
+    assert_later_deletion_is_kept(cluster, extract_time)
+
+
+def test_a_time_after_a_restart_of_all_nodes_is_exact(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    cluster.stop()
+    cluster.start()
+    query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
+    [(extract_time,)] = query_rows(cluster.connect_primary, "SELECT clock_timestamp()::text")
+    with cluster.connect_primary() as connection:
+        connection.execute("INSERT INTO t VALUES (2)")
+        connection.execute("DELETE FROM t")
+    options = ["--table=t", "--on-conflict=keep-newer", f"--since={extract_time}"]
+    cluster.run_command("load", *options, "-", input="k\n1\n2\n")
+    assert query_rows(cluster.connect_primary, "TABLE t") == [(1,)]
