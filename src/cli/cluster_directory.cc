@@ -1,5 +1,6 @@
 #include "cli/cluster_directory.h"
 
+#include <fmt/ranges.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -43,6 +44,15 @@ std::string find_missing_service(const std::vector<NodeConfig>& nodes, const Nod
     }
   }
   return "";
+}
+
+// The reasons of the nodes that cannot finish their recovery by themselves, one in each line.
+std::string describe_blocked_nodes(const NodeStatuses& statuses) {
+  std::vector<std::string> lines;
+  for (const auto& [name, status] : statuses) {
+    if (status && status->wait) lines.push_back(fmt::format("{} is blocked: {}", name, status->wait->reason));
+  }
+  return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
 // Fails if a process has a port of one of nodes, or serves one of them without the lock of its data directory.
@@ -108,8 +118,11 @@ Status start_nodes(const ClusterDirectory& directory, std::vector<NodeConfig> no
     const std::string missing_service = find_missing_service(nodes, statuses, needs_sql);
     if (missing_service.empty()) return Ok{};
     if (std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kTimeout, "after {} s, {}; the nodes keep running, and their logs are in {}/logs",
-                        kStartTimeout / 1s, missing_service, directory.path);
+      Error error =
+          make_error(ErrorCode::kTimeout, "after {} s, {}; the nodes keep running, and their logs are in {}/logs",
+                     kStartTimeout / 1s, missing_service, directory.path);
+      error.detail = describe_blocked_nodes(statuses);
+      return error;
     }
   }
 }

@@ -66,12 +66,16 @@ Task<Status> Acceptor::recover_state() {
   SIDEDB_CO_ASSIGN(const LogStore::RecoveryResult recovered, co_await store_.recover_log());
   auto record = co_await directory_.read_metadata<AcceptorRecord>(kControlFileName);
   if (record) {
-    record_ = *std::move(record);
+    record_ = *record;
   } else if (record.has_error(ErrorCode::kDataCorrupted)) {
     spdlog::error("the log's control file is damaged: {}", record.get_error());
   } else if (!record.has_error(ErrorCode::kUndefinedFile)) {
     co_return record.get_error();
   }
+  // Release 0.1.0 has no flush mark. So it does not list its files, and its backup leaves a later mark in place.
+  const bool is_control_file_older =
+      record && record_.node_names.empty() && recovered.mark && recovered.mark->primary_unix_microseconds != 0;
+  const bool has_mixed_files = is_control_file_older || (record_.has_continuous_mark && recovered.has_unlisted_file);
   if (std::exchange(record_.node_names, node_names_) != node_names_) {
     // After an upgrade or a renaming, an index may stand for another node. Every log node discards these values then.
     record_.incarnations = {};
@@ -86,15 +90,19 @@ Task<Status> Acceptor::recover_state() {
   if (recovered.mark) heartbeat_unix_microseconds_ = recovered.mark->primary_unix_microseconds;
   proposed_cluster_id_ = 1 + get_environment().draw_random() % (kUpgradedClusterFlag - 1);
   // Later writes replace the evidence, so the control file must have its result first.
-  if (record_lost_entries(recovered)) SIDEDB_CO_TRY(co_await write_record());
+  if (record_lost_entries(recovered, has_mixed_files)) SIDEDB_CO_TRY(co_await write_record());
   if (!recovered.mark || recovered.mark->position <= recovered.highest_boundary) co_return Ok{};
   co_return co_await directory_.update_mark([](FlushRecord& mark) { mark.position = {}; });
 }
 
-bool Acceptor::record_lost_entries(const LogStore::RecoveryResult& recovered) {
+bool Acceptor::record_lost_entries(const LogStore::RecoveryResult& recovered, bool has_mixed_files) {
   const std::string previous_record = serialize(record_);
   const Lsn end_lsn = store_.get_positions().end.lsn;
-  if (recovered.lost_position > record_.lost_position) {
+  if (has_mixed_files) {
+    spdlog::error("the log's directory has files of different ages, as if a backup was copied over it");
+    record_.has_mixed_files = true;
+    record_.lost_position = kUnknownPosition;
+  } else if (recovered.lost_position > record_.lost_position) {
     spdlog::error("the log is damaged after LSN {}; it will be repaired from peers", end_lsn);
     record_.lost_position = recovered.lost_position;
   } else if (recovered.uncertain_position.lsn) {
@@ -173,6 +181,7 @@ Task<Status> Acceptor::finish_recovery(uint64_t incarnation) {
   }));
   if (record_.is_state_lost || record_.uncertain_position.lsn) record_.rebuilt_incarnation = incarnation;
   record_.is_state_lost = false;
+  record_.has_mixed_files = false;
   record_.lost_position = {};
   record_.uncertain_position = {};
   record_.has_continuous_mark = true;

@@ -24,6 +24,8 @@ struct AcceptorRecord {
   // Only entries of the current term can be derived to be committed, and an election may end without any.
   LogPosition committed;
   Term skipped_term;  // see LogNodeState
+  // Older files were copied over the directory. It counts as damaged until the end of the next recovery.
+  bool has_mixed_files = false;
 };
 
 class Acceptor {
@@ -47,6 +49,7 @@ class Acceptor {
   Task<Status> repair_record();
 
   LogNodeState get_state() const;
+  bool has_mixed_files() const { return record_.has_mixed_files; }
   // These four are thread-safe.
   ClusterId get_cluster_id() const { return cluster_id_; }
   // Fails if the node has no cluster id yet, or another one than the sender of a request.
@@ -68,7 +71,7 @@ class Acceptor {
 
  private:
   // Adds to record_ the signs of lost entries that the store has found. Returns true if that changes it.
-  bool record_lost_entries(const LogStore::RecoveryResult& recovered);
+  bool record_lost_entries(const LogStore::RecoveryResult& recovered, bool has_mixed_files);
   // The flush mark gets a slightly later time, so that heartbeats do not each cause a sync.
   void store_heartbeat_time();
   Task<Status> write_record();

@@ -102,6 +102,9 @@ Task<Result<LogNodeStates>> DiskValidator::query_peers(Request request) {
 
 RecoveryWait DiskValidator::describe_wait(const LogNodeStates& responses, const LogNodeStates& states) const {
   RecoveryWait wait{fmt::format("its directory {}", describe_disk(*states[node_index_]))};
+  if (acceptor_.has_mixed_files()) {
+    wait.reason += " (it has files of different ages; restore a backup only into empty directories)";
+  }
   std::vector<std::string> damaged_nodes;
   size_t foreign_count = 0;
   for (size_t index = 0; index < states.size(); ++index) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 namespace sidedb {
 namespace {
 
@@ -56,6 +58,7 @@ Result<LogDirectory::WriteEvidence> LogDirectory::open_files(
   WriteEvidence evidence;
   SIDEDB_ASSIGN(evidence.mark, mark_.recover_record());
   std::map<uint64_t, uint64_t> file_sizes;  // by sequence number
+  std::set<uint64_t> repeated_sequences;
   SIDEDB_ASSIGN(const auto file_names, file_system_.list_directory(path_));
   for (const std::string& file_name : file_names) {
     const std::optional<LogFileName> name = parse_log_file_name(file_name);
@@ -75,6 +78,7 @@ Result<LogDirectory::WriteEvidence> LogDirectory::open_files(
                     visit_entry(std::move(scanned), *file);
                   }));
     evidence.tail.append_summary(summary);
+    if (file_sizes.contains(name->sequence)) repeated_sequences.insert(name->sequence);
     file_sizes[name->sequence] = size;
     if (used_size > 0 && used_size < size && !summary.has_unreadable_tail && is_space_short()) {
       trimmable_files_.push_back({*file, used_size});
@@ -85,6 +89,13 @@ Result<LogDirectory::WriteEvidence> LogDirectory::open_files(
   for (const auto& [sequence, size] : evidence.mark->file_sizes) {
     evidence.lacks_file = evidence.lacks_file || file_sizes[sequence] < size;
   }
+  if (evidence.mark->file_sizes.empty()) return evidence;
+  // The flush mark durably lists each file before its first write, and always keeps the latest one that has entries.
+  const uint64_t last_listed_sequence = std::ranges::max(evidence.mark->file_sizes).first;
+  evidence.has_unlisted_file = std::ranges::any_of(full_files_, [&](const AllocatedFile& file) {
+    const uint64_t sequence = file.file->name.sequence;
+    return sequence > last_listed_sequence || repeated_sequences.contains(sequence);
+  });
   return evidence;
 }
 

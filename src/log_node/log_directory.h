@@ -27,6 +27,8 @@ class LogDirectory {
     std::optional<FlushRecord> mark;
     ScanSummary tail;
     bool lacks_file = false;  // a file that may hold the last write is missing, truncated or cannot be opened
+    // A file has entries that were written after the flush mark, or in another copy of the directory.
+    bool has_unlisted_file = false;
   };
 
   explicit LogDirectory(const NodeConfig& config);

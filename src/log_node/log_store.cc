@@ -66,6 +66,7 @@ Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {
                      });
                    }));
   result.mark = evidence.mark;
+  result.has_unlisted_file = evidence.has_unlisted_file;
   if (evidence.mark && evidence.mark->position > result.highest_boundary) {
     result.lost_position = std::max(result.lost_position, evidence.mark->position);
   }

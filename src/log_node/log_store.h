@@ -33,6 +33,7 @@ class LogStore {
     // The greatest boundary that the log had during the replay.
     LogPosition highest_boundary;
     std::optional<FlushRecord> mark;
+    bool has_unlisted_file = false;  // see LogDirectory::WriteEvidence
   };
 
   LogStore(LogDirectory& directory, const Settings& settings);
