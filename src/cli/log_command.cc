@@ -18,8 +18,11 @@ void print_loss(const AcceptedLoss& loss) {
                *loss.previous_end_lsn);
   }
   if (!loss.rewound_servers.empty()) fmt::print("Rewound page servers: {}.\n", fmt::join(loss.rewound_servers, ", "));
-  if (!loss.is_consistent) {
-    fmt::print("The last transactions may be applied in part. Check the data, and create all indexes again.\n");
+  if (loss.forced_lsn) {
+    fmt::print(
+        "Because of --force, the transactions around LSN {} may be applied in part. Unless you have done so, check the "
+        "data, and create all indexes again.\n",
+        loss.forced_lsn);
   }
 }
 

@@ -119,7 +119,7 @@ Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool i
     loss.end_lsn = log.end.lsn;
   }
   SIDEDB_CO_ASSIGN(loss.rewound_servers, co_await rewinder.rewind_diverged_servers(log_channel));
-  loss.is_consistent = rewinder.is_consistent();
+  loss.forced_lsn = rewinder.get_forced_lsn();
   co_return loss;
 }
 

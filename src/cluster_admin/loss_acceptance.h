@@ -13,7 +13,8 @@ struct AcceptedLoss {
   // The log lacked the commits from here up to end_lsn, which only page servers had.
   std::optional<Lsn> previous_end_lsn;
   std::vector<NodeName> rewound_servers;
-  bool is_consistent = true;  // if false, shards hold the rows of different positions
+  // If set, this or an earlier command has kept shards that held the rows of other positions than this one.
+  Lsn forced_lsn;
 };
 
 // Lets the responding log nodes finish their recovery with their best log, and rewinds the page servers that have later

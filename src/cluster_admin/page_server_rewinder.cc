@@ -69,6 +69,13 @@ LogPosition PageServerRewinder::get_latest_position() const {
   return latest;
 }
 
+Lsn PageServerRewinder::get_forced_lsn() const {
+  if (forced_lsn_) return forced_lsn_;
+  Lsn lsn;
+  for (const auto& [name, server] : servers_) lsn = std::max(lsn, server.forced_lsn);
+  return lsn;
+}
+
 Task<Status> PageServerRewinder::check_shards_are_available(RpcChannel& log_channel, LogPosition log_end) {
   if (is_forced_ || servers_.size() == cluster_.list_nodes(Role::kPageServer).size()) co_return Ok{};
   SIDEDB_CO_ASSIGN(const RewindTarget target, co_await read_log_target(log_channel, log_end));
@@ -129,12 +136,12 @@ Task<Result<RewindTarget>> PageServerRewinder::force_latest_target(LogPosition l
   SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await read_server_catalog(position.lsn, log_end));
   const RewindTarget target{position, catalog, position.lsn};
   SIDEDB_CO_TRY(check_no_shard_is_absent(target, servers_));
-  is_consistent_ = false;
+  forced_lsn_ = position.lsn;
   spdlog::warn("the shards have no position in common; from now on, the last transactions may be applied in part");
   // This precedes the change of the log, because a server gives up each replica that is behind the log's start.
   for (const KeptShards kept_shards = select_closest_replicas(target, servers_);
        const auto& [name, shards] : kept_shards) {
-    SIDEDB_CO_TRY(co_await rewind_server(name, target, shards));
+    SIDEDB_CO_TRY(co_await rewind_server(name, target, shards, /*is_inexact=*/true));
   }
   co_return target;
 }
@@ -189,13 +196,14 @@ Task<Result<std::vector<NodeName>>> PageServerRewinder::rewind_diverged_servers(
   for (const auto& [divergence, names] : names_by_divergence) {
     SIDEDB_CO_ASSIGN(const RewindTarget target, co_await read_log_target(log_channel, divergence));
     Result<KeptShards> kept_shards = select_exact_replicas(target, servers_, is_forced_);
-    if (!kept_shards) {
+    const bool is_inexact = !kept_shards;
+    if (is_inexact) {
       if (!is_forced_) co_return add_refusal_hint(kept_shards.get_error());
       kept_shards = select_closest_replicas(target, servers_);
-      is_consistent_ = false;
+      forced_lsn_ = divergence.lsn;
     }
     for (const NodeName& name : names) {
-      SIDEDB_CO_TRY(co_await rewind_server(name, target, (*kept_shards)[name]));
+      SIDEDB_CO_TRY(co_await rewind_server(name, target, (*kept_shards)[name], is_inexact));
       rewound_names.push_back(name);
     }
   }
@@ -203,9 +211,9 @@ Task<Result<std::vector<NodeName>>> PageServerRewinder::rewind_diverged_servers(
 }
 
 Task<Status> PageServerRewinder::rewind_server(NodeName name, const RewindTarget& target,
-                                               std::vector<ShardId> kept_shards) {
-  return call_server(std::move(name),
-                     DiscardLostCommits{target.position, target.catalog, std::move(kept_shards), target.log_start_lsn});
+                                               std::vector<ShardId> kept_shards, bool is_inexact) {
+  return call_server(std::move(name), DiscardLostCommits{target.position, target.catalog, std::move(kept_shards),
+                                                         target.log_start_lsn, is_inexact});
 }
 
 }  // namespace sidedb

@@ -26,8 +26,8 @@ class PageServerRewinder {
   // Returns the names of the servers that had commits which a later term of the log has replaced.
   Task<Result<std::vector<NodeName>>> rewind_diverged_servers(RpcChannel& log_channel);
 
-  // False once an inexact replica was kept.
-  bool is_consistent() const { return is_consistent_; }
+  // The position at which this or an earlier command has kept an inexact replica, or zero.
+  Lsn get_forced_lsn() const;
 
  private:
   // Repeats request while the server restarts.
@@ -40,14 +40,15 @@ class PageServerRewinder {
   Task<Result<CatalogPointer>> read_server_catalog(Lsn lsn, LogPosition log_end);
   // Declares the closest replica of each shard to be complete at the latest position of any server.
   Task<Result<RewindTarget>> force_latest_target(LogPosition log_end);
-  Task<Status> rewind_server(NodeName name, const RewindTarget& target, std::vector<ShardId> kept_shards);
+  Task<Status> rewind_server(NodeName name, const RewindTarget& target, std::vector<ShardId> kept_shards,
+                             bool is_inexact);
 
   const ClusterConfig& cluster_;
   const ClusterId cluster_id_;
   const bool is_forced_;
   RpcChannelPool channels_;
   StoredDataSummaries servers_;
-  bool is_consistent_ = true;
+  Lsn forced_lsn_;  // of this command
 };
 
 }  // namespace sidedb

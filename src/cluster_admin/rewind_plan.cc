@@ -26,7 +26,7 @@ ShardCopy examine_copy(const RewindTarget& target, MapId map, const Shard& shard
                        const StoredDataSummaries& servers) {
   const auto server = servers.find(name);
   if (server == servers.end()) return {CopyState::kAbsent};
-  const auto& [term_ends, replicas] = server->second;
+  const auto& [term_ends, replicas, forced_lsn] = server->second;
   // Such a server has passed the target in the log that continues.
   const bool is_current = std::ranges::count(target.later_terms, term_ends.back().term) > 0;
   const bool is_behind = term_ends.back() < target.position && term_ends.back().lsn < target.position.lsn;

@@ -13,6 +13,17 @@ constexpr Duration kMismatchRetryInterval = 500ms;
 // Lets the response to a request leave before the restart that the request causes.
 constexpr Duration kRestartDelay = 100ms;
 
+// This file outlives the command that forced a rewind, whose replicas look exact afterwards.
+std::string get_forced_lsn_path(const ReplicaStore& store) { return store.get_config().data_directory + "/forced-lsn"; }
+
+// Blocks. Zero if the file is missing or damaged.
+Lsn read_forced_lsn(FileSystem& file_system, const std::string& path) {
+  const Result<std::string> payload = read_metadata_file(file_system, path, kPageServerFormatVersion);
+  if (!payload) return {};
+  const Result<Lsn> lsn = deserialize<Lsn>(*payload);
+  return lsn ? *lsn : Lsn();
+}
+
 // Returns nullopt if the log nodes may just be unavailable.
 Task<std::optional<RecoveryWait>> explain_failure(LogReader& log_reader, Error error, Lsn applied_lsn) {
   if (error.code == ErrorCode::kObjectNotInPrerequisiteState) co_return RecoveryWait{error.message};
@@ -80,8 +91,11 @@ void LogBinding::add_to_status(NodeStatus& status) const {
 }
 
 Task<Result<StoredDataSummary>> LogBinding::summarize_stored_data(SummarizeStoredData /*request*/) {
+  const Lsn forced_lsn = co_await run_blocking(
+      checkpoint_pool_, [&] { return read_forced_lsn(directory_.get_file_system(), get_forced_lsn_path(store_)); });
   if (is_discarding_) co_return make_restart_error();
-  StoredDataSummary summary{store_.get_catalog_history().list_term_ends(), summarize_replicas(*store_.get_view())};
+  StoredDataSummary summary{store_.get_catalog_history().list_term_ends(), summarize_replicas(*store_.get_view()),
+                            forced_lsn};
   summary.term_ends.push_back(get_state().position);
   co_return summary;
 }
@@ -111,6 +125,10 @@ Task<Result<Ok>> LogBinding::discard_lost_commits(DiscardLostCommits request) {
   const ServerViewPointer view = store_.get_view();
   const Status status = co_await run_blocking(checkpoint_pool_, [&]() -> Status {
     SIDEDB_ASSIGN(const ServerCheckpoint rewound, rewind_checkpoint(directory_, *view, std::move(checkpoint), request));
+    if (request.is_inexact) {
+      SIDEDB_TRY(write_metadata_file(directory_.get_file_system(), get_forced_lsn_path(store_),
+                                     kPageServerFormatVersion, serialize(request.position.lsn)));
+    }
     SIDEDB_TRY(write_checkpoint(directory_, rewound));
     return Ok{};
   });

@@ -23,6 +23,7 @@ struct StoredDataSummary {
   // The last position of each term in the server's catalog history, ascending. The last is the server's position.
   std::vector<LogPosition> term_ends;
   std::vector<ReplicaSummary> replicas;  // sorted by map and key
+  Lsn forced_lsn;  // the position of the server's last DiscardLostCommits with is_inexact, or zero
 };
 
 struct SummarizeStoredData {
@@ -52,6 +53,8 @@ struct DiscardLostCommits {
   std::vector<ShardId> kept_shards;
   // The kept replicas continue with the log from here at the earliest, even if they lack mutations before it.
   Lsn log_start_lsn;
+  // Some shard, not necessarily of this server, is kept although it lacks the rows of position.
+  bool is_inexact = false;
 };
 
 // ---- For page servers, and for a log node's bulk address, also while it recovers ----

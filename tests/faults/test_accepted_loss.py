@@ -173,6 +173,11 @@ def test_shards_without_a_common_position_are_kept_only_with_force(create_cluste
     result = cluster.run_command("log accept-data-loss", check=False)
     assert result.returncode == 1 and 'of table "t" cannot be restored' in result.stderr
     assert "applied in part" in cluster.run_command("log accept-data-loss", "--force").stdout
+    # The operator may not have seen that output, and the rewound replicas look exact.
+    wait_until(
+        lambda: {node["state"] for node in cluster.list_nodes("page_server")} == {"up"}, "servers have restarted"
+    )
+    assert "applied in part" in cluster.run_command("log accept-data-loss").stdout
     assert_loss_is_final(cluster, [(key, -key) for key in range(1, 6)])
 
 
