@@ -24,8 +24,8 @@ Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) 
       run_synchronously(get_main_loop(), [&]() -> Task<LoadDriver*> { co_return &get_load_driver(cluster); });
   SIDEDB_ASSIGN(const NightMeasurements night, run_booking_night(cluster, arguments.options, get_main_loop(), *driver));
   const NightFigures figures = compute_figures(cluster, arguments.options, night);
-  fmt::print("{}\n", arguments.is_json ? figures.dump(2, ' ', false, NightFigures::error_handler_t::replace)
-                                       : format_text_report(figures));
+  print_output("{}\n", arguments.is_json ? figures.dump(2, ' ', false, NightFigures::error_handler_t::replace)
+                                         : format_text_report(figures));
   const std::string report_path = std::filesystem::absolute(arguments.report_path);
   SIDEDB_TRY(replace_file(get_system_file_system(), report_path, format_html_report(figures, night)));
   if (!arguments.plot_path.empty()) {
@@ -76,7 +76,7 @@ void add_network_command(CLI::App& bench) {
       ->check(CLI::Range(0.1, kMaximumTransferMilliseconds / 1e3));
   set_cluster_action(*command, [options](const ClusterConfig& cluster) -> Status {
     SIDEDB_ASSIGN(const NightFigures figures, measure_network(cluster, *options, get_main_loop()));
-    fmt::print("{}\n", figures.dump(2));
+    print_output("{}\n", figures.dump(2));
     return Ok{};
   });
 }

@@ -37,9 +37,9 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
         directory.get_cluster_path());
   }
   SIDEDB_TRY(start_nodes(directory, cluster.nodes, true));
-  fmt::print("{} nodes are up; the cluster file is {}\n  transactions: psql '{}'\n  scans:        psql '{}'\n",
-             cluster.nodes.size(), directory.get_cluster_path(), cluster.format_primary_url(),
-             cluster.format_scan_url());
+  print_output("{} nodes are up; the cluster file is {}\n  transactions: psql '{}'\n  scans:        psql '{}'\n",
+               cluster.nodes.size(), directory.get_cluster_path(), cluster.format_primary_url(),
+               cluster.format_scan_url());
   return Ok{};
 }
 

@@ -20,9 +20,16 @@ int report_status(const Status& status) {
 
 }  // namespace
 
+int flush_output(int exit_code) {
+  const bool has_failed = std::fflush(stdout) != 0 || std::ferror(stdout) != 0;
+  if (!has_failed || exit_code != EXIT_SUCCESS) return exit_code;
+  print_diagnostic("error: cannot write to standard output; apart from that, the command has succeeded\n");
+  return EX_IOERR;
+}
+
 void set_command_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    const int exit_code = report_status(action());
+    const int exit_code = flush_output(report_status(action()));
     std::fflush(nullptr);
     std::_Exit(exit_code);
   });

@@ -10,8 +10,18 @@
 namespace sidedb {
 
 // Makes action the subcommand's callback. The process then exits without running destructors: with 0 on success, and
-// otherwise, after printing the error, with 75 if a retry may succeed or 1 if it cannot.
+// otherwise, after printing the error, with 75 if a retry may succeed or 1 if it cannot. See also flush_output().
 void set_command_action(CLI::App& command, std::function<Status()> action);
+
+// Prints to standard output. Unlike fmt::print(), it does not throw if that fails; flush_output() reports it.
+template <typename... Arguments>
+void print_output(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  const std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
+  std::fwrite(text.data(), 1, text.size(), stdout);
+}
+
+// Returns exit_code, unless that is 0 and standard output has failed: it then prints an error, and returns 74.
+int flush_output(int exit_code);
 
 // Reads the cluster file, and makes this process authenticate its connections with the file's credentials.
 Result<ClusterConfig> open_cluster(const std::string& path);

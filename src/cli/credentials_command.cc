@@ -56,7 +56,7 @@ Status create_cluster_credentials(const std::string& cluster_path) {
     file << '\n' << format_cluster_config({.credentials_directory = std::string(kDefaultCredentialsDirectory)});
     if (!file.flush()) return make_error(ErrorCode::kIoError, "cannot append [security] to {}", cluster_path);
   }
-  fmt::print("created {}; copy it and {} to every machine, and restart all nodes\n", directory, cluster_path);
+  print_output("created {}; copy it and {} to every machine, and restart all nodes\n", directory, cluster_path);
   return Ok{};
 }
 

@@ -30,19 +30,19 @@ void print_json_result(const std::string& label, const LoadResult& result) {
       {"state", is_dry_run ? "validated" : state},
       {"rows", result.row_count},
       {"lsn", is_dry_run ? nlohmann::ordered_json() : nlohmann::ordered_json(result.publish_lsn.value)}};
-  fmt::print("{}\n", object.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace));
+  print_output("{}\n", object.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace));
 }
 
 void print_text_result(const std::string& label, const LoadResult& result, std::chrono::duration<double> elapsed) {
   const auto row_count = fmt::group_digits(result.row_count);
   if (result.state == LoadState::kValidated) {
-    fmt::print("validated {} rows; nothing was published\n", row_count);
+    print_output("validated {} rows; nothing was published\n", row_count);
   } else if (result.state == LoadState::kAlreadyPublished) {
-    fmt::print("{} was already published: {} rows at LSN {}\n", label, row_count, result.publish_lsn);
+    print_output("{} was already published: {} rows at LSN {}\n", label, row_count, result.publish_lsn);
   } else {
-    fmt::print("published {}: {} rows at LSN {} in {:.2f} s ({} rows/s)\n", label, row_count, result.publish_lsn,
-               elapsed.count(),
-               fmt::group_digits(static_cast<uint64_t>(static_cast<double>(result.row_count) / elapsed.count())));
+    print_output("published {}: {} rows at LSN {} in {:.2f} s ({} rows/s)\n", label, row_count, result.publish_lsn,
+                 elapsed.count(),
+                 fmt::group_digits(static_cast<uint64_t>(static_cast<double>(result.row_count) / elapsed.count())));
   }
 }
 

@@ -49,11 +49,11 @@ Json describe_loads(const Catalog& catalog, const std::map<std::string, Publishe
 void print_table(const Json& loads) {
   constexpr std::string_view kRowFormat = "{:<40} {:<10} {:>13} {:>15}  {}\n";
   const auto format_number = [](const Json& number) { return number.is_null() ? "-" : number.dump(); };
-  fmt::print(kRowFormat, "LABEL", "STATE", "ROWS", "LSN", "TABLES");
+  print_output(kRowFormat, "LABEL", "STATE", "ROWS", "LSN", "TABLES");
   for (const Json& load : loads) {
-    fmt::print(kRowFormat, load["label"].get<std::string>(), load["state"].get<std::string>(),
-               format_number(load["rows"]), format_number(load["lsn"]),
-               fmt::join(load["tables"].get<std::vector<std::string>>(), ","));
+    print_output(kRowFormat, load["label"].get<std::string>(), load["state"].get<std::string>(),
+                 format_number(load["rows"]), format_number(load["lsn"]),
+                 fmt::join(load["tables"].get<std::vector<std::string>>(), ","));
   }
 }
 
@@ -70,7 +70,7 @@ void add_list_command(CLI::App& parent) {
                   }));
     const Json loads = describe_loads(*catalog, published_loads, *label);
     if (*json) {
-      fmt::print("{}\n", loads.dump(2, ' ', false, Json::error_handler_t::replace));
+      print_output("{}\n", loads.dump(2, ' ', false, Json::error_handler_t::replace));
     } else {
       print_table(loads);
     }
@@ -84,7 +84,7 @@ void add_abort_command(CLI::App& parent) {
   set_cluster_action(*command, [label](const ClusterConfig& cluster) -> Status {
     const auto label_text = label->as<std::string>();
     SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return get_load_driver(cluster).abort_load(label_text); }));
-    fmt::print("aborted {}\n", label_text);
+    print_output("aborted {}\n", label_text);
     return Ok{};
   });
 }

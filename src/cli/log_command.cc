@@ -9,17 +9,17 @@ namespace {
 
 void print_loss(const AcceptedLoss& loss) {
   if (loss.end_lsn) {
-    fmt::print("The log continues from LSN {}. Any commit after it is lost.\n", *loss.end_lsn);
+    print_output("The log continues from LSN {}. Any commit after it is lost.\n", *loss.end_lsn);
   } else if (loss.rewound_servers.empty()) {
-    fmt::print("A majority of the log nodes is active, so nothing was changed.\n");
+    print_output("A majority of the log nodes is active, so nothing was changed.\n");
   }
   if (loss.previous_end_lsn) {
-    fmt::print("Only page servers had the commits after LSN {}, so the labels of the loads since then are lost.\n",
-               *loss.previous_end_lsn);
+    print_output("Only page servers had the commits after LSN {}, so the labels of the loads since then are lost.\n",
+                 *loss.previous_end_lsn);
   }
-  if (!loss.rewound_servers.empty()) fmt::print("Rewound page servers: {}.\n", fmt::join(loss.rewound_servers, ", "));
+  if (!loss.rewound_servers.empty()) print_output("Rewound page servers: {}.\n", fmt::join(loss.rewound_servers, ", "));
   if (loss.forced_lsn) {
-    fmt::print(
+    print_output(
         "Because of --force, the transactions around LSN {} may be applied in part. Unless you have done so, check the "
         "data, and create all indexes again.\n",
         loss.forced_lsn);

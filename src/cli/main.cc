@@ -5,6 +5,7 @@
 
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
+#include "cli/command.h"
 #include "cli/credentials_command.h"
 #include "cli/load_command.h"
 #include "cli/loads_command.h"
@@ -74,6 +75,6 @@ int main(int argc, char** argv) {
   try {
     application.parse(escape_arguments({argv + 1, argv + argc}));
   } catch (const CLI::ParseError& error) {
-    return application.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+    return sidedb::flush_output(application.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE);
   }
 }

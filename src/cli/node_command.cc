@@ -106,9 +106,10 @@ Status add_node(const ClusterConfig& cluster, MembershipEditor& editor, const No
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.refresh_catalog(); }));
   SIDEDB_ASSIGN(const NodeConfig node, define_node(cluster, arguments));
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.add_node(node); }));
-  fmt::print("{} is an active {} at {}\n", node.name, format_role(node.role), node.get_rpc_address());
+  print_output("{} is an active {} at {}\n", node.name, format_role(node.role), node.get_rpc_address());
   if (!arguments.is_local()) {
-    fmt::print("unless it runs already, start it on {}: sidedb serve --cluster FILE --node {}\n", node.host, node.name);
+    print_output("unless it runs already, start it on {}: sidedb serve --cluster FILE --node {}\n", node.host,
+                 node.name);
     return Ok{};
   }
   if (std::ranges::count(cluster.nodes, node.name, &NodeConfig::name) == 0) {
@@ -133,7 +134,7 @@ Status drain_node(const ClusterConfig& cluster, MembershipEditor& editor, const 
   if (!arguments.returns_at_once) {
     SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_until_drained(cluster, editor, arguments.name); }));
   }
-  fmt::print("{} is {}\n", arguments.name, arguments.returns_at_once ? "draining" : "drained");
+  print_output("{} is {}\n", arguments.name, arguments.returns_at_once ? "draining" : "drained");
   return Ok{};
 }
 
@@ -146,16 +147,18 @@ Status remove_node(const ClusterConfig& cluster, MembershipEditor& editor, const
     SIDEDB_TRY(replace_file_entry(arguments.directory, node.name, std::nullopt));
   }
   if (const NodeConfig* other = find_node_sharing_directory(cluster, node)) {
-    fmt::print("{} is removed; keep its data directory {}, which overlaps that of {}\n", node.name, node.data_directory,
-               other->name);
+    print_output("{} is removed; keep its data directory {}, which overlaps that of {}\n", node.name,
+                 node.data_directory, other->name);
     return Ok{};
   }
   if (const std::optional<pid_t> process_id = arguments.is_local() ? find_node_process(node) : std::nullopt) {
-    fmt::print("{} is removed; keep its data directory {} while process {}, which has another cluster file, uses it\n",
-               node.name, node.data_directory, *process_id);
+    print_output(
+        "{} is removed; keep its data directory {} while process {}, which has another cluster file, uses it\n",
+        node.name, node.data_directory, *process_id);
     return Ok{};
   }
-  fmt::print("{} is removed; its data directory {} on {} can be deleted\n", node.name, node.data_directory, node.host);
+  print_output("{} is removed; its data directory {} on {} can be deleted\n", node.name, node.data_directory,
+               node.host);
   return Ok{};
 }
 

@@ -127,37 +127,37 @@ void print_blocked_nodes(const Json& description) {
   for (const Json& node : description["nodes"]) {
     if (node["blocked"].is_null()) continue;
     const auto awaited_nodes = node["blocked"]["waiting_for"].get<std::vector<std::string>>();
-    fmt::print("\n{} is waiting for {}: {}.\n", format_value(node["name"]),
-               awaited_nodes.empty() ? "an operator" : fmt::format("{}", fmt::join(awaited_nodes, ", ")),
-               format_value(node["blocked"]["reason"]));
+    print_output("\n{} is waiting for {}: {}.\n", format_value(node["name"]),
+                 awaited_nodes.empty() ? "an operator" : fmt::format("{}", fmt::join(awaited_nodes, ", ")),
+                 format_value(node["blocked"]["reason"]));
     has_blocked_log_node = has_blocked_log_node || node["role"] == format_role(Role::kLogNode);
   }
   if (!has_blocked_log_node) return;
-  fmt::print(
+  print_output(
       "\nIf no majority of log nodes can recover, `sidedb log accept-data-loss` continues with the best log "
       "that is available. It may lose acknowledged commits.\n");
 }
 
 void print_table(const Json& description) {
   for (const auto& [name, value] : description.items()) {
-    if (!value.is_array()) fmt::print("{:<25}{}\n", name, format_value(value));
+    if (!value.is_array()) print_output("{:<25}{}\n", name, format_value(value));
   }
   constexpr std::string_view kClassFormat = "{:<16} {:>14} {:>14} {:>12} {:>14}\n";
-  fmt::print("\n");
-  fmt::print(kClassFormat, "BULK_CLASS", "DEMAND_THREADS", "BUDGET_THREADS", "DISK_THREADS", "QUEUE_DELAY_MS");
+  print_output("\n");
+  print_output(kClassFormat, "BULK_CLASS", "DEMAND_THREADS", "BUDGET_THREADS", "DISK_THREADS", "QUEUE_DELAY_MS");
   for (const Json& row : description["bulk_classes"]) {
-    fmt::print(kClassFormat, format_value(row["class"]), format_value(row["demand_threads"]),
-               format_value(row["budget_threads"]), format_value(row["disk_threads"]),
-               format_value(row["queue_delay_ms"]));
+    print_output(kClassFormat, format_value(row["class"]), format_value(row["demand_threads"]),
+                 format_value(row["budget_threads"]), format_value(row["disk_threads"]),
+                 format_value(row["queue_delay_ms"]));
   }
   constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<14} {:>8} {:>8}  {:<10} {}\n";
-  fmt::print("\n");
-  fmt::print(kRowFormat, "NAME", "ROLE", "STATE", "PID", "REPLICAS", "ZONE", "ADDRESS");
+  print_output("\n");
+  print_output(kRowFormat, "NAME", "ROLE", "STATE", "PID", "REPLICAS", "ZONE", "ADDRESS");
   for (const Json& node : description["nodes"]) {
-    fmt::print(kRowFormat, format_value(node["name"]), format_value(node["role"]),
-               format_value(node["state"]) + (node["draining"].get<bool>() ? ",draining" : ""),
-               format_value(node["pid"]), format_value(node["replicas"]), format_value(node["zone"]),
-               format_value(node["address"]));
+    print_output(kRowFormat, format_value(node["name"]), format_value(node["role"]),
+                 format_value(node["state"]) + (node["draining"].get<bool>() ? ",draining" : ""),
+                 format_value(node["pid"]), format_value(node["replicas"]), format_value(node["zone"]),
+                 format_value(node["address"]));
   }
   print_blocked_nodes(description);
 }
@@ -177,7 +177,7 @@ void add_status_command(CLI::App& application) {
     Json description = describe_cluster(cluster, summary);
     if (*usage) add_process_usage(summary, description["nodes"]);
     if (*json) {
-      fmt::print("{}\n", description.dump(2, ' ', false, Json::error_handler_t::replace));
+      print_output("{}\n", description.dump(2, ' ', false, Json::error_handler_t::replace));
     } else {
       print_table(description);
     }

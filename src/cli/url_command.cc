@@ -9,7 +9,7 @@ namespace {
 Status print_url(const ClusterConfig& cluster, SqlEndpoint endpoint, const UrlOptions& options) {
   const std::string url = format_connection_url(cluster, endpoint, options);
   if (url.empty()) return Error{ErrorCode::kUndefinedObject, "the cluster has no node that serves this endpoint"};
-  fmt::print("{}\n", url);
+  print_output("{}\n", url);
   return Ok{};
 }
 
