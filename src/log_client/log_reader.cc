@@ -158,23 +158,32 @@ class ReplicatedLogReader : public LogReader {
     LogIdentityHolder& identity = get_environment().log_identity;
     LogPosition flushed;
     LogPosition committed;
-    for (size_t active_count = 0; active_count < get_majority(node_count_);) {
-      const auto response = co_await calls.wait_for_response();
+    Term term;
+    std::vector<LogPosition> limits;  // of what each active node may have acknowledged
+    const size_t majority = get_majority(node_count_);
+    // If votes have ended the term of the last record, only a primary can commit it. Further nodes may then show that
+    // it was never acknowledged.
+    while (limits.size() < majority || (committed < flushed && flushed.term < term)) {
+      const Duration response_timeout = limits.size() < majority ? Duration(1h) : kHedgeDelay;
+      const auto response = co_await calls.wait_for_response(response_timeout);
       if (!response) {
-        co_return make_error(ErrorCode::kUnavailable, "only {} of {} log nodes are available", active_count,
+        if (limits.size() >= majority) break;
+        co_return make_error(ErrorCode::kUnavailable, "only {} of {} log nodes are available", limits.size(),
                              node_count_);
       }
       if (!response->result || response->result->is_recovering) continue;
       identity.adopt_cluster_id(response->result->cluster_id);
       SIDEDB_CO_TRY(check_cluster_id(response->result->cluster_id, identity.get_identity().cluster_id));
       record_log_location(response->node_index, response->result->location_hash);
-      ++active_count;
+      limits.push_back(response->result->acknowledgment_limit.value_or(response->result->flushed));
+      term = std::max(term, response->result->term);
       flushed = std::max(flushed, response->result->flushed);
       committed = std::max(committed, response->result->committed);
     }
     SIDEDB_CO_TRY(history_guard_.check_log_end(flushed, known_position));
-    if (committed < flushed) {
-      const WaitForCommit request{flushed, convert_to_milliseconds(timeout)};
+    std::ranges::sort(limits);
+    if (const LogPosition required = limits[majority - 1]; committed < required) {
+      const WaitForCommit request{required, convert_to_milliseconds(timeout)};
       SIDEDB_CO_ASSIGN(committed, co_await call_with_hedging(request, timeout));
     }
     if (known_position.term && known_position.term != committed.term) {

@@ -199,6 +199,7 @@ LogNodeState Acceptor::get_state() const {
   const LogPositions positions = store_.get_positions();
   const bool is_intact = !record_.is_state_lost && positions.flushed >= record_.lost_position;
   const bool has_uncertain_tail = positions.flushed < record_.uncertain_position;
+  const bool exceeds_vote = positions.flushed.term < record_.voted_term && positions.flushed > record_.voted_position;
   return {.term = record_.term,
           .is_recovering = is_recovering_,
           .is_intact = is_intact,
@@ -217,7 +218,8 @@ LogNodeState Acceptor::get_state() const {
           .start_token = proof_.get_start_token(),
           .available_bytes = directory_.get_available_bytes(),
           .skipped_term = record_.skipped_term,
-          .location_hash = location_hash_};
+          .location_hash = location_hash_,
+          .acknowledgment_limit = exceeds_vote ? std::optional(record_.voted_position) : std::nullopt};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
@@ -234,7 +236,8 @@ Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
   if (!may_vote || get_election_number(request.term) <= get_election_number(record_.term))
     co_return LogVote{false, {}, get_state()};
 
-  record_.term = request.term;
+  record_.term = record_.voted_term = request.term;
+  record_.voted_position = positions.boundary;
   next_vote_time_ = TimePoint::max();
   Status status = make_flush_error();
   if (co_await store_.wait_for_flush(kFlushTimeout)) status = co_await write_record();

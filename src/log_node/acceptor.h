@@ -26,6 +26,9 @@ struct AcceptorRecord {
   Term skipped_term;  // see LogNodeState
   // Older files were copied over the directory. It counts as damaged until the end of the next recovery.
   bool has_mixed_files = false;
+  // The last vote. In earlier terms, the node has acknowledged nothing after voted_position.
+  Term voted_term;
+  LogPosition voted_position;
 };
 
 class Acceptor {

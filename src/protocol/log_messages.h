@@ -43,6 +43,8 @@ struct LogNodeState {
   uint64_t location_hash = 0;    // see runtime/log_locations.h
   // See LogVote. It is set only in the response to AnnounceIncarnation.
   int64_t heartbeat_unix_microseconds = 0;
+  // If set, the node has copied the entries after it when a vote had ended their term, so it has not acknowledged them.
+  std::optional<LogPosition> acknowledgment_limit;
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;

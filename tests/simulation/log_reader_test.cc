@@ -1,4 +1,5 @@
 // LogReader. Durations are virtual time.
+#include "common/election_number.h"
 #include "simulation/log_test_fixture.h"
 
 namespace sidedb {
@@ -38,6 +39,32 @@ SIDEDB_INSTANTIATE_LOG_SCENARIOS(LogReaderTest);
 TEST_P(LogReaderTest, PinsRecordsThatAStoppedPrimaryLeftOnOneNode) { check_pin_after_primary_stops(1); }
 
 TEST_P(LogReaderTest, PinsRecordsThatAStoppedPrimaryLeftOnTwoNodes) { check_pin_after_primary_stops(2); }
+
+TEST_P(LogReaderTest, PinsThePositionBeforeRecordsThatTheVotersOfAnInterruptedElectionLacked) {
+  LogCluster& cluster = start_cluster({.has_standby = false});
+  cluster.workload.is_pinning = false;
+  isolate_writer_with_first_log_node(get_machine("primary"));
+  cluster.run_for(300ms);
+  get_machine("primary").kill();
+  cluster.run_for(2s);
+  const LogNodeState voter = *cluster.get_state(1);
+  const RequestVote request{make_term(get_election_number(voter.term) + 1, 0)};
+  for (const size_t index : {1, 2}) ASSERT_TRUE(cluster.call_log_node(index, request)->is_granted);
+  heal_network();
+  cluster.run_for(3s);
+  // The voters restart with the records of node 0, which nobody can commit.
+  for (const size_t index : {1, 2}) cluster.get_log_node(index).kill();
+  for (const size_t index : {1, 2}) cluster.get_log_node(index).start();
+  cluster.run_for(2s);
+  ASSERT_GT(cluster.get_state(1)->flushed, voter.flushed);
+
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    const Result<Lsn> lsn = cluster.run_reader([](LogReader& reader) { return reader.read_latest_lsn(500ms); });
+    ASSERT_TRUE(lsn);
+    EXPECT_EQ(*lsn, voter.flushed.lsn);
+    EXPECT_GE(*lsn, cluster.checker.get_acknowledged_lsn());
+  }
+}
 
 TEST_P(LogReaderTest, ReceivesTheLastCommitWhenTheLogGoesIdle) {
   LogCluster& cluster = start_cluster();
