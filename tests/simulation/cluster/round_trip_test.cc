@@ -119,15 +119,14 @@ std::map<std::string, double> summarize_samples(const SamplesByKind& samples_by_
   return summaries;
 }
 
-class RoundTripTest : public testing::Test {
- protected:
-  explicit RoundTripTest(uint64_t disable_read_confirmation = 0)
+class RoundTripCluster {
+ public:
+  // Afterwards the primary has no row in memory.
+  explicit RoundTripCluster(uint64_t seed = 1, uint64_t disable_read_confirmation = 0)
       : config_(make_cluster_config(
             {.node_counts = {{Role::kLogNode, 3}, {Role::kPageServer, 2}, {Role::kPrimary, 1}},
-             .settings = {.thread_count = 1, .disable_read_confirmation = disable_read_confirmation}})) {}
-
-  // Afterwards the primary has no row in memory.
-  void SetUp() override {
+             .settings = {.thread_count = 1, .disable_read_confirmation = disable_read_confirmation}})),
+        simulation_(seed) {
     simulation_.get_network().conditions = {
         .minimum_latency = kRoundTrip / 2, .maximum_latency = kRoundTrip / 2, .delays_each_write = true};
     simulation_.scheduling.maximum_job_delay = 100us;
@@ -154,7 +153,7 @@ class RoundTripTest : public testing::Test {
     simulation_.run_for(5s);
   }
 
-  void TearDown() override {
+  ~RoundTripCluster() {
     get_client_machine().kill();
     clients_.clear();
   }
@@ -216,11 +215,14 @@ class RoundTripTest : public testing::Test {
 
   SimulatedMachine& get_client_machine() { return simulation_.get_machine("client"); }
 
+ protected:
   const ClusterConfig config_;
   std::deque<SqlClient> clients_;
   int64_t last_event_id_ = 0;
-  Simulation simulation_{1};
+  Simulation simulation_;
 };
+
+class RoundTripTest : public testing::Test, protected RoundTripCluster {};
 
 // Each request of the client, dependent miss and commit is a round trip. So is the confirmation of a read.
 TEST_F(RoundTripTest, IdleClusterAddsOnlyTheConfirmationOfReads) {
@@ -230,18 +232,26 @@ TEST_F(RoundTripTest, IdleClusterAddsOnlyTheConfirmationOfReads) {
                   Pair("listing", Lt(4.3)), Pair("pipelined amendment", Lt(3.3)), Pair("pipelined creation", Lt(3.3))));
 }
 
-TEST_F(RoundTripTest, BusyClusterConfirmsReadsDuringTheirMissesAndBarelyDelaysMessages) {
-  start_other_writers();
-  const SamplesByKind samples = sample_bookings();
+TEST(BusyRoundTripTest, ClusterConfirmsReadsDuringTheirMissesAndBarelyDelaysMessages) {
   const auto are_below = [](double amendment, double creation, double listing, double pipeline) {
     return ElementsAre(Pair("interactive amendment", Lt(amendment)), Pair("interactive creation", Lt(creation)),
                        Pair("listing", Lt(listing)), Pair("pipelined amendment", Lt(pipeline)),
                        Pair("pipelined creation", Lt(pipeline)));
   };
-  // The other writers arrive at random, so the slowest interactive transaction varies by a round trip between seeds.
-  EXPECT_THAT(summarize_samples(samples, compute_mean), are_below(11.75, 9.45, 3.1, 3.2));
-  EXPECT_THAT(summarize_samples(samples, get_second_greatest), are_below(12.4, 9.9, 3.2, 3.35));
-  EXPECT_THAT(summarize_samples(samples, get_maximum), are_below(12.8, 10.25, 3.2, 3.35));
+  std::vector<uint64_t> slow_seeds;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    RoundTripCluster cluster(seed);
+    cluster.start_other_writers();
+    const SamplesByKind samples = cluster.sample_bookings();
+    EXPECT_THAT(summarize_samples(samples, compute_mean), are_below(11.75, 9.45, 3.1, 3.2));
+    EXPECT_THAT(summarize_samples(samples, get_second_greatest), are_below(12.4, 9.9, 3.2, 3.35));
+    const auto maximums = summarize_samples(samples, get_maximum);
+    EXPECT_THAT(maximums, are_below(12.8, 10.25, 3.2, 3.35));
+    if (!testing::Value(maximums, are_below(12.4, 9.9, 3.2, 3.35))) slow_seeds.push_back(seed);
+  }
+  // The other writers arrive at random, so about one seed in 25 has one slower interactive transaction.
+  EXPECT_THAT(slow_seeds, testing::SizeIs(testing::Le(1)));
 }
 
 TEST_F(RoundTripTest, HotRowIsLockedForOneRoundTripOfTheClientAndNoneOfTheLog) {
@@ -258,9 +268,9 @@ TEST_F(RoundTripTest, HotRowIsLockedForOneRoundTripOfTheClientAndNoneOfTheLog) {
 }
 
 // The parameter is disable_read_confirmation.
-class EarlyReplyTest : public testing::WithParamInterface<uint64_t>, public RoundTripTest {
+class EarlyReplyTest : public testing::TestWithParam<uint64_t>, protected RoundTripCluster {
  protected:
-  EarlyReplyTest() : RoundTripTest(GetParam()) {}
+  EarlyReplyTest() : RoundTripCluster(1, GetParam()) {}
 
   // Isolated log nodes also withhold the confirmation of every statement, so with confirmations only their writes
   // stall.
