@@ -212,6 +212,24 @@ TEST(LogProofTest, IntactMajorityRestartsAtOnce) {
   }
 }
 
+TEST(LogProofTest, IntactMajorityKeepsEveryCommitIfAnOperatorRestartsItWithoutAPrimaryThatKeptRunning) {
+  for (const auto stop : {&SimulatedMachine::kill, &SimulatedMachine::cut_power}) {
+    for (const size_t node_count : {3, 5}) {
+      LogCluster cluster(node_count, {.log_node_count = node_count});
+      cluster.run_for(2s);
+      commit_on_bare_majority(cluster, stop);
+      start_without_late_peers(cluster);
+      EXPECT_FALSE(cluster.wait_for_commit(5s));
+      ASSERT_TRUE(cluster.call_log_node(0, AcceptDataLoss{}));
+      for (size_t index = node_count / 2 + 1; index < node_count; ++index) {
+        ASSERT_TRUE(cluster.call_log_node(index, AcceptDataLoss{}));
+      }
+      EXPECT_TRUE(cluster.wait_for_commit(2s));
+      cluster.heal_and_verify();
+    }
+  }
+}
+
 TEST(LogProofTest, DamagedLastWriteThatThePresentPeerHasNeedsNoOtherPeer) {
   LogCluster cluster(1);
   cluster.run_for(2s);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster_admin/loss_acceptance.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/cluster/stored_pages.h"
 
@@ -335,6 +336,23 @@ TEST_P(DirectedFaultsTest, RemainingLogNodesRestartAfterPowerLosses) {
       if (!name.starts_with("primary") && !name.starts_with("standby")) get_machine(name).cut_power();
     }
     for (const std::string& name : cluster_->list_machines()) cluster_->restore_machine(name);
+  }
+}
+
+TEST_P(DirectedFaultsTest, RemainingLogNodesKeepEveryCommitAcrossPowerLossesOfAllMachines) {
+  start_cluster(2);
+  cluster_->lose_machine("log_node-1");
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(cluster_->wait_for_event(kAcknowledgment, kEventTimeout));
+    get_simulation().run_for(2s);
+    ASSERT_TRUE(cluster_->wait_for_event(kAcknowledgment, kEventTimeout));
+    for (const std::string& name : cluster_->list_machines()) get_machine(name).cut_power();
+    for (const std::string& name : cluster_->list_machines()) cluster_->restore_machine(name);
+    ASSERT_FALSE(cluster_->wait_for_event(kAcknowledgment, 5s));
+    // No directory was rolled back, so the history checker still requires every acknowledged commit.
+    const Result<AcceptedLoss> loss =
+        get_simulation().run_task(get_machine("observer"), [&] { return accept_data_loss(cluster_->get_config()); });
+    ASSERT_TRUE(loss) << loss.get_error().message;
   }
 }
 

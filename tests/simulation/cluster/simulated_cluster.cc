@@ -282,14 +282,13 @@ bool SimulatedCluster::has_candidate_started_since_last_commit() const {
 void SimulatedCluster::accept_uncertain_tail_beside_lost_node() {
   const auto is_lost = [this](const NodeConfig* node) { return workload_.lost_machines.contains(node->name); };
   if (std::ranges::none_of(config_.list_nodes(Role::kLogNode), is_lost)) return;
-  const bool may_lack_proof = get_settings().log_disks_can_roll_back != 0 || has_candidate_started_since_last_commit();
-  std::ignore = simulation_->run_task(simulation_->get_machine("observer"), [this, may_lack_proof]() -> Task<Status> {
+  if (!has_candidate_started_since_last_commit()) return;
+  std::ignore = simulation_->run_task(simulation_->get_machine("observer"), [this]() -> Task<Status> {
     LogNodeChannels channels = create_log_node_channels(config_, &NodeConfig::get_rpc_address);
     ConcurrentCalls<LogNodeState> calls(channels, GetLogNodeState{}, 200ms);
     while (const auto response = co_await calls.wait_for_response()) {
       const Result<LogNodeState>& state = response->result;
-      if (state && state->is_recovering && state->is_intact && !state->is_proven &&
-          (state->has_uncertain_tail || may_lack_proof)) {
+      if (state && state->is_recovering && state->is_intact && !state->is_proven) {
         SIDEDB_CO_TRY(co_await accept_data_loss(config_));
       }
     }
