@@ -23,3 +23,18 @@ the subquery that requires one row to match both versions. Test: `test_semi_join
 
 Both fixes first also marked a subquery inside `LATERAL` that reads only the enclosing query, which PostgreSQL evaluates
 again. A model tester of the fixes found that.
+
+**Correlated joins and subqueries inside `IN`** were left to see all rows. The copy now follows the subquery's `FROM` clause: it
+repeats each join condition and each computed column of a merged subquery for the new version, and keeps the row of any other
+source (`joined_subquery_recheck.cc`). A first version also restricted the subqueries nested in it. PostgreSQL instead keeps the whole
+row of an `IN` or `LATERAL` subquery that has both such a join and a correlated condition.
+
+**`UNION ALL`** was wrong in the other direction. A model's comparison of 57 conditions with PostgreSQL 17.10, each with 72 pairs
+of row versions, showed that its recheck reads all rows of a merged union again, also for `NOT EXISTS`. It keeps the row only if the
+branches differ in type or include another set operation. Here, `IN` over a union usually runs as a join, which must stay, because
+it lets the union drive an index scan. So its recheck searches the union again if the old row no longer matches. The same holds
+for a nested subquery that reads no column of its parent.
+
+**Left.** A union that is joined with another relation keeps its row, which is what PostgreSQL's manual describes. Reading it again
+beside fixed table rows needs a second copy of the union with slots of its own, and the planner cannot copy a bound query.
+`test_union_in_a_join_is_rechecked_with_all_its_rows` is expected to fail.

@@ -122,7 +122,9 @@ Task<Result<Value>> compute_subquery(FunctionCall call) {
   if (subquery.kind == SubqueryKind::kScalar) {
     SIDEDB_CO_TRY(co_await compute_scalars(subquery, context, latest.results));
   } else if (subquery.kind == SubqueryKind::kExists) {
+    const auto frame = subquery.is_semi_join_recheck ? std::make_unique<RowFrame>(context.frame) : nullptr;
     SIDEDB_CO_ASSIGN(latest.results[0], co_await compute_existence(subquery, context));
+    if (frame) context.frame = *frame;
   } else if (subquery.kind == SubqueryKind::kArray) {
     SIDEDB_CO_ASSIGN(latest.results[0], co_await compute_array(subquery, context));
   } else {

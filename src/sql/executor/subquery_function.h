@@ -18,6 +18,8 @@ struct SubqueryFunction : Function {
   bool is_correlated = false;
   bool has_volatile_query = false;
   bool is_join_in_postgres = false;  // a semi join, or an anti join under NOT; see recheck_predicate.h
+  // Only the recheck of a semi join calls it. It shares slots with that join's running scans, so it restores the frame.
+  bool is_semi_join_recheck = false;
   // Evaluated for each row. kAny and kAll have the comparison. A kScalar call yields the one at its Expression::index.
   ExpressionList results;
   // The query. Only an uncorrelated comparison materializes it; the others just run its input.

@@ -1,5 +1,6 @@
 // Builds the plan nodes of one statement from its bound queries. query_planning.cc has the methods for query blocks,
-// source_planning.cc and row_estimates.cc those for FROM items, and subquery_planning.cc those for subqueries.
+// source_planning.cc and row_estimates.cc those for FROM items, and subquery_planning.cc and joined_subquery_recheck.cc
+// those for subqueries.
 #pragma once
 
 #include "sql/executor/plan.h"
@@ -102,10 +103,20 @@ class Planner {
   // Makes each such subquery in recheck accept only rows that also matched before the lock. old_values receives the
   // projections that must run before the lock.
   ExpressionPointer restrict_to_joined_rows(const ExpressionPointer& recheck, std::vector<Projection>& old_values);
+  // A call that is true if the same rows satisfy original for both lists of arguments.
+  ExpressionPointer copy_joined_subquery(const SubqueryFunction& original, ExpressionList old_arguments,
+                                         const ExpressionList& new_arguments);
+  // These copies also require their conditions to hold for new_values, which replace the slots of the old version. A
+  // column that depends on one of them gets a second column, which is appended to columns and to new_values.
+  QueryBlockPointer copy_joined_query(const QueryBlock& query, ExpressionList& columns,
+                                      std::vector<Projection>& new_values);
+  RowSourcePointer copy_joined_source(const RowSourcePointer& source, std::vector<Projection>& new_values);
   // Rows, and equalities between expressions of those rows and of the enclosing query.
   struct SemiJoin;
   std::optional<SemiJoin> match_subquery_semi_join(const Expression& conjunct);
   std::optional<SemiJoin> match_row_list_semi_join(const Expression& conjunct);
+  // True if any row of join matches the current row of the enclosing query.
+  ExpressionPointer make_existence_test(const SemiJoin& join);
   RowSourcePointer make_semi_join(RowSourcePointer left, SemiJoin join);
 
   Plan& plan_;

@@ -43,7 +43,8 @@ struct JoinSource {
   RowSourcePointer left;
   RowSourcePointer right;
   ExpressionPointer condition;  // may be null
-  // Of a semi join with a list of rows: the condition that it stands for. A changed row may match another of them.
+  // Of a semi join with a list of rows or a UNION ALL: the condition that it stands for. A changed row may match
+  // another of their rows.
   ExpressionPointer row_list_condition;
 };
 
@@ -64,6 +65,7 @@ struct SetOperationSource {
   QueryBlockPointer left;
   QueryBlockPointer right;
   SetOperationOptions options;
+  bool is_simple_union_all = false;  // so are the set operations among its operands, and no column changes its type
 };
 
 struct ValuesSource {

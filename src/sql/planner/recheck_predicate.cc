@@ -18,11 +18,13 @@ ExpressionPointer replace_null_by_false(ExpressionPointer condition) {
                           .arguments = {std::move(condition), make_boolean_constant(false)}});
 }
 
+bool is_anti_join(const ExpressionPointer& conjunct) {
+  const SubqueryFunction* function = find_negated_subquery(*conjunct);
+  return function != nullptr && function->is_join_in_postgres;
+}
+
 ExpressionList remove_anti_joins(ExpressionList conjuncts) {
-  std::erase_if(conjuncts, [](const ExpressionPointer& conjunct) {
-    const SubqueryFunction* function = find_negated_subquery(*conjunct);
-    return function != nullptr && function->is_join_in_postgres;
-  });
+  std::erase_if(conjuncts, is_anti_join);
   return conjuncts;
 }
 
@@ -38,17 +40,24 @@ bool has_correlated_outer_join(const RowSource& source, const SlotSet& outer_slo
   return has_correlated_outer_join(*join->left, outer_slots) || has_correlated_outer_join(*join->right, outer_slots);
 }
 
-// The subquery of source, if PostgreSQL would merge it into the enclosing query. It keeps the old row of any other.
-const QueryBlock* find_simple_subquery(const RowSource& source) {
-  const auto* subquery = std::get_if<SubquerySource>(&source.definition);
-  return subquery != nullptr && is_mergeable_query(*subquery->query) ? subquery->query.get() : nullptr;
+// Whether PostgreSQL would put the WHERE clause of query below a semi join or an anti join. query has a source.
+bool has_joined_subquery(const QueryBlock& query) {
+  const auto* join = std::get_if<JoinSource>(&query.source->definition);
+  for (; join != nullptr && join->kind == JoinKind::kSemi; join = std::get_if<JoinSource>(&join->left->definition)) {
+    if (!join->row_list_condition) return true;
+  }
+  return std::ranges::any_of(split_conjuncts(query.predicate), [](const ExpressionPointer& conjunct) {
+    const SubqueryFunction* function = find_subquery_function(*conjunct);
+    return (function != nullptr && function->is_join_in_postgres) || is_anti_join(conjunct);
+  });
 }
 
-// The same for a VALUES list.
-const ExpressionList* find_simple_values(const RowSource& source) {
-  const auto* values = std::get_if<ValuesSource>(&source.definition);
-  const bool is_simple = values != nullptr && values->rows.size() == 1 && !has_volatile_expression(values->rows[0]);
-  return is_simple ? values->rows.data() : nullptr;
+// Whether a condition below a join other than an inner one reads the enclosing query.
+bool has_restricted_outer_reference(const QueryBlock& query) {
+  if (!query.source) return false;
+  if (has_correlated_outer_join(*query.source, query.outer_slots)) return true;
+  return (!query.source->outer_slots.empty() || reads_any_slot(query.predicate, query.outer_slots)) &&
+         has_joined_subquery(query);
 }
 
 // True if the row of source follows from the outer values alone.
@@ -57,16 +66,11 @@ bool is_computed_row(const RowSource& source) {
   return find_simple_values(source) != nullptr;
 }
 
-bool is_never_merged(const RowSource& source) {
-  const auto* operation = std::get_if<SetOperationSource>(&source.definition);
-  if (operation == nullptr) return std::holds_alternative<FunctionSource>(source.definition);
-  return operation->options.set_operator != SetOperator::kUnion || !operation->options.keeps_duplicates;
-}
-
-// Whether source is a UNION ALL that PostgreSQL would merge into the enclosing query.
+// Whether source is a UNION ALL that PostgreSQL would merge into the enclosing query. Its recheck reads all rows again.
 bool is_merged_union(const RowSource& source) {
   if (const QueryBlock* query = find_simple_subquery(source)) return query->source && is_merged_union(*query->source);
-  return std::holds_alternative<SetOperationSource>(source.definition) && !is_never_merged(source);
+  const auto* operation = std::get_if<SetOperationSource>(&source.definition);
+  return operation != nullptr && operation->is_simple_union_all;
 }
 
 // What an outer join above a source means for its recheck.
@@ -180,31 +184,39 @@ class RecheckBuilder {
 bool is_mergeable_query(const QueryBlock& query) {
   return query.is_row_by_row() && query.sort_keys.empty() && !query.distinct_keys && !query.limit && !query.offset &&
          query.locks.empty() && query.with_queries.empty() && !has_volatile_expression(query.targets) &&
-         !(query.source && has_correlated_outer_join(*query.source, query.outer_slots));
+         !has_restricted_outer_reference(query);
 }
 
-bool is_planned_as_join(const BoundSubquery& subquery, const Expression& conjunct) {
+const QueryBlock* find_simple_subquery(const RowSource& source) {
+  const auto* subquery = std::get_if<SubquerySource>(&source.definition);
+  return subquery != nullptr && is_mergeable_query(*subquery->query) ? subquery->query.get() : nullptr;
+}
+
+const ExpressionList* find_simple_values(const RowSource& source) {
+  const auto* values = std::get_if<ValuesSource>(&source.definition);
+  const bool is_simple = values != nullptr && values->rows.size() == 1 && !has_volatile_expression(values->rows[0]);
+  return is_simple ? values->rows.data() : nullptr;
+}
+
+bool is_planned_as_join(const BoundSubquery& subquery, const ExpressionPointer& conjunct, const SlotSet& own_slots) {
   const QueryBlock& query = *subquery.query;
-  if (query.is_volatile || conjunct.volatility == Volatility::kVolatile) return false;
+  if (query.is_volatile || conjunct->volatility == Volatility::kVolatile || !reads_any_slot(conjunct, own_slots))
+    return false;
+  const bool reads_merged_union = query.source && is_merged_union(*query.source);
   // The row of any other source depends on the outer values, so the recheck computes it again.
   const bool has_fixed_rows = query.source && query.source->outer_slots.empty() && !is_computed_row(*query.source);
   if (subquery.function->kind == SubqueryKind::kExists) {
-    // The recheck of such a semi join also sees other rows than the one that had matched.
-    if (has_fixed_rows && is_merged_union(*query.source) && find_negated_subquery(conjunct) == nullptr) return false;
-    return has_fixed_rows && subquery.function->is_correlated && query.with_queries.empty() &&
+    return has_fixed_rows && !reads_merged_union && subquery.function->is_correlated && query.with_queries.empty() &&
            query.aggregate_calls.empty() && !query.having_predicate && !query.has_single_group() &&
            query.grouping_sets.empty() && query.windows.empty() && query.set_calls.empty() && !query.offset &&
            (!query.limit || (!query.limit->reads_slots && !query.limit->is_asynchronous));
   }
   if (subquery.function->kind != SubqueryKind::kAny) return false;
   bool compares_column = false;
-  for (size_t i = 0; i < conjunct.arguments.size(); ++i)
-    compares_column |= conjunct.arguments[i]->reads_slots &&
+  for (size_t i = 0; i < conjunct->arguments.size(); ++i)
+    compares_column |= reads_any_slot(conjunct->arguments[i], own_slots) &&
                        reads_any_slot(subquery.function->results[0], {subquery.function->argument_slots[i]});
-  const bool keeps_source_row = has_fixed_rows || (query.source && is_never_merged(*query.source));
-  const auto is_correlated = [&](const ExpressionPointer& target) { return reads_any_slot(target, query.outer_slots); };
-  return compares_column &&
-         (!is_mergeable_query(query) || (keeps_source_row && std::ranges::none_of(query.targets, is_correlated)));
+  return compares_column && !(reads_merged_union && is_mergeable_query(query));
 }
 
 ExpressionPointer make_recheck_predicate(const QueryBlock& query, const ExpressionList& conjuncts,

@@ -7,9 +7,14 @@ namespace sidedb {
 
 // Whether PostgreSQL would merge query, as a subquery in FROM, into the enclosing query.
 bool is_mergeable_query(const QueryBlock& query);
+// The subquery of source, if PostgreSQL would merge it into the enclosing query. It keeps the old row of any other.
+const QueryBlock* find_simple_subquery(const RowSource& source);
+// The same for a VALUES list.
+const ExpressionList* find_simple_values(const RowSource& source);
 // Whether PostgreSQL would turn conjunct, which calls subquery directly or as NOT EXISTS, into a join. Its recheck then
-// sees only the row that was joined with the old version, and no row at all for an anti join.
-bool is_planned_as_join(const BoundSubquery& subquery, const Expression& conjunct);
+// sees only the row that was joined with the old version, and no row at all for an anti join. A join needs one of
+// own_slots, the columns of the query that has conjunct.
+bool is_planned_as_join(const BoundSubquery& subquery, const ExpressionPointer& conjunct, const SlotSet& own_slots);
 
 // The condition that a row of query.source must still satisfy, conjuncts included. Like PostgreSQL, it keeps the joined
 // table rows, sets them to NULL where an outer join no longer matches, and computes the columns of simple LATERAL

@@ -20,11 +20,6 @@ std::optional<std::vector<HashEquality>> match_hash_equalities(const ExpressionL
   return equalities;
 }
 
-// condition, and a copy of it that reads the slots of replacements. condition may be null.
-ExpressionPointer duplicate_condition(const ExpressionPointer& condition, std::span<const Projection> replacements) {
-  return condition ? make_conjunction({condition, inline_projections(condition, replacements)}) : nullptr;
-}
-
 }  // namespace
 
 const BoundSubquery& Planner::get_subquery(const SubqueryFunction& function) const {
@@ -36,6 +31,7 @@ struct Planner::SemiJoin {
   ExpressionList conjuncts;  // of source alone
   std::vector<HashEquality> equalities;
   ExpressionPointer row_list_condition;
+  bool is_rechecked_with_all_rows = false;
 };
 
 std::optional<Planner::SemiJoin> Planner::match_subquery_semi_join(const Expression& conjunct) {
@@ -66,6 +62,7 @@ std::optional<Planner::SemiJoin> Planner::match_subquery_semi_join(const Express
   if (!equalities) return std::nullopt;
   for (HashEquality& equality : *equalities) equality.probe = inline_projections(equality.probe, arguments);
   join.equalities = *std::move(equalities);
+  join.is_rechecked_with_all_rows = !function->is_join_in_postgres && !query.is_volatile;
   subquery.query = nullptr;
   return join;
 }
@@ -97,7 +94,28 @@ std::optional<Planner::SemiJoin> Planner::match_row_list_semi_join(const Express
   return join;
 }
 
+ExpressionPointer Planner::make_existence_test(const SemiJoin& join) {
+  const auto function = std::make_shared<SubqueryFunction>(SubqueryKind::kExists);
+  function->result_type = TypeId::kBoolean;
+  function->is_correlated = true;
+  function->is_semi_join_recheck = true;
+  const auto query = std::make_shared<QueryBlock>(QueryBlock{.source = join.source});
+  ExpressionList conjuncts = join.conjuncts;
+  ExpressionList arguments;
+  for (const HashEquality& equality : join.equalities) {
+    const size_t slot = function->argument_slots.emplace_back(allocate_slot());
+    query->outer_slots.insert(slot);
+    conjuncts.push_back(make_call(*equality.function, {make_slot_reference(equality.probe->type, slot), equality.key}));
+    arguments.push_back(equality.probe);
+  }
+  query->predicate = make_conjunction(std::move(conjuncts));
+  add_subquery({function.get(), query});
+  plan_.subqueries.push_back(function);
+  return make_call(*function, std::move(arguments));
+}
+
 RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
+  const ExpressionPointer existence_test = join.is_rechecked_with_all_rows ? make_existence_test(join) : nullptr;
   auto keys = std::make_shared<QueryBlock>();
   keys->source = join.source;
   keys->predicate = make_conjunction(std::move(join.conjuncts));
@@ -112,8 +130,11 @@ RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
     mark_referenced(columns.emplace_back(make_slot_reference(key->type, allocate_slot())));
     conditions.push_back(make_call(*function, {probe, columns.back()}));
   }
+  const ExpressionPointer condition = make_conjunction(std::move(conditions));
+  if (existence_test)
+    join.row_list_condition = make_logical_expression(ExpressionKind::kOr, {condition, existence_test});
   return make_row_source(JoinSource{JoinKind::kSemi, std::move(left), make_row_source(SubquerySource{keys}, columns),
-                                    make_conjunction(std::move(conditions)), std::move(join.row_list_condition)});
+                                    condition, std::move(join.row_list_condition)});
 }
 
 void Planner::mark_joined_subqueries(const RowSource& source, const ExpressionPointer& predicate) const {
@@ -126,49 +147,11 @@ void Planner::mark_joined_subqueries(const RowSource& source, const ExpressionPo
     if (function == nullptr || function->kind != SubqueryKind::kExists) function = find_subquery_function(*conjunct);
     if (function == nullptr) continue;
     const BoundSubquery& subquery = get_subquery(*function);
-    // A join needs a column of this query, not only of an enclosing one.
-    subquery.function->is_join_in_postgres =
-        reads_any_slot(conjunct, list_output_slots(source)) && is_planned_as_join(subquery, *conjunct);
+    subquery.function->is_join_in_postgres = is_planned_as_join(subquery, conjunct, list_output_slots(source));
   }
   if (join == nullptr) return;
   mark_joined_subqueries(*join->left, nullptr);
   mark_joined_subqueries(*join->right, nullptr);
-}
-
-ExpressionPointer Planner::restrict_to_joined_rows(const ExpressionPointer& recheck,
-                                                   std::vector<Projection>& old_values) {
-  return replace_subexpressions(recheck, [&](const Expression& call) -> ExpressionPointer {
-    const SubqueryFunction* original = find_subquery_function(call);
-    if (original == nullptr || !original->is_join_in_postgres) return nullptr;
-    // The copy takes the old arguments in the slots of the original, and then the new ones.
-    const auto function = std::make_shared<SubqueryFunction>(original->kind);
-    function->result_type = original->result_type;
-    function->is_correlated = original->is_correlated;
-    function->argument_slots = original->argument_slots;
-    const auto save_slot = [&](const Expression& node) -> ExpressionPointer {
-      if (node.kind != ExpressionKind::kSlot) return nullptr;
-      old_values.push_back({make_slot_reference(node.type, node.index), allocate_slot()});
-      return make_slot_reference(node.type, old_values.back().slot);
-    };
-    ExpressionList arguments;
-    std::vector<Projection> new_values;
-    for (size_t i = 0; i < call.arguments.size(); ++i) {
-      arguments.push_back(replace_subexpressions(call.arguments[i], save_slot));
-      const size_t slot = function->argument_slots.emplace_back(allocate_slot());
-      new_values.push_back({make_slot_reference(call.arguments[i]->type, slot), original->argument_slots[i]});
-    }
-    arguments.insert(arguments.end(), call.arguments.begin(), call.arguments.end());
-    BoundSubquery subquery = get_subquery(*original);
-    subquery.function = function.get();
-    subquery.query = std::make_shared<QueryBlock>(*subquery.query);
-    if (original->kind == SubqueryKind::kExists || is_mergeable_query(*subquery.query))
-      subquery.query->predicate = duplicate_condition(subquery.query->predicate, new_values);
-    if (original->kind == SubqueryKind::kAny)
-      function->results = {duplicate_condition(original->results[0], new_values)};
-    add_subquery(std::move(subquery));
-    plan_.subqueries.push_back(function);
-    return make_call(*function, std::move(arguments));
-  });
 }
 
 void Planner::convert_to_semi_joins(QueryBlock& query) {
@@ -193,6 +176,9 @@ Status Planner::plan_subqueries() {
   for (size_t index = 0; index < subqueries_.size();) {  // planning a lock may add subqueries
     const auto [function, query, columns] = subqueries_[index++];
     if (!query) continue;
+    if (function->is_semi_join_recheck &&
+        std::ranges::none_of(plan_.table_references, &TableReference::are_rows_locked))
+      continue;
     SIDEDB_ASSIGN(PlannedRows rows,
                   plan_subquery(*query, columns, {.has_limit = function->kind == SubqueryKind::kExists}));
     rows.root = describe_node(std::move(rows.root), 1, function->is_correlated ? "SubPlan" : "InitPlan");
