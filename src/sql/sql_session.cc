@@ -52,9 +52,7 @@ class SqlSession final : public BaseSession {
         if (depends_on_session(*statement)) SIDEDB_CO_TRY(co_await describe_statement(*statement));
       }
       SIDEDB_CO_TRY(check_statement_allowed(*statement));
-      if (!statement->plan || !(may_race_with_ddl(*statement->plan) || lacks_transaction_snapshot()))
-        co_return statement;
-      // The columns and parameter types that the client learns must be those after the DDL.
+      if (!statement->plan || !(needs_locks(*statement->plan) || lacks_transaction_snapshot())) co_return statement;
       const std::shared_ptr<const Plan> plan = statement->plan;
       SIDEDB_CO_TRY(co_await lock_tables(*plan));
       if (!plan->is_valid_for(*engine_->get_catalog())) continue;
@@ -105,7 +103,10 @@ class SqlSession final : public BaseSession {
            has_transaction_snapshot(state_.transaction.isolation_level) && !state_.transaction.snapshot_object_id;
   }
 
-  bool may_race_with_ddl(const Plan& plan) {
+  // The result columns that the client learns must hold until the statement runs. Its parameter types must be those
+  // after any DDL that is under way.
+  bool needs_locks(const Plan& plan) {
+    if (plan.returns_rows) return !plan.table_references.empty() || !plan.views.empty();
     return std::ranges::any_of(plan.table_references, [&](const TableReference& reference) {
       return engine_->may_have_strong_lock(reference.table->id);
     });
@@ -116,6 +117,8 @@ class SqlSession final : public BaseSession {
     const LockTimeoutScope timeout(state_);
     for (const TableReference& reference : plan.table_references)
       SIDEDB_CO_TRY(co_await engine_->lock_table(reference.table->id, reference.lock_mode));
+    for (const std::shared_ptr<const View>& view : plan.views)
+      SIDEDB_CO_TRY(co_await engine_->lock_table(view->get_lock_id(), TableLockMode::kAccessShare));
     co_return Ok{};
   }
 

@@ -155,6 +155,20 @@ def test_anti_join_keeps_its_result_after_a_lock_wait(sessions, executor, clause
         ("EXISTS (SELECT FROM parents WHERE size < value AND code = cells.id)", 1),
         ("EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 10 = value AND id >= cells.id)", 1),
         ("value IN (SELECT size * 10 FROM parents WHERE code >= cells.id)", 0),
+        ("value IN (SELECT size * 10 FROM parents JOIN children ON code >= cells.id)", 0),
+        ("id IN (SELECT parent FROM parents JOIN children ON size * 10 = value)", 0),
+        ("id IN (SELECT parent FROM parents JOIN children ON size * 10 <= value)", 1),
+        ("id IN (SELECT 1 FROM (SELECT FROM parents WHERE size * 10 = value) matched)", 0),
+        ("id IN (SELECT value / 10 - size + 1 FROM parents)", 0),
+        ("id IN (SELECT n FROM (SELECT value / 10 + size - 1 AS n FROM parents OFFSET 0) computed)", 1),
+        ("id IN (SELECT parent FROM children WHERE value IN (SELECT size * 10 FROM parents WHERE code >= parent))", 1),
+        ("id IN (SELECT parent FROM children WHERE value IN (SELECT size * 10 FROM parents))", 1),
+        ("id IN (SELECT parent FROM children WHERE value * parent IN (SELECT id * 10 FROM children))", 1),
+        ("value IN (SELECT id * 10 FROM parents UNION ALL SELECT id FROM children)", 1),
+        ("value IN (SELECT id * 10 FROM parents UNION ALL SELECT id::bigint FROM children)", 0),
+        ("value IN (SELECT id * 10 FROM parents WHERE code >= cells.id UNION ALL SELECT id::bigint FROM children)", 0),
+        ("EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 10 = value)", 1),
+        ("NOT EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 20 = value)", 0),
         ("value IN (SELECT n FROM unnest(ARRAY[id * 10, 20]) n)", 0),
         ("id IN (SELECT max(size) FROM parents WHERE code * 10 = value)", 1),
         ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) computed WHERE n = value)", 0),
@@ -165,6 +179,38 @@ def test_semi_join_is_rechecked_with_the_row_that_matched(sessions, condition, e
     reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT id FROM cells WHERE id = 1 AND {condition} FOR UPDATE")
     writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
     assert reader.execute("FETCH c").rowcount == expected_row_count
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param(
+            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joined union keeps its row")
+        ),
+        "postgres",
+    ],
+    indirect=True,
+)
+def test_union_in_a_join_is_rechecked_with_all_its_rows(sessions):
+    subquery = "SELECT p.id * 10 FROM (TABLE parents UNION ALL TABLE parents) p JOIN children ON parent = cells.id"
+    writer, reader, _ = sessions
+    reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT FROM cells WHERE value IN ({subquery}) FOR UPDATE")
+    writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
+    assert reader.execute("FETCH c").rowcount == 1
+
+
+@pytest.mark.parametrize("relation", ["cells", "all_cells"])
+def test_parse_locks_the_relations_of_its_result_columns(sessions, relation):
+    reader, writer, _ = sessions
+    writer.execute("CREATE VIEW all_cells AS TABLE cells")
+    changes = {
+        "cells": "ALTER TABLE cells ADD note text",
+        "all_cells": "CREATE OR REPLACE VIEW all_cells AS SELECT *, 1 FROM cells",
+    }
+    reader.execute("BEGIN")
+    reader.pgconn.prepare(b"", f"TABLE {relation}".encode())
+    assert run_simple_query(writer, f"{SHORT_TIMEOUT} {changes[relation]}").sqlstate == "55P03"
+    assert reader.pgconn.exec_prepared(b"", []).ntuples == 2
 
 
 def test_wait_for_a_deleted_row_leaves_no_lock_on_its_key(sessions, executor):

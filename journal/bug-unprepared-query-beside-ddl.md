@@ -1,0 +1,12 @@
+# A query that was never prepared failed beside ADD COLUMN
+
+**Found** by a model tester of clients. `SELECT *` and `RETURNING *` sometimes failed with "cached plan must not change result type",
+in the simple protocol and between the Parse and the Execute of one transaction.
+
+**Cause.** Preparing locked the tables only if DDL had already requested a lock. Other DDL could commit before the execution.
+
+**Fix.** As in PostgreSQL, preparing a statement that returns rows locks its tables and views until the transaction ends.
+
+**Cost.** One more request for each lock, which the transaction then already holds.
+
+**Test.** `test_parse_locks_the_relations_of_its_result_columns`.
