@@ -2,6 +2,7 @@
 
 #include "common/interruption.h"
 #include "types/input_error.h"
+#include "types/sort_key.h"
 
 namespace sidedb {
 
@@ -112,6 +113,8 @@ std::weak_ordering compare_array_elements(TypeId element_type, const Cell& left,
   if (left.kind == right.kind) {
     if (has_integer_values(element_type)) return left.integer <=> right.integer;
     if (element_type == TypeId::kText || element_type == TypeId::kUuid) return left.bytes <=> right.bytes;
+    if (element_type == TypeId::kNumeric && left.kind == CellKind::kBytes)
+      return compare_numeric_texts(left.bytes, right.bytes);
   }
   return compare_values(element_type, convert_cell_to_value({element_type}, left),
                         convert_cell_to_value({element_type}, right));

@@ -6,6 +6,7 @@
 #include "types/input_error.h"
 #include "types/json_text.h"
 #include "types/numeric.h"
+#include "types/sort_key.h"
 #include "types/text_cursor.h"
 #include "types/utf8.h"
 
@@ -144,7 +145,7 @@ class Canonicalizer {
 std::weak_ordering compare_json_values(std::string_view left, std::string_view right) {
   const JsonKind kind = get_json_kind(left);
   if (kind != get_json_kind(right) || left == right) return kind <=> get_json_kind(right);
-  if (kind == JsonKind::kNumber) return *Numeric::parse_text(left) <=> *Numeric::parse_text(right);
+  if (kind == JsonKind::kNumber) return compare_numeric_texts(left, right);
   if (kind == JsonKind::kString) return *decode_json_string(left) <=> *decode_json_string(right);
   const std::vector<std::string_view> left_elements = split_json_container(left);
   const std::vector<std::string_view> right_elements = split_json_container(right);

@@ -35,6 +35,27 @@ void append_escaped_string(std::string& key, std::string_view bytes) {
   key.append(bytes).append({'\0', kTerminatorSuffix});
 }
 
+// decimal is not zero. After the class, a negative number has the inverted bytes of its absolute value.
+void append_digits_key(std::string& key, bool is_negative, const DecimalDigits& decimal) {
+  key.push_back(static_cast<char>(is_negative ? NumericClass::kNegative : NumericClass::kPositive));
+  const size_t magnitude_offset = key.size();
+  append_big_endian(key, static_cast<uint32_t>(decimal.exponent) ^ uint32_t{1} << 31);
+  key.append(decimal.digits).push_back('\0');
+  if (is_negative) invert_bytes(key, magnitude_offset);
+}
+
+// It copies the digits of text, because parsing and printing a long Numeric take quadratic time.
+void append_numeric_text_key(std::string& key, std::string_view text) {
+  const size_t begin = text.find_first_not_of("-0.");
+  if (begin == std::string_view::npos || text.find_first_not_of("0123456789.", begin) != std::string_view::npos)
+    return append_numeric_key(key, *Numeric::parse_text(text));
+  const size_t point = std::min(text.find('.'), text.size());
+  DecimalDigits decimal{std::string(text.substr(begin, text.find_last_not_of("0.") + 1 - begin)),
+                        static_cast<int32_t>(point) - static_cast<int32_t>(begin) + (begin > point ? 1 : 0)};
+  std::erase(decimal.digits, '.');
+  append_digits_key(key, text.front() == '-', decimal);
+}
+
 void append_ascending_value(std::string& key, SqlType type, const Cell& cell) {
   SIDEDB_CHECK(cell.kind == get_cell_kind(type) && (cell.kind == CellKind::kInteger || is_key_type(type.id)));
   if (cell.kind == CellKind::kInteger) {
@@ -45,7 +66,7 @@ void append_ascending_value(std::string& key, SqlType type, const Cell& cell) {
   } else if (type.id == TypeId::kUuid) {
     key += cell.bytes;
   } else if (type.id == TypeId::kNumeric) {
-    append_numeric_key(key, convert_cell_to_value(type, cell).get_numeric());
+    append_numeric_text_key(key, cell.bytes);
   } else {
     append_escaped_string(key, type.id == TypeId::kChar ? strip_trailing_spaces(cell.bytes) : cell.bytes);
   }
@@ -82,16 +103,10 @@ bool is_key_type(TypeId type) {
   return !is_json_type(type) && type != TypeId::kInterval && type != TypeId::kXid && !is_array_type(type);
 }
 
-// After the class, a negative number has the inverted bytes of its absolute value.
 void append_numeric_key(std::string& key, const Numeric& number) {
   if (number.get_sign() == 0)
     return key.push_back(static_cast<char>(number.is_nan() ? NumericClass::kNan : NumericClass::kZero));
-  key.push_back(static_cast<char>(number.get_sign() < 0 ? NumericClass::kNegative : NumericClass::kPositive));
-  const size_t magnitude_offset = key.size();
-  const DecimalDigits decimal = number.get_significant_digits();
-  append_big_endian(key, static_cast<uint32_t>(decimal.exponent) ^ uint32_t{1} << 31);
-  key.append(decimal.digits).push_back('\0');
-  if (number.get_sign() < 0) invert_bytes(key, magnitude_offset);
+  append_digits_key(key, number.get_sign() < 0, number.get_significant_digits());
 }
 
 void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& cell) {

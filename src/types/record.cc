@@ -37,14 +37,11 @@ Result<Value> make_record(std::span<const RecordField> fields) {
 }
 
 std::vector<RecordField> list_record_fields(const Value& record) {
-  ArrayReader reader(record.get_string());
-  reader.read_cell();
-  std::vector<RecordField> fields(reader.get_element_count() / 3);
-  for (RecordField& field : fields) {
-    field.name = reader.read_cell().bytes;
-    field.type = static_cast<TypeId>(reader.read_cell().integer);
-    field.value = reader.read_value(field.type);
-  }
+  std::vector<RecordField> fields;
+  fields.reserve(ArrayReader(record.get_string()).get_element_count() / 3);
+  visit_record_cells(record, [&](std::string_view name, TypeId type, const Cell& cell) {
+    fields.push_back({name, type, convert_cell_to_value({type}, cell)});
+  });
   return fields;
 }
 

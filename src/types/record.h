@@ -24,6 +24,16 @@ struct RecordField {
 
 // kProgramLimitExceeded if the text form could be too long, because each level of nesting doubles its quotes.
 Result<Value> make_record(std::span<const RecordField> fields);
+// Calls visit_field(name, type, cell) for each field of record, which is not NULL.
+void visit_record_cells(const Value& record, auto visit_field) {
+  ArrayReader reader(record.get_string());
+  reader.read_cell();
+  while (!reader.is_at_end()) {
+    const std::string_view name = reader.read_cell().bytes;
+    const auto type = static_cast<TypeId>(reader.read_cell().integer);
+    visit_field(name, type, reader.read_cell());
+  }
+}
 // The names view record, which is not NULL.
 std::vector<RecordField> list_record_fields(const Value& record);
 

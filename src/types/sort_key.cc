@@ -29,7 +29,23 @@ void append_jsonb_key(std::string& key, std::string_view document) {
   for (const std::string_view part : parts) append_jsonb_key(key, part);
 }
 
+// For an element of an array or a record. A numeric is not parsed, which would take quadratic time.
+void append_cell_key(std::string& key, TypeId type, const Cell& cell) {
+  if (type != TypeId::kNumeric || cell.kind != CellKind::kBytes)
+    return append_sort_key(key, type, convert_cell_to_value({type}, cell));
+  append_marker(key, KeyMarker::kValue);
+  append_key_part(key, {{type}}, cell);
+}
+
 }  // namespace
+
+std::weak_ordering compare_numeric_texts(std::string_view left, std::string_view right) {
+  std::string left_key;
+  std::string right_key;
+  append_key_part(left_key, {{TypeId::kNumeric}}, Cell::make_bytes(left));
+  append_key_part(right_key, {{TypeId::kNumeric}}, Cell::make_bytes(right));
+  return left_key <=> right_key;
+}
 
 void append_sort_key(std::string& key, TypeId type, const Value& value) {
   if (value.is_null()) return append_marker(key, KeyMarker::kNull);
@@ -45,13 +61,15 @@ void append_sort_key(std::string& key, TypeId type, const Value& value) {
   }
   if (const TypeId element_type = get_element_type(type); element_type != TypeId::kUnspecified) {
     ArrayReader reader(value.get_string());
-    while (!reader.is_at_end()) append_sort_key(key, element_type, reader.read_value(element_type));
+    while (!reader.is_at_end()) append_cell_key(key, element_type, reader.read_cell());
     append_marker(key, KeyMarker::kEndOfArray);
     for (const int64_t field : list_shape_fields(reader)) append_integer_key(key, field);
     return;
   }
   if (type == TypeId::kRecord) {
-    for (const RecordField& field : list_record_fields(value)) append_sort_key(key, field.type, field.value);
+    visit_record_cells(value, [&](std::string_view /*name*/, TypeId field_type, const Cell& cell) {
+      append_cell_key(key, field_type, cell);
+    });
     return append_marker(key, KeyMarker::kEndOfArray);
   }
   if (type == TypeId::kJson) type = TypeId::kText;  // the binder cannot see it inside a record

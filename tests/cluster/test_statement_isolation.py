@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import select
+import time
 
 import psycopg
 import pytest
@@ -104,6 +105,21 @@ def test_statement_timeout_ends_the_conversion_of_long_numbers(long_numbers_conn
 def test_statement_timeout_ends_the_encoding_of_a_row_with_long_numbers(long_numbers_connection):
     with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
         long_numbers_connection.execute("SELECT a FROM long_numbers", binary=True)
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "long_numbers, generate_series(1, 2) GROUP BY a",
+        "long_numbers, generate_series(1, 2) ORDER BY ROW(a)",
+        "generate_series(1, 2000) n ORDER BY CASE WHEN n % 2 = 0 THEN 1e-16000 ELSE 1e131000 END",
+    ],
+)
+def test_key_of_long_numbers_does_not_overrun_statement_timeout(long_numbers_connection, clauses):
+    start_time = time.monotonic()
+    with contextlib.suppress(psycopg.errors.QueryCanceled):
+        long_numbers_connection.execute(f"SELECT FROM {clauses}")
+    assert time.monotonic() - start_time < 5
 
 
 @pytest.mark.parametrize(

@@ -23,8 +23,7 @@ class SortNode : public PlanNode {
     size_t sorted_count = 0;
     if (!keys_.empty() && expected_row_count <= std::min(kMaximumPartialSortRows, row_indexes.size() / 4)) {
       sorted_count = expected_row_count;
-      const DetachableSection section;
-      std::ranges::partial_sort(row_indexes, row_indexes.begin() + sorted_count, std::cref(order));
+      SIDEDB_CO_TRY(order.sort_first_rows(row_indexes, sorted_count, context));
     }
     for (size_t i = 0; i < row_indexes.size(); ++i) {
       if (i == sorted_count) SIDEDB_CO_TRY(co_await order.sort_rows(std::span(row_indexes).subspan(i), context));

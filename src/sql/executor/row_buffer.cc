@@ -10,7 +10,7 @@ namespace {
 
 // For the entry of a row in a sort order or a hash table.
 constexpr uint64_t kRowOverheadBytes = 24;
-// The number of rows that are sorted between two checks for an interrupt.
+// The number of rows that are sorted without a suspension.
 constexpr size_t kSortedRunRows = 2048;
 
 // Equal for values that compare as equal.
@@ -21,6 +21,19 @@ size_t hash_value(TypeId type, const Value& value) {
   std::string key;
   append_sort_key(key, is_float_type(type) ? TypeId::kDouble : type, value);
   return absl::HashOf(key);
+}
+
+// Passes a less-than function for row indexes to sort_rows. Comparing long numbers takes milliseconds, so after an
+// interrupt all rows compare as equal.
+Status sort_interruptibly(const RowOrder& row_order, const ComputationControl& control, auto sort_rows) {
+  const DetachableSection section;
+  sort_rows([&](size_t left_index, size_t right_index) {
+    if (control.is_interrupted()) [[unlikely]]
+      return false;
+    const std::weak_ordering order = row_order.compare_rows(left_index, right_index);
+    return order == 0 ? left_index < right_index : order < 0;
+  });
+  return control.check_status();
 }
 
 }  // namespace
@@ -108,18 +121,23 @@ std::vector<size_t> RowOrder::list_row_indexes() const {
 Task<Status> RowOrder::sort_rows(std::span<size_t> row_indexes, ExecutionContext& context) const {
   if (keys_.empty()) co_return Ok{};
   if (row_indexes.size() <= kSortedRunRows) {
-    const DetachableSection section;
-    std::ranges::stable_sort(row_indexes, std::cref(*this));
-    co_return Ok{};
+    co_return sort_interruptibly(*this, context.session->control,
+                                 [&](auto is_less) { std::ranges::stable_sort(row_indexes, is_less); });
   }
   const size_t middle = row_indexes.size() / 2;
   for (const std::span<size_t> half : {row_indexes.first(middle), row_indexes.subspan(middle)}) {
     SIDEDB_CO_TRY(co_await sort_rows(half, context));
     SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
   }
-  const DetachableSection section;
-  std::ranges::inplace_merge(row_indexes, row_indexes.begin() + middle, std::cref(*this));
-  co_return Ok{};
+  co_return sort_interruptibly(*this, context.session->control, [&](auto is_less) {
+    std::ranges::inplace_merge(row_indexes, row_indexes.begin() + middle, is_less);
+  });
+}
+
+Status RowOrder::sort_first_rows(std::span<size_t> row_indexes, size_t row_count, ExecutionContext& context) const {
+  return sort_interruptibly(*this, context.session->control, [&](auto is_less) {
+    std::ranges::partial_sort(row_indexes, row_indexes.begin() + row_count, is_less);
+  });
 }
 
 KeyTable::KeyTable(std::span<const SortKey> keys, ExecutionContext& context)

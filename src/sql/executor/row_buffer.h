@@ -72,15 +72,12 @@ class RowOrder {
   RowOrder(const RowBuffer& rows, std::span<const SortKey> keys);
 
   std::weak_ordering compare_rows(size_t left_index, size_t right_index) const;
-  // Equal rows keep the order of their indexes.
-  bool operator()(size_t left_index, size_t right_index) const {
-    const std::weak_ordering order = compare_rows(left_index, right_index);
-    return order == 0 ? left_index < right_index : order < 0;
-  }
   // The index of every row, ascending.
   std::vector<size_t> list_row_indexes() const;
-  // Fails between its steps if the statement is interrupted.
+  // Equal rows keep the order of their indexes. Both fail between two comparisons if the statement is interrupted.
   Task<Status> sort_rows(std::span<size_t> row_indexes, ExecutionContext& context) const;
+  // Moves the row_count first rows to the front, in order.
+  Status sort_first_rows(std::span<size_t> row_indexes, size_t row_count, ExecutionContext& context) const;
 
  private:
   const RowBuffer& rows_;

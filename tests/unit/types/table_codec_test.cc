@@ -68,6 +68,14 @@ TEST(KeyEncodingTest, StoredFormatIsStable) {
   EXPECT_EQ(encode_text("numeric", "12.50"), "038000000231323500");
 }
 
+TEST(KeyEncodingTest, NumericTextHasTheKeyOfItsValue) {
+  for (const char* text : {"0", "-0.00", "7", "-100", "100.00", "10.01", "0.5", "-0.00250", "007.", "1e3", "NaN"}) {
+    std::string expected_key;
+    append_numeric_key(expected_key, *Numeric::parse_text(text));
+    EXPECT_EQ(encode_part({{TypeId::kNumeric}}, Cell::make_bytes(text)), expected_key) << text;
+  }
+}
+
 class TableCodecTest : public testing::Test {
  protected:
   Table table{.name = "items",
