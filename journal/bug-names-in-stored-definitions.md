@@ -15,6 +15,13 @@ also kept their text, because only the syntax `'name'::regclass` was recognized.
 type, so all `regclass`, `regtype` and `regnamespace` literals of defaults and checks become OIDs, and a drop searches for
 them. Views already recorded the relations of their `regclass` literals.
 
+A third model tester showed that `regtype` and `regnamespace` literals of views were still looked up by name at each use. A new view
+now stores all three kinds as OIDs, by replacing only their tokens, and `pg_get_viewdef` prints the current names. Views of earlier
+versions keep their text, because the `search_path` of their creation is unknown.
+
+Resolving the literals had made a definition with `'t[]'::regtype` fail with `0A000`, where 0.2.0 refused only its evaluation. A type
+that SideDB lacks keeps its name again.
+
 **Cost.** A new default `nextval('s'::text)` needs a session, so a load must supply that column.
 
 **Test.** `tests/sql/schema/object_literals.sql`, `tests/sql/stored_names.sql`, `tests/sql/operand_types.sql` and

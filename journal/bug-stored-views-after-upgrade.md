@@ -14,9 +14,12 @@ now knows whether a view, default or `CHECK` is new or stored. In a stored one:
   A comparison of random spellings on both executables showed the same for dates and times, such as `'Jan. 31, 2024'`.
   A few spellings, such as `'1:30 0.5 days'`, are valid in both with different values. They keep the value of 0.2.0, which is
   PostgreSQL's, because the catalog does not record which release stored a definition.
+- The same holds for constant `text` that is cast to such a type, also as a result of `CASE` or `COALESCE`, which a later model tester
+  found. A new definition with such a constant is refused with `0A000`. The text of a column follows PostgreSQL's rules, because
+  otherwise a new `CHECK` would accept what PostgreSQL rejects.
 - A row as a JSON key stands for its JSON text. Release 0.1.0 did not escape that text, and so returned invalid JSON; it is
   escaped now. A new definition with such a key is refused with `0A000`, because it would otherwise run where PostgreSQL fails.
 
 **Tests.** Twelve such views were created with the executable of 0.1.0, and read after the upgrade.
-`ViewsOfAnEarlierReleaseRunOrFailAlone` puts such definitions into a catalog. `tests/cluster/test_released_formats.py` opens
+`ViewsOfAnEarlierReleaseRunOrFailAlone` and the two tests after it put such definitions into a catalog. `tests/cluster/test_released_formats.py` opens
 constraints that 0.1.0 stored.

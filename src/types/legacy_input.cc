@@ -81,20 +81,31 @@ Result<Value> parse_legacy_time(std::string_view text) {
 
 }  // namespace
 
-Result<Value> parse_legacy_value(TypeId type, std::string_view text) {
+Result<std::string> respell_legacy_text(TypeId type, std::string_view text) {
   if (is_array_type(type)) {
-    const TypeId element_type = get_element_type(type);
+    const auto respell_element = [&](const Value& element) -> Result<Value> {
+      SIDEDB_ASSIGN(std::string spelling, respell_legacy_text(get_element_type(type), element.get_string()));
+      return Value::make_string(std::move(spelling));
+    };
     SIDEDB_ASSIGN(const Value texts, parse_text_value(TypeId::kTextArray, text));
-    return transform_array(TypeId::kText, element_type, texts.get_string(), [&](const Value& element) {
-      return parse_legacy_value(element_type, element.get_string());
-    });
+    SIDEDB_ASSIGN(const Value spellings,
+                  transform_array(TypeId::kText, TypeId::kText, texts.get_string(), respell_element));
+    return format_value(TypeId::kTextArray, spellings);
   }
-  const bool has_legacy_syntax = is_datetime_type(type) || type == TypeId::kTime || type == TypeId::kInterval;
-  if (Result<Value> value = parse_text_value(type, text); value || !has_legacy_syntax) return value;
-  if (is_datetime_type(type)) return parse_text_value(type, normalize_month_name_date(text));
-  if (type == TypeId::kTime) return parse_legacy_time(text);
+  const Result<Value> value = parse_text_value(type, text);
+  if (value) return std::string(text);
+  if (!has_legacy_syntax(type) || absl::StripAsciiWhitespace(text).empty()) return value.get_error();
+  if (is_datetime_type(type)) {
+    std::string spelling = normalize_month_name_date(text);
+    SIDEDB_TRY(parse_text_value(type, spelling));
+    return spelling;
+  }
+  if (type == TypeId::kTime) {
+    SIDEDB_ASSIGN(const Value time, parse_legacy_time(text));
+    return format_value(type, time);
+  }
   SIDEDB_ASSIGN(const Interval interval, parse_legacy_interval(text));
-  return Value::make_interval(interval);
+  return format_value(type, Value::make_interval(interval));
 }
 
 }  // namespace sidedb

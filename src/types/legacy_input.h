@@ -7,8 +7,13 @@
 
 namespace sidedb {
 
-// The value that text had in that release, for a date, time, timestamp in UTC or interval, or an array of them. It
-// accepts more than the release did, so it is not for new input.
-Result<Value> parse_legacy_value(TypeId type, std::string_view text);
+// type is not an array type.
+constexpr bool has_legacy_syntax(TypeId type) {
+  return is_datetime_type(type) || type == TypeId::kTime || type == TypeId::kInterval;
+}
+
+// The current spelling of text, for a date, time, timestamp or interval, or an array of them. It is text itself if that
+// is valid. It accepts more than the release did, so it is not for new input.
+Result<std::string> respell_legacy_text(TypeId type, std::string_view text);
 
 }  // namespace sidedb

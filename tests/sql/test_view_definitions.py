@@ -71,7 +71,6 @@ def test_view_with_row_as_json_key_is_unsupported(cluster, function):
         assert run_simple_query(primary, f"CREATE VIEW report AS {query}").sqlstate == "0A000"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view records only the objects of regclass literals")
 def test_regtype_literal_in_a_view_follows_a_rename(cluster):
     with cluster.connect_primary() as primary, primary.transaction(force_rollback=True):
         primary.execute("CREATE TABLE first_name (); CREATE VIEW type_name AS SELECT 'first_name'::regtype::text")

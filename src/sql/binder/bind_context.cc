@@ -46,6 +46,31 @@ Result<Value> replace_regclass_names(const Expression& literal,
   return transform_array(TypeId::kRegclass, TypeId::kRegclass, literal.constant.get_string(), replace_name);
 }
 
+// operand is text, or an array of it, that a definition casts to target. A stored definition gets the current spelling
+// of the constants that operand can yield. So a new definition, whose cast would fail, cannot have such a constant.
+Result<ExpressionPointer> respell_legacy_constants(const ExpressionPointer& operand, TypeId target,
+                                                   DefinitionKind definition_kind) {
+  if (operand->kind == ExpressionKind::kCase || operand->kind == ExpressionKind::kCoalesce) {
+    ExpressionList arguments = operand->arguments;
+    for (ExpressionPointer& argument : arguments) {
+      if (argument->type.id != operand->type.id) continue;  // a condition
+      SIDEDB_ASSIGN(argument, respell_legacy_constants(argument, target, definition_kind));
+    }
+    return replace_arguments(operand, std::move(arguments));
+  }
+  if (operand->kind != ExpressionKind::kConstant || operand->constant.is_null()) return operand;
+  const std::string text = format_value(operand->type.id, operand->constant);
+  if (parse_text_value(target, text)) return operand;
+  const Result<std::string> spelling = respell_legacy_text(target, text);
+  if (!spelling) return operand;
+  if (definition_kind == DefinitionKind::kNew) {
+    return make_unsupported_error(fmt::format(R"(a cast of the malformed text "{}" to {} in a view, DEFAULT or CHECK)",
+                                              text, format_type_name(target)));
+  }
+  SIDEDB_ASSIGN(Value value, parse_text_value(operand->type.id, *spelling));
+  return make_constant({operand->type.id}, std::move(value));
+}
+
 }  // namespace
 
 BindContext::BindContext(const Catalog& catalog, const BindOptions& options, Plan& plan)
@@ -169,8 +194,10 @@ Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, Ty
     if (untyped.constant.is_null()) return make_constant({type}, Value());
     if (options_.observe_literal) options_.observe_literal(untyped, type);
     Result<Value> parsed = parse_text_value(type, untyped.constant.get_string(), options_.time_zone);
-    if (!parsed && options_.definition_kind == DefinitionKind::kStored)
-      parsed = parse_legacy_value(type, untyped.constant.get_string());
+    if (!parsed && options_.definition_kind == DefinitionKind::kStored) {
+      SIDEDB_ASSIGN(const std::string spelling, respell_legacy_text(type, untyped.constant.get_string()));
+      parsed = parse_text_value(type, spelling);
+    }
     SIDEDB_ASSIGN(Value value, std::move(parsed));
     if (type == TypeId::kTimestampTz || get_element_type(type) == TypeId::kTimestampTz) {
       const Result<Value> utc_value = parse_text_value(type, untyped.constant.get_string());
@@ -206,6 +233,10 @@ Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expre
   if (!is_cast_allowed(source, target.id, cast_context)) {
     return make_error(ErrorCode::kCannotCoerce, "cannot cast type {} to {}", format_type_name(source),
                       format_type_name(target.id));
+  }
+  if (options_.definition_kind != DefinitionKind::kNone && is_string_type(get_scalar_type(source)) &&
+      has_legacy_syntax(get_scalar_type(target.id))) {
+    SIDEDB_ASSIGN(expression, respell_legacy_constants(expression, target.id, options_.definition_kind));
   }
   // A relabeled column is still recognized as a key column.
   const bool is_variable = expression->kind == ExpressionKind::kSlot || expression->kind == ExpressionKind::kParameter;

@@ -33,7 +33,9 @@ struct BindOptions {
   // The parameters stand for literals. Binding fails if one would be read as two types, which a literal can be.
   bool has_extracted_literals = false;
   DefinitionKind definition_kind = DefinitionKind::kNone;
-  std::function<void(const Expression& literal, TypeId type)> observe_literal;  // called when one gets its type
+  // These are called when a string literal is bound, and when it gets its type.
+  std::function<void(const ParseNode& node, const ExpressionPointer& literal)> observe_literal_node;
+  std::function<void(const Expression& literal, TypeId type)> observe_literal;
 };
 
 struct QueryBindingState;
@@ -124,6 +126,9 @@ Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& 
 Result<size_t> resolve_column_name(const Table& table, std::string_view name);
 // The relation names in a regclass or regclass[] literal that have yet to be looked up.
 std::vector<QualifiedName> list_regclass_names(const Expression& literal);
+
+// The element type of an array type, and any other type itself.
+inline TypeId get_scalar_type(TypeId type) { return is_array_type(type) ? get_element_type(type) : type; }
 
 std::vector<TypeId> list_expression_types(std::span<const ExpressionPointer> expressions);
 

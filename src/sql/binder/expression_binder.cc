@@ -56,7 +56,7 @@ Result<ExpressionPointer> bind_interval_literal(const PgQuery__TypeCast& cast) {
   return make_constant(result_type, std::move(interval));
 }
 
-Result<ExpressionPointer> bind_constant(const ParseNode& node) {
+Result<ExpressionPointer> bind_constant(const ParseNode& node, const BindOptions& options) {
   const PgQuery__AConst& constant = *node.a_const;
   if (constant.isnull != 0) return make_constant({TypeId::kUnknown}, Value());
   if (constant.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) {
@@ -66,7 +66,9 @@ Result<ExpressionPointer> bind_constant(const ParseNode& node) {
   const bool is_string = constant.val_case == PG_QUERY__A__CONST__VAL_SVAL;
   const TypeId type = is_string ? TypeId::kUnknown : get_number_literal_type(text);
   SIDEDB_ASSIGN(Value value, parse_text_value(is_string ? TypeId::kText : type, text));
-  return make_constant({type}, std::move(value));
+  ExpressionPointer literal = make_constant({type}, std::move(value));
+  if (is_string && options.observe_literal_node) options.observe_literal_node(node, literal);
+  return literal;
 }
 
 }  // namespace
@@ -90,7 +92,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_expression(const ParseNode& nod
 Result<ExpressionPointer> ExpressionBinder::bind_node(const ParseNode& node) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST:
-      return bind_constant(node);
+      return bind_constant(node, context_.get_options());
     case PG_QUERY__NODE__NODE_PARAM_REF:
       return context_.bind_parameter(node.param_ref->number);
     case PG_QUERY__NODE__NODE_COLUMN_REF:

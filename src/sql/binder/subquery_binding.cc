@@ -54,6 +54,8 @@ Result<ExpressionPointer> ClauseBinder::bind_shared_subquery(const ParseNode& no
   if (!subquery || find_subquery_function(*subquery)->has_volatile_query) {
     SIDEDB_ASSIGN(subquery, bind_subquery(*node.sub_link));
     column_name = column_names[node.sub_link];
+  } else if (context_.get_options().observe_literal_node) {  // it needs the literals of each copy
+    SIDEDB_TRY(bind_subquery(*node.sub_link));
   }
   column_names[node.sub_link] = column_name;
   return subquery;

@@ -7,6 +7,7 @@
 #include "sql/ddl/ddl_statements.h"
 #include "sql/functions/function.h"
 #include "sql/parser/tokens.h"
+#include "sql/system/object_literals.h"
 #include "sql/system/system_relation.h"
 
 namespace sidedb {
@@ -122,6 +123,7 @@ Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement
   View view{existing ? existing.view->id : ObjectId(context.get_next_id()), name.schema_name, name.name};
   SIDEDB_CO_ASSIGN(view.definition, extract_query_text(statement_text));
   SIDEDB_CO_TRY(bind_definition(context, statement, view));
+  SIDEDB_CO_ASSIGN(view.definition, replace_names_by_oids(context.get_session(), view));
   // Its relations are later found by id, so this is the only check of USAGE on their schemas.
   for (const ViewRelation& relation : view.relations) {
     const CatalogPointer catalog = context.get_catalog();

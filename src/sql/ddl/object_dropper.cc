@@ -101,10 +101,7 @@ Task<Status> ObjectDropper::drop_default(const Table& table, const Column& colum
 
 Task<Status> ObjectDropper::drop_dependent_expressions(uint32_t oid, std::string description) {
   const CatalogPointer catalog = context_.get_catalog();
-  if (!possible_oids_) {
-    possible_oids_.emplace();
-    for (const auto& [map, table] : catalog->tables) add_possible_oids(*table, *possible_oids_);
-  }
+  if (!possible_oids_) possible_oids_ = list_possible_oids(*catalog);
   if (!possible_oids_->contains(oid)) co_return Ok{};
   for (const auto& [map, table] : catalog->tables) {
     const ObjectId id = table->get_object_id();
@@ -119,6 +116,12 @@ Task<Status> ObjectDropper::drop_dependent_expressions(uint32_t oid, std::string
       SIDEDB_CO_TRY(co_await context_.lock_table(id));
       SIDEDB_CO_TRY(co_await drop_constraint(id, check.name));
     }
+  }
+  for (const auto& [id, view] : catalog->views) {
+    if (targets_.contains(id) || !context_.get_catalog()->find_view(id) || !has_object_literal(*catalog, *view, oid))
+      continue;
+    SIDEDB_CO_TRY(require_cascade(description, "view " + view->name));
+    SIDEDB_CO_TRY(co_await drop_relation(id));
   }
   co_return Ok{};
 }

@@ -21,7 +21,7 @@ class ObjectDropper {
   // The table has the constraint.
   Task<Status> drop_constraint(ObjectId table, std::string name);
   Task<Status> drop_column(ObjectId table, ColumnId column);
-  // The defaults and CHECK constraints that have a literal with the OID of the object that description names.
+  // The defaults, CHECK constraints and views that have a literal with the OID of the object that description names.
   Task<Status> drop_dependent_expressions(uint32_t oid, std::string description);
   // Fails without CASCADE. Both are descriptions such as "table orders".
   Status require_cascade(std::string_view dropped, std::string_view dependent) const;
@@ -42,7 +42,7 @@ class ObjectDropper {
   DdlContext& context_;
   bool is_cascade_;
   std::set<ObjectId> targets_;                       // the relations that are dropped in any case
-  std::optional<std::set<uint32_t>> possible_oids_;  // add_possible_oids() of all tables, computed on first use
+  std::optional<std::set<uint32_t>> possible_oids_;  // list_possible_oids(), computed on first use
 };
 
 // The views that read relation, or only its column if that is set.

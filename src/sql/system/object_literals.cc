@@ -2,11 +2,14 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/select_binder.h"
 #include "sql/constraints/stored_expressions.h"
 #include "sql/parser/expression_text.h"
+#include "sql/parser/tokens.h"
 #include "sql/system/object_lookup.h"
 #include "types/array.h"
 #include "types/object_reference.h"
@@ -16,108 +19,181 @@ namespace {
 
 // type is not an array type.
 using ReferenceMapper = absl::FunctionRef<Result<Value>(TypeId type, ObjectReference reference)>;
-// The values keep the expressions alive, so that no address is reused.
-using LiteralNodes = std::map<const Expression*, std::pair<ExpressionPointer, const ParseNode*>>;
-
-class LiteralRecorder final : public ExpressionBinder {
- public:
-  LiteralRecorder(BindContext& context, Scope scope, LiteralNodes& nodes)
-      : ExpressionBinder(context, std::move(scope)), nodes_(nodes) {}
-
- private:
-  Result<ExpressionPointer> bind_node(const ParseNode& node) override {
-    SIDEDB_ASSIGN(ExpressionPointer expression, ExpressionBinder::bind_node(node));
-    if (node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL)
-      nodes_[expression.get()] = {expression, &node};
-    return expression;
-  }
-
-  LiteralNodes& nodes_;
-};
-
-TypeId get_scalar_type(TypeId type) { return is_array_type(type) ? get_element_type(type) : type; }
+using LiteralTypes = std::map<const ParseNode*, TypeId>;
 
 // Only the binder knows the type of a literal without a cast, as in pg_relation_size('orders').
-Result<std::map<const ParseNode*, TypeId>> find_object_literals(const Catalog& catalog, const Table& table,
-                                                                const ParseNode& root) {
-  LiteralNodes nodes;
-  std::map<const ParseNode*, TypeId> literals;
+Result<LiteralTypes> find_object_literals(const ParseNode& root,
+                                          absl::FunctionRef<Status(const BindOptions&)> bind_root) {
+  std::set<const ParseNode*> own_nodes;  // the binder also sees those of the views that root reads
+  visit_nodes(root, [&](const ParseNode& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) own_nodes.insert(&node);
+  });
+  // The values keep the expressions alive, so that no address is reused.
+  std::map<const Expression*, std::pair<ExpressionPointer, const ParseNode*>> nodes;
+  LiteralTypes literals;
   BindOptions options{.definition_kind = DefinitionKind::kStored};
-  options.observe_literal = [&](const Expression& literal, TypeId type) {
-    constexpr std::array kTypes = {TypeId::kRegclass, TypeId::kRegtype, TypeId::kRegnamespace};
-    if (nodes.contains(&literal) && std::ranges::count(kTypes, get_scalar_type(type)) > 0)
-      literals[nodes.at(&literal).second] = type;
+  options.observe_literal_node = [&](const ParseNode& node, const ExpressionPointer& literal) {
+    if (own_nodes.contains(&node)) nodes[literal.get()] = {literal, &node};
   };
-  RowExpressions expressions(std::make_shared<const Table>(table));
-  BindContext context(catalog, options, expressions.get_plan());
-  Scope scope{"DEFAULT", {&expressions.get_plan().table_references.front()}};
-  SIDEDB_TRY(LiteralRecorder(context, std::move(scope), nodes).bind_expression(root));
+  options.observe_literal = [&](const Expression& literal, TypeId type) {
+    if (!nodes.contains(&literal)) return;
+    TypeId& known_type = literals.try_emplace(nodes.at(&literal).second, type).first->second;
+    if (known_type != type) known_type = TypeId::kUnspecified;  // the operand of IN can be read as several types
+  };
+  SIDEDB_TRY(bind_root(options));
+  std::erase_if(literals, [](const auto& literal) {
+    constexpr std::array kTypes = {TypeId::kRegclass, TypeId::kRegtype, TypeId::kRegnamespace};
+    return std::ranges::count(kTypes, get_scalar_type(literal.second)) == 0;
+  });
   return literals;
+}
+
+Result<LiteralTypes> find_object_literals(const Catalog& catalog, const Table& table, const ParseNode& root) {
+  return find_object_literals(root, [&](const BindOptions& options) -> Status {
+    RowExpressions expressions(std::make_shared<const Table>(table));
+    BindContext context(catalog, options, expressions.get_plan());
+    SIDEDB_TRY(ExpressionBinder(context, {"DEFAULT", {&expressions.get_plan().table_references.front()}})
+                   .bind_expression(root));
+    return Ok{};
+  });
+}
+
+Result<LiteralTypes> find_object_literals(const Catalog& catalog, const View& view, const ParseNode& root) {
+  return find_object_literals(root, [&](const BindOptions& options) -> Status {
+    Plan plan;
+    BindContext context(catalog, options, plan);
+    const auto view_scope = context.enter_view(&view);
+    SIDEDB_TRY(bind_query(context, {.view = &view}, *root.select_stmt));
+    return Ok{};
+  });
+}
+
+Result<std::string> map_literal_text(TypeId type, std::string_view text, ReferenceMapper map_reference) {
+  const TypeId scalar_type = get_scalar_type(type);
+  const auto map_value = [&](const Value& value) { return map_reference(scalar_type, get_object_reference(value)); };
+  SIDEDB_ASSIGN(const Value value, parse_text_value(type, text));
+  SIDEDB_ASSIGN(const Value mapped, type == scalar_type
+                                        ? map_value(value)
+                                        : transform_array(scalar_type, scalar_type, value.get_string(), map_value));
+  return format_value(type, mapped);
 }
 
 Result<std::string> map_object_literals(const Catalog& catalog, const Table& table, std::string_view text,
                                         ReferenceMapper map_reference) {
   if (!absl::StrContains(text, '\'')) return std::string(text);
   SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
-  SIDEDB_ASSIGN(const auto literals, find_object_literals(catalog, table, parsed.get_node()));
+  SIDEDB_ASSIGN(const LiteralTypes literals, find_object_literals(catalog, table, parsed.get_node()));
   if (literals.empty()) return std::string(text);
   for (const auto& [node, type] : literals) {
-    const TypeId scalar_type = get_scalar_type(type);
-    const auto map_value = [&](const Value& value) { return map_reference(scalar_type, get_object_reference(value)); };
-    SIDEDB_TRY(map_string_literal(*node, [&](std::string_view literal) -> Result<std::string> {
-      SIDEDB_ASSIGN(const Value value, parse_text_value(type, literal));
-      SIDEDB_ASSIGN(const Value mapped, type == scalar_type
-                                            ? map_value(value)
-                                            : transform_array(scalar_type, scalar_type, value.get_string(), map_value));
-      return format_value(type, mapped);
-    }));
+    SIDEDB_TRY(map_string_literal(
+        *node, [&](std::string_view literal) { return map_literal_text(type, literal, map_reference); }));
   }
   return format_expression(parsed.get_node());
+}
+
+// Replaces only the tokens of the literals, because a view keeps the text that its author wrote.
+Result<std::string> map_object_literals(const Catalog& catalog, const View& view, ReferenceMapper map_reference) {
+  const std::string& text = view.definition;
+  if (text.find_first_of("'$") == std::string::npos) return text;
+  SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
+  SIDEDB_ASSIGN(const LiteralTypes literals, find_object_literals(catalog, view, tree->get_statement(0)));
+  if (literals.empty()) return text;
+  std::map<size_t, std::string> values_by_offset;
+  for (const auto& [node, type] : literals) {
+    SIDEDB_ASSIGN(values_by_offset[node->a_const->location],
+                  map_literal_text(type, node->a_const->sval->sval, map_reference));
+  }
+  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
+  std::string result;
+  size_t copied_end = 0;
+  for (size_t i = 0; i < tokens.size(); ++i) {
+    const auto value = values_by_offset.find(tokens[i].begin);
+    if (value == values_by_offset.end()) continue;
+    result.append(text, copied_end, tokens[i].begin - copied_end);
+    result += fmt::format("'{}'", absl::StrReplaceAll(value->second, {{"'", "''"}}));
+    if (i + 2 < tokens.size() && tokens[i].kind == PG_QUERY__TOKEN__USCONST &&
+        tokens[i + 1].kind == PG_QUERY__TOKEN__UESCAPE)
+      i += 2;
+    copied_end = tokens[i].end;
+  }
+  return result.append(text, copied_end);
+}
+
+auto make_name_resolver(const SessionState& session) {
+  return [&session, objects = std::optional<SystemCatalog>()](TypeId type,
+                                                              ObjectReference reference) mutable -> Result<Value> {
+    if (reference.name.empty()) return make_object_reference(reference);
+    if (!objects) objects.emplace(session);
+    const Result<uint32_t> oid = resolve_object_name(*objects, type, reference.name);
+    // A type that only PostgreSQL has keeps its name, so that only the statements that evaluate it are refused.
+    if (type == TypeId::kRegtype && oid.has_error(ErrorCode::kFeatureNotSupported))
+      return make_object_reference(reference);
+    SIDEDB_TRY(oid);
+    return make_object_reference({*oid});
+  };
+}
+
+auto make_oid_printer(const SystemCatalog& catalog) {
+  return [&catalog](TypeId type, ObjectReference reference) -> Result<Value> {
+    if (!reference.name.empty()) return make_object_reference(reference);
+    return make_object_reference({reference.oid, format_object_name(catalog, type, reference.oid)});
+  };
+}
+
+void add_quoted_numbers(std::string_view text, std::set<uint32_t>& numbers) {
+  for (const std::string_view part : absl::StrSplit(text, '\'')) {
+    if (uint32_t number = 0; absl::SimpleAtoi(part, &number)) numbers.insert(number);
+  }
+}
+
+bool contains_oid(const Result<LiteralTypes>& literals, uint32_t oid) {
+  return literals && std::ranges::any_of(*literals, [oid_text = std::to_string(oid)](const auto& literal) {
+           return literal.first->a_const->sval->sval == oid_text;
+         });
 }
 
 }  // namespace
 
 Result<std::string> replace_names_by_oids(const SessionState& session, const Table& table, std::string_view text) {
-  const CatalogPointer catalog = session.engine.get_catalog();
-  std::optional<SystemCatalog> objects;
-  const auto resolve_name = [&](TypeId type, ObjectReference reference) -> Result<Value> {
-    if (!reference.name.empty()) {
-      if (!objects) objects.emplace(session);
-      SIDEDB_ASSIGN(reference.oid, resolve_object_name(*objects, type, reference.name));
-    }
-    return make_object_reference({reference.oid});
-  };
-  return map_object_literals(*catalog, table, text, resolve_name);
+  auto resolve_name = make_name_resolver(session);
+  return map_object_literals(*session.engine.get_catalog(), table, text, std::ref(resolve_name));
+}
+
+Result<std::string> replace_names_by_oids(const SessionState& session, const View& view) {
+  auto resolve_name = make_name_resolver(session);
+  return map_object_literals(*session.engine.get_catalog(), view, std::ref(resolve_name));
 }
 
 std::string replace_oids_by_names(const SystemCatalog& catalog, const Table& table, std::string_view text) {
-  const auto add_name = [&](TypeId type, ObjectReference reference) -> Result<Value> {
-    if (!reference.name.empty()) return make_object_reference(reference);
-    return make_object_reference({reference.oid, format_object_name(catalog, type, reference.oid)});
-  };
-  Result<std::string> result = map_object_literals(catalog.get_catalog(), table, text, add_name);
+  Result<std::string> result = map_object_literals(catalog.get_catalog(), table, text, make_oid_printer(catalog));
   return result ? *std::move(result) : std::string(text);
 }
 
-void add_possible_oids(const Table& table, std::set<uint32_t>& oids) {
-  const auto add_numbers = [&](std::string_view text) {
-    for (const std::string_view part : absl::StrSplit(text, '\'')) {
-      if (uint32_t number = 0; absl::SimpleAtoi(part, &number)) oids.insert(number);
-    }
-  };
-  for (const Column& column : table.columns) add_numbers(column.default_value.expression);
-  for (const CheckConstraint& check : table.checks) add_numbers(check.expression);
+std::string replace_oids_by_names(const SystemCatalog& catalog, const View& view) {
+  Result<std::string> result = map_object_literals(catalog.get_catalog(), view, make_oid_printer(catalog));
+  return result ? *std::move(result) : view.definition;
+}
+
+std::set<uint32_t> list_possible_oids(const Catalog& catalog) {
+  std::set<uint32_t> oids;
+  for (const auto& [map, table] : catalog.tables) {
+    for (const Column& column : table->columns) add_quoted_numbers(column.default_value.expression, oids);
+    for (const CheckConstraint& check : table->checks) add_quoted_numbers(check.expression, oids);
+  }
+  for (const auto& [id, view] : catalog.views) add_quoted_numbers(view->definition, oids);
+  return oids;
 }
 
 bool has_object_literal(const Catalog& catalog, const Table& table, std::string_view text, uint32_t oid) {
-  const std::string oid_text = std::to_string(oid);
-  if (!absl::StrContains(text, oid_text)) return false;
+  if (!absl::StrContains(text, std::to_string(oid))) return false;
   const Result<ParsedExpression> parsed = parse_expression(text);
-  if (!parsed) return false;
-  const auto literals = find_object_literals(catalog, table, parsed->get_node());
-  return literals && std::ranges::any_of(*literals, [&](const auto& literal) {
-           return literal.first->a_const->sval->sval == oid_text;
-         });
+  return parsed && contains_oid(find_object_literals(catalog, table, parsed->get_node()), oid);
+}
+
+bool has_object_literal(const Catalog& catalog, const View& view, uint32_t oid) {
+  if (!absl::StrContains(view.definition, std::to_string(oid))) return false;
+  const auto tree = ParseTree::parse(view.definition);
+  return tree && contains_oid(find_object_literals(catalog, view, (*tree)->get_statement(0)), oid);
 }
 
 }  // namespace sidedb

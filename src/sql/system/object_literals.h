@@ -1,6 +1,6 @@
-// The regclass, regtype and regnamespace literals of defaults and CHECK constraints, and arrays of them. As in
+// The regclass, regtype and regnamespace literals of defaults, CHECK constraints and views, and arrays of them. As in
 // PostgreSQL, they are stored as OIDs, so they follow renames and keep their objects from being dropped.
-// In all functions, text is a stored expression of table.
+// In all functions, text is a stored expression of table. The overloads for a view use its definition.
 #pragma once
 
 #include <set>
@@ -11,11 +11,14 @@ namespace sidedb {
 
 // Fails if a name denotes no object.
 Result<std::string> replace_names_by_oids(const SessionState& session, const Table& table, std::string_view text);
+Result<std::string> replace_names_by_oids(const SessionState& session, const View& view);
 // The inverse, for printing. The result is text if that cannot be bound.
 std::string replace_oids_by_names(const SystemCatalog& catalog, const Table& table, std::string_view text);
-// Adds those of all literals of table, and possibly other numbers. It binds nothing, so it is fast.
-void add_possible_oids(const Table& table, std::set<uint32_t>& oids);
+std::string replace_oids_by_names(const SystemCatalog& catalog, const View& view);
+// The OIDs of all literals in catalog, and possibly other numbers. It binds nothing, so it is fast.
+std::set<uint32_t> list_possible_oids(const Catalog& catalog);
 // Whether a literal of text has the OID. As in PostgreSQL, the elements of an array literal do not count.
 bool has_object_literal(const Catalog& catalog, const Table& table, std::string_view text, uint32_t oid);
+bool has_object_literal(const Catalog& catalog, const View& view, uint32_t oid);
 
 }  // namespace sidedb

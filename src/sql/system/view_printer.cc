@@ -13,6 +13,7 @@
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
 #include "sql/parser/tokens.h"
+#include "sql/system/object_literals.h"
 
 namespace sidedb {
 namespace {
@@ -287,13 +288,16 @@ class ViewTextEditor {
 }  // namespace
 
 Result<std::string> print_view_query(const SystemCatalog& catalog, const RelationEntry& view) {
-  std::string text(view.view != nullptr ? view.view->definition : view.system->view_query);
+  std::string text =
+      view.view != nullptr ? replace_oids_by_names(catalog, *view.view) : std::string(view.system->view_query);
   SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
   text.resize(tokens.back().end);  // a comment may follow
   if (view.view == nullptr) return fmt::format(" {};", text.substr(tokens.front().begin));
   SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
-  const QueryNames query_names = collect_names(catalog.get_catalog(), *view.view, tree->get_statement(0));
-  ViewTextEditor(catalog, *view.view, tokens, query_names).edit_text(text);
+  View printed_view = *view.view;
+  printed_view.definition = text;
+  const QueryNames query_names = collect_names(catalog.get_catalog(), printed_view, tree->get_statement(0));
+  ViewTextEditor(catalog, printed_view, tokens, query_names).edit_text(text);
   text.erase(0, tokens.front().begin);
   if (query_names.has_view_column_names) return fmt::format(" {};", text);
   std::vector<std::string> names;

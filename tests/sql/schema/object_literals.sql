@@ -42,4 +42,22 @@ INSERT INTO copied (x) VALUES ('checked2') RETURNING *
 CREATE TABLE own_index (x text UNIQUE, y int)
 ALTER TABLE own_index ALTER x SET DEFAULT 'own_index_x_key'::regclass::text, ADD CHECK (x <> 'own_index_x_key'::regclass::text)
 ALTER TABLE own_index DROP x
+
+-- The same in views, whose definitions show the current names.
+CREATE TABLE row_type (); CREATE TABLE relation (); CREATE SCHEMA viewed_schema; CREATE VIEW row_view AS SELECT 1
+CREATE VIEW type_names AS SELECT 'row_type' AS plain, 'row_type'::regtype::text AS a, (regtype U&'row!005ftype' UESCAPE '!')::text AS b, $${row_type,int4}$$::regtype[]::text AS c, 'relation'::regclass::text AS d, 'row_view'::regtype::text AS e
+CREATE VIEW schema_names AS SELECT (SELECT 'viewed_schema'::regnamespace::text) AS a, count(*) FROM type_names, pg_namespace WHERE oid = ANY ('{viewed_schema}'::regnamespace[]::oid[]) GROUP BY (SELECT 'viewed_schema'::regnamespace::text)
+CREATE VIEW missing_name AS SELECT 'missing'::regtype -- error 42704
+ALTER TABLE row_type RENAME TO "it's"; CREATE TABLE row_type (); ALTER TABLE relation RENAME TO relation2; ALTER SCHEMA viewed_schema RENAME TO viewed_schema2
+SELECT * FROM type_names, schema_names
+SELECT pg_get_viewdef('type_names') LIKE $$%'"it''s"'::regtype%'relation2'::regclass%$$, pg_get_viewdef('schema_names') LIKE '%''viewed_schema2''::regnamespace%'
+DROP TABLE "it's" -- error 2BP01
+DROP VIEW row_view -- error 2BP01
+DROP SCHEMA viewed_schema2 -- error 2BP01
+DROP TABLE row_type; BEGIN; DROP VIEW row_view, type_names, schema_names; ROLLBACK
+DROP SCHEMA viewed_schema2 CASCADE; SELECT to_regclass('schema_names'), to_regclass('type_names')
+DROP TABLE "it's" CASCADE; SELECT to_regclass('type_names')
+
+-- A type that SideDB lacks is refused only where the default is evaluated.
+CREATE TABLE array_type (x text DEFAULT 'relation2[]'::regtype::text); INSERT INTO array_type VALUES ('given') RETURNING x
 DROP SCHEMA object_literals CASCADE

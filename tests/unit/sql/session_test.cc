@@ -229,6 +229,8 @@ TEST_F(SqlSessionTest, ViewsOfAnEarlierReleaseRunOrFailAlone) {
   EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("10 days 12:00:00{01:30:00,-00:00:01.503}"));
   store_definition("SELECT concat_ws(' ', 'Jan. 31, 2024'::date, '10:00 Europe/Berlin'::time) AS x");
   EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("2024-01-31 10:00:00"));
+  store_definition("SELECT concat(('1hr' || '30min')::interval, '{1h2m}'::text[]::interval[]) AS x");
+  EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("01:30:00{01:02:00}"));
   store_definition("SELECT json_build_object(ROW(1), 2)::text AS x");
   EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre(R"({"{\"f1\":1}" : 2})"));
 
@@ -252,6 +254,20 @@ TEST_F(SqlSessionTest, DefaultOfAnEarlierReleaseMayMixCollations) {
   const CatalogChange change = PutTable{std::move(table)};
   database_.catalog = *database_.catalog->apply({&change, 1}, Lsn(database_.catalog->lsn.value + 1));
   EXPECT_THAT(run_query("INSERT INTO t DEFAULT VALUES RETURNING x"), ElementsAre("ab"));
+}
+
+TEST_F(SqlSessionTest, OnlyStoredDefinitionsCastTextInTheSpellingOfAnEarlierRelease) {
+  run_query("CREATE TABLE t (x interval DEFAULT now() - now(), y text CHECK (y <> ''))");
+  Table table = *database_.catalog->find_table("t");
+  table.columns[0].default_value.expression = "'1hr30min'::text::interval";
+  table.checks[0].expression = "COALESCE(y, '1hr30min')::interval = '90 min'";
+  const CatalogChange change = PutTable{std::move(table)};
+  database_.catalog = *database_.catalog->apply({&change, 1}, Lsn(database_.catalog->lsn.value + 1));
+  EXPECT_THAT(run_query("INSERT INTO t DEFAULT VALUES RETURNING x"), ElementsAre("01:30:00"));
+
+  Portal portal{prepare_statement("ALTER TABLE t ALTER x SET DEFAULT '1hr30min'::text::interval")};
+  Rows rows;
+  EXPECT_TRUE(execute_portal(portal, rows).has_error(ErrorCode::kFeatureNotSupported));
 }
 
 TEST_F(SqlSessionTest, DefaultsAreClassifiedForLoaders) {
