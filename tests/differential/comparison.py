@@ -20,6 +20,9 @@ from differential.unspecified_results import FIRST_USER_OID, find_unspecified_ca
 
 RESPONSE_TIMEOUT = 120  # seconds; it only ends a statement that ignores statement_timeout
 FEATURE_NOT_SUPPORTED = "0A000"
+READ_ONLY_OPTION = "-c default_transaction_read_only=on"
+# A write or a row lock in a read-only session, and currval or lastval in a session that has not called nextval.
+READ_ONLY_SESSION_ERRORS = {"25006", "55000"}
 # pg_settings does not list the session's user and role. Setting the user resets the role, so the order matters.
 SETTING_COMMANDS_QUERY = """
     SELECT format('SET SESSION AUTHORIZATION %I', session_user)
@@ -80,10 +83,13 @@ class Comparison:
     """One session on each server. PostgreSQL keeps the effects of a statement only if the primary has run it.
 
     A failed statement does not abort its transaction, so that the following statements are still compared.
+    read_only_reference is a second session on PostgreSQL, with READ_ONLY_OPTION. Like scan, it runs only
+    queries.
     """
 
-    def __init__(self, reference, primary, scan):
+    def __init__(self, reference, read_only_reference, primary, scan):
         self.reference = reference
+        self.read_only_reference = read_only_reference
         self.primary = primary
         self.scan = scan
         self.scan_settings = []
@@ -122,27 +128,39 @@ class Comparison:
         if settings != self.scan_settings:
             for command in [b"RESET ALL", *(row[0] for row in settings)]:
                 run_statement(self.scan, command.decode())
+                run_statement(self.read_only_reference, command.decode())
             self.scan_settings = settings
+
+    def compare_on_scan(self, statement, expected):
+        """expected is the outcome in PostgreSQL's session that writes."""
+        with disconnect_after(self.scan, RESPONSE_TIMEOUT):
+            self.copy_settings_to_scan()
+            actual = run_statement(self.scan, statement.text)
+        if is_in_transaction(self.scan):
+            run_statement(self.scan, "ROLLBACK")
+        if statement.may_write() or actual.sqlstate in READ_ONLY_SESSION_ERRORS:
+            with roll_back_afterwards(self.read_only_reference):
+                run_statement(self.read_only_reference, "SET TRANSACTION READ ONLY")
+                expected = run_statement(self.read_only_reference, statement.text)
+        return self.build_finding("scan", statement, expected, actual)
+
+    def build_finding(self, endpoint, statement, expected, actual):
+        verdict, reason = classify_outcome(self.reference, statement, expected, actual)
+        return Finding(endpoint, statement, verdict, expected, actual, reason)
 
     def compare_statement(self, statement):
         """Returns a Finding for the primary and, if the scan endpoint can see the same data, one for that."""
         with disconnect_after(self.primary, RESPONSE_TIMEOUT):
-            outcomes = {"primary": run_recoverably(self.primary, statement)}
-        expected = self.run_on_reference(statement, outcomes["primary"])
+            actual = run_recoverably(self.primary, statement)
+        expected = self.run_on_reference(statement, actual)
         self.align_transactions()
-        if re.match(r"(re)?set\s+\w+\.", statement.text, re.IGNORECASE) and not outcomes["primary"].sqlstate:
+        if re.match(r"(re)?set\s+\w+\.", statement.text, re.IGNORECASE) and not actual.sqlstate:
             self.user_settings.append((statement.text.encode(),))
-        is_query = statement.is_read_only_query()
-        is_write = not (is_query or statement.is_transaction_control() or statement.list_words()[:1] == ["set"])
-        self.has_uncommitted_writes |= is_write and not outcomes["primary"].sqlstate
+        is_write = statement.may_write() and not statement.is_transaction_control()
+        self.has_uncommitted_writes |= is_write and not actual.sqlstate
         self.has_uncommitted_writes &= is_in_transaction(self.primary)
         is_aborted = self.reference.pgconn.transaction_status == pq.TransactionStatus.INERROR
-        if is_query and not statement.needs_the_primary() and not self.has_uncommitted_writes and not is_aborted:
-            with disconnect_after(self.scan, RESPONSE_TIMEOUT):
-                self.copy_settings_to_scan()
-                outcomes["scan"] = run_statement(self.scan, statement.text)
-        findings = []
-        for endpoint, actual in outcomes.items():
-            verdict, reason = classify_outcome(self.reference, statement, expected, actual)
-            findings.append(Finding(endpoint, statement, verdict, expected, actual, reason))
+        findings = [self.build_finding("primary", statement, expected, actual)]
+        if statement.starts_with_query() and not self.has_uncommitted_writes and not is_aborted:
+            findings.append(self.compare_on_scan(statement, expected))
         return findings

@@ -15,6 +15,7 @@ TOKEN = re.compile(
     re.VERBOSE | re.DOTALL,
 )
 QUERY_KEYWORDS = {"select", "with", "values", "table"}
+READING_COMMANDS = {*QUERY_KEYWORDS, "set", "reset", "show", "declare", "fetch", "move", "close", "deallocate"}
 WRITE_KEYWORDS = {"insert", "update", "delete", "merge", "into", "nextval", "setval"}
 
 
@@ -32,15 +33,21 @@ class Statement:
         """The keywords and unquoted identifiers, in lower case."""
         return [token[0].lower() for token in TOKEN.finditer(self.text) if token.lastgroup == "word"]
 
-    def is_read_only_query(self):
-        words = self.list_words()
-        return bool(words) and words[0] in QUERY_KEYWORDS and WRITE_KEYWORDS.isdisjoint(words)
+    def list_commands(self):
+        """The first word of each statement, because the text may have several."""
+        text = "".join(
+            token[0] if token.lastgroup == "word" or token[0] == ";" else " " for token in TOKEN.finditer(self.text)
+        )
+        return [part.split()[0].lower() for part in text.split(";") if part.split()]
 
-    def needs_the_primary(self):
-        """Whether a query locks rows, reads its session's sequence values, or is followed by other statements."""
-        pattern = r"\b(currval|lastval|for (key )?share)\b"
-        has_later_statement = find_outer_keyword(self.text.rstrip("; \t\n"), {";"}) is not None
-        return has_later_statement or re.search(pattern, " ".join(self.list_words())) is not None
+    def starts_with_query(self):
+        return not QUERY_KEYWORDS.isdisjoint(self.list_commands()[:1])
+
+    def may_write(self):
+        return not READING_COMMANDS.issuperset(self.list_commands()) or not WRITE_KEYWORDS.isdisjoint(self.list_words())
+
+    def is_read_only_query(self):
+        return self.starts_with_query() and not self.may_write()
 
     def is_transaction_control(self):
         """Whether the statement behaves differently after a savepoint."""

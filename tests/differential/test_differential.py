@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from differential.comparison import Comparison, Verdict, classify_outcome
+from differential.comparison import READ_ONLY_OPTION, Comparison, Verdict, classify_outcome
 from differential.execution import run_statement
 from differential.psql_scripts import read_psql_script
 from differential.statements import Statement, rewrite_for_coverage
@@ -15,6 +15,16 @@ def reference(postgres):
     with postgres.connect() as connection:
         connection.execute("CREATE TABLE pairs (k int, v int); INSERT INTO pairs VALUES (1, 1), (1, 2), (2, 3), (2, 4)")
         yield connection
+
+
+@pytest.fixture
+def comparison(cluster, postgres, reference):
+    with (
+        postgres.connect(options=READ_ONLY_OPTION) as read_only_reference,
+        cluster.connect_primary() as primary,
+        cluster.connect_scan() as scan,
+    ):
+        yield Comparison(reference, read_only_reference, primary, scan)
 
 
 @pytest.mark.parametrize(
@@ -40,7 +50,7 @@ def test_rows_are_classified(reference, query, rows, verdict):
     assert classify_outcome(reference, Statement(query, 1), expected, actual)[0] == verdict
 
 
-def test_refused_statement_has_no_effect_on_postgres(cluster, reference, tmp_path):
+def test_refused_statement_has_no_effect_on_postgres(comparison, tmp_path):
     script = tmp_path / "script.sql"
     script.write_text(
         "\\set name 'it' em\n"
@@ -55,10 +65,28 @@ def test_refused_statement_has_no_effect_on_postgres(cluster, reference, tmp_pat
         "TABLE items\n"
     )
     statements = filter(None, map(rewrite_for_coverage, read_psql_script(script)))
-    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
-        comparison = Comparison(reference, primary, scan)
-        findings = [finding for statement in statements for finding in comparison.compare_statement(statement)]
+    findings = [finding for statement in statements for finding in comparison.compare_statement(statement)]
     assert " ".join(finding.verdict for finding in findings) == (
         "equal equal equal refused same_error equal equal same_error same_error equal equal"
     )
     assert sorted(findings[-1].actual.rows) == [(b"1", b"a;b"), (b"2", b"item")]
+
+
+def test_scan_runs_each_query_unless_its_transaction_has_written(comparison):
+    scan_verdicts = {
+        "CREATE TABLE counters (id serial, share int)": None,
+        "SELECT 1; SELECT ';' AS text": Verdict.EQUAL,
+        "SELECT 1 AS currval, 2 AS update": Verdict.EQUAL,
+        "SELECT 1; INSERT INTO counters DEFAULT VALUES": Verdict.SAME_ERROR,
+        "SELECT id FROM counters FOR SHARE": Verdict.SAME_ERROR,
+        "SELECT lastval()": Verdict.SAME_ERROR,
+        "BEGIN": None,
+        "SHOW TimeZone": None,
+        "TABLE counters": Verdict.EQUAL,
+        "SELECT 2; TRUNCATE counters": None,
+        "SELECT id FROM counters": None,
+        "ROLLBACK": None,
+    }
+    for text, verdict in scan_verdicts.items():
+        findings = comparison.compare_statement(Statement(text, 1))
+        assert [finding.verdict for finding in findings[1:]] == ([verdict] if verdict else []), text
