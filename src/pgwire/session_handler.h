@@ -44,12 +44,16 @@ struct WireStatement {
 };
 using WireStatementPointer = std::shared_ptr<WireStatement>;
 
+class RowRecomputer;
+
 // Handlers derive from it to keep the position of a suspended portal.
 struct PortalState {
   virtual ~PortalState() = default;
 
-  // Called for a cursor WITH HOLD before its transaction commits, possibly twice. An error fails the transaction.
+  // Called for a cursor WITH HOLD before its transaction commits. An error fails the transaction.
   virtual Task<Status> prepare_for_commit() { co_return Ok{}; }
+  // Null unless it is a SCROLL cursor whose values may differ when a row is fetched again.
+  virtual RowRecomputer* find_row_recomputer() { return nullptr; }
 };
 
 // It is closed at the end of its transaction, unless it is a held cursor, and always before the handler is destroyed.
@@ -57,7 +61,8 @@ struct Portal {
   WireStatementPointer statement;
   std::vector<Value> parameters;  // of statement->parameter_types
   std::unique_ptr<PortalState> state;
-  bool is_holdable = false;  // it is a cursor that is declared WITH HOLD
+  bool is_holdable = false;    // it is a cursor that is declared WITH HOLD
+  bool is_scrollable = false;  // it is a cursor that is declared with SCROLL
   MemoryCharge parameter_memory;
 };
 
@@ -125,6 +130,8 @@ class SessionContext {
   // After CopyDone. In the extended protocol, waits for the client's next request, and returns true unless that is Sync
   // or Flush.
   virtual Task<Result<bool>> has_pipelined_request() = 0;
+  // For the rest of the current statement. A cancel request still interrupts it.
+  virtual void disable_statement_timeout() {}
 };
 
 // At most one call is pending, except for interrupt() and, within ResultWriter::flush(), wait_before_write(). All text

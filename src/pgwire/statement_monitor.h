@@ -20,6 +20,8 @@ class StatementMonitor {
     });
   }
 
+  void disable_timeout() { timer_.cancel_timer(); }
+
   void end_statement() {
     is_running_ = false;
     timer_.cancel_timer();

@@ -68,6 +68,10 @@ struct RowExecutorPortal : PortalState {
     co_return Ok{};
   }
 
+  RowRecomputer* find_row_recomputer() override {
+    return plan_portal.state ? plan_portal.state->find_row_recomputer() : nullptr;
+  }
+
   CursorContext context;
   bool must_complete_at_commit = false;  // it is a cursor WITH HOLD that may change the session's settings
   StatementPacer pacer;
@@ -270,8 +274,17 @@ class ScanSession final : public BaseSession {
     if (const auto* unstarted = static_cast<const UnstartedPortal*>(portal.state.get()))
       SIDEDB_CO_TRY(
           unstarted->check_search_path(get_connection().get_settings().get_search_path(), snapshot->get_catalog()));
+    if (portal.is_scrollable && !statement.plan) {
+      // DuckDB cannot compute a row again. Without subqueries, such a plan buffers no rows.
+      const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
+      if (plan && !(*plan)->refetched_projections.empty() && (*plan)->subqueries.empty() &&
+          (*plan)->columns == statement.columns)
+        statement.plan = *plan;
+    }
     if (statement.plan) {
-      portal.state = create_row_executor({portal.statement, std::move(portal.parameters)}, snapshot);
+      portal.state = create_row_executor(
+          {portal.statement, std::move(portal.parameters), nullptr, /*is_holdable=*/false, portal.is_scrollable},
+          snapshot);
       co_return co_await run_row_executor(portal, writer);
     }
     const uint64_t row_limit = writer.get_remaining_row_count();
@@ -431,7 +444,7 @@ class ScanSession final : public BaseSession {
       co_return result;
     }
     if (result) ++services_.metrics.completed_queries;
-    portal.state.reset();  // with its snapshot
+    if (!result || state.find_row_recomputer() == nullptr) portal.state.reset();  // with its snapshot
     co_return result;
   }
 

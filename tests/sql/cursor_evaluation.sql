@@ -32,3 +32,16 @@ DECLARE h CURSOR WITH HOLD FOR SELECT 6 / (3 - id) FROM fetched_rows -- error 22
 DECLARE h CURSOR WITH HOLD FOR SELECT 6 / (3 - id) FROM fetched_rows; FETCH h -- error 22012
 DECLARE h CURSOR WITH HOLD FOR SELECT 6 / (3 - id) FROM fetched_rows; CLOSE h
 DROP ROLE row_fetcher
+
+-- A cursor on the catalogs does not see later DDL.
+BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT relname FROM pg_class WHERE relname LIKE 'fetched_rows%' ORDER BY 1
+ALTER TABLE fetched_rows RENAME TO fetched_rows_2; CREATE TABLE fetched_rows_3 (); FETCH c
+COMMIT; FETCH c
+CLOSE c
+
+-- statement_timeout does not cover the commit that computes a held cursor.
+SET statement_timeout = '500ms'
+BEGIN; DECLARE h CURSOR WITH HOLD FOR SELECT pg_sleep(0.6); COMMIT
+FETCH h; CLOSE h
+DECLARE h CURSOR WITH HOLD FOR SELECT pg_sleep(0.6)
+CLOSE h; RESET statement_timeout

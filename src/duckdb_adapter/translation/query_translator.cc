@@ -32,7 +32,7 @@ QueryBlockPointer bind_read_only_query(BindContext& binding, const PgQuery__Sele
   get_or_throw(binding.check_parameter_types());
   const Plan& plan = binding.get_plan();
   if (!plan.writing_command.empty()) throw_error(make_read_only_error(plan.writing_command));
-  if (plan.must_run_to_completion) throw_unsupported_error("a system relation in a scan");
+  if (plan.reads_system_relation) throw_unsupported_error("a system relation in a scan");
   // So far these are only the lookups of literals.
   if (!plan.constant_checks.empty()) throw_unsupported_error("regclass or a similar type in a scan");
   return query;

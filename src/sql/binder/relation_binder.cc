@@ -56,7 +56,7 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
   }
   if (name.schema_name.empty() && std::ranges::count(context.get_search_path(), relation->schema_name) > 0)
     context.get_plan().add_shadowing_names({std::string(relation->schema_name), name.name}, context.get_search_path());
-  context.get_plan().must_run_to_completion = true;
+  context.get_plan().reads_system_relation = true;
   if (!relation->view_query.empty()) return bind_view_query(context, relation->view_query, nullptr);
   return make_from_item(context, SystemSource{relation}, relation->columns);
 }

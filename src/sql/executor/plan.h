@@ -36,8 +36,9 @@ struct Plan {
   std::string_view writing_command;  // what a read-only transaction refuses; empty if the plan only reads
   bool returns_rows = false;
   ResultDependency result_dependency = ResultDependency::kAnyRow;  // applies unless returns_rows or no row is written
-  // It writes rows or reads the current catalog, so a cursor cannot leave a part of it for later.
-  bool must_run_to_completion = false;
+  bool must_run_to_completion = false;  // it writes rows, so a portal cannot leave a part of it for later
+  bool reads_system_relation = false;
+  std::vector<Projection> refetched_projections;  // see sql/planner/backward_scan.h
   std::vector<ResultColumn> columns;
   size_t first_output_slot = 0;  // the result columns are consecutive
 

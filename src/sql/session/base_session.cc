@@ -170,10 +170,7 @@ Task<Result<ExecutionResult>> BaseSession::execute_session_statement(Portal& por
       if (!is_in_block() && !is_holdable(*statement.get_node().declare_cursor_stmt)) {
         co_return make_no_block_error("DECLARE CURSOR");
       }
-      SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await declare_cursor(*this, portals, portal, writer));
-      // statement_timeout does not apply to the commit of an implicit transaction.
-      if (!is_in_block()) SIDEDB_CO_TRY(co_await portals.prepare_for_commit());
-      co_return result;
+      co_return co_await declare_cursor(*this, portals, portal, writer);
     }
     case PG_QUERY__NODE__NODE_FETCH_STMT:
       co_return co_await fetch_from_cursor(*this, portals, portal, writer);

@@ -1,6 +1,7 @@
 #include "sql/session/cursors.h"
 
 #include "sql/session/plan_execution.h"
+#include "sql/session/row_recomputer.h"
 
 namespace sidedb {
 namespace {
@@ -17,9 +18,19 @@ struct CursorState : PortalState {
   int32_t options = kNoScrollOption;
   int64_t position = 0;  // the number of the current row; 0 before the first
   // Under kScrollOption.
-  std::optional<Portal> query;  // nullopt after its last row
+  std::optional<Portal> query;  // nullopt after its last row, unless it has a RowRecomputer
+  bool is_complete = false;     // query has produced its last row
   ValueRows rows;               // those that query has produced
   MemoryCharge memory;          // of rows
+
+  RowRecomputer* find_row_recomputer() override {
+    return query && query->state ? query->state->find_row_recomputer() : nullptr;
+  }
+
+  void complete_query() {
+    is_complete = true;
+    if (find_row_recomputer() == nullptr) query.reset();
+  }
 
   ~CursorState() override {
     const DetachableSection section(memory.get_size_bytes());
@@ -77,16 +88,28 @@ Result<std::unique_ptr<Movement>> plan_movement(const PgQuery__FetchStmt& fetch,
 // Continues the query of a SCROLL cursor until it has produced row_count rows in total, or has ended.
 Task<Status> extend_buffered_rows(SessionHandler& session, CursorState& cursor, uint64_t row_count,
                                   ResultWriter& writer) {
-  if (!cursor.query || row_count <= cursor.rows.size()) co_return Ok{};
+  if (cursor.is_complete || row_count <= cursor.rows.size()) co_return Ok{};
   SIDEDB_CO_ASSIGN(const ExecutionResult result,
                    co_await collect_rows(session, *cursor.query, writer, row_count - cursor.rows.size(), cursor.rows,
                                          cursor.memory));
-  if (!result.is_suspended) cursor.query.reset();
+  if (!result.is_suspended) cursor.complete_query();
   co_return Ok{};
+}
+
+// cursor has a RowRecomputer.
+Status recompute_row(CursorState& cursor, size_t row_index, MemoryAccount& account) {
+  std::vector<Value>& row = cursor.rows[row_index];
+  uint64_t size_bytes = cursor.memory.get_size_bytes();
+  for (const Value& value : row) size_bytes -= value.get_memory_bytes();
+  Status status = cursor.find_row_recomputer()->recompute_row(row_index, row);
+  for (const Value& value : row) size_bytes += value.get_memory_bytes();
+  SIDEDB_TRY(cursor.memory.set_bytes(account, size_bytes));
+  return status;
 }
 
 Task<Status> move_in_buffered_rows(SessionHandler& session, CursorState& cursor, const Movement& movement,
                                    NestedWriter& writer) {
+  const int64_t stale_row_count = cursor.find_row_recomputer() != nullptr ? std::ssize(cursor.rows) : 0;
   if (movement.step > 0) {
     const uint64_t step_count = std::min<uint64_t>(writer.get_remaining_row_count(), kMaximumRowCount);
     SIDEDB_CO_TRY(co_await extend_buffered_rows(session, cursor, movement.start_position + step_count, writer));
@@ -96,6 +119,8 @@ Task<Status> move_in_buffered_rows(SessionHandler& session, CursorState& cursor,
   while (writer.get_remaining_row_count() > 0) {
     cursor.position = std::clamp<int64_t>(cursor.position + movement.step, 0, end_position);
     if (cursor.position == 0 || cursor.position == end_position) break;
+    if (cursor.position <= stale_row_count)
+      SIDEDB_CO_TRY(recompute_row(cursor, cursor.position - 1, writer.get_computation_control().get_memory()));
     SIDEDB_CO_TRY(writer.write_row(cursor.rows[cursor.position - 1]));
     if (writer.should_flush() || is_time_slice_expired()) SIDEDB_CO_TRY(co_await writer.flush());
   }
@@ -105,9 +130,16 @@ Task<Status> move_in_buffered_rows(SessionHandler& session, CursorState& cursor,
 // Serves an Execute message that names a SCROLL cursor, as FETCH FORWARD.
 class ScrollResult final : public PendingResult {
  public:
-  ScrollResult(SessionHandler& session, CursorState& cursor) : session_(session), cursor_(cursor) {}
+  ScrollResult(SessionHandler& session, CursorState& cursor, MemoryAccount& account)
+      : session_(session), cursor_(cursor), account_(account) {}
 
+  // PostgreSQL runs the query again from its start, so all rows have the settings of the commit.
   Task<Status> prepare_for_commit() override {
+    for (size_t i = 0; i < cursor_.rows.size() && cursor_.find_row_recomputer() != nullptr; ++i) {
+      SIDEDB_CO_TRY(recompute_row(cursor_, i, account_));
+      if (is_time_slice_expired()) co_await yield_to_foreground();
+    }
+    if (cursor_.is_complete) cursor_.query.reset();
     if (cursor_.query) SIDEDB_CO_TRY(co_await cursor_.query->state->prepare_for_commit());
     co_return Ok{};
   }
@@ -124,6 +156,7 @@ class ScrollResult final : public PendingResult {
  private:
   SessionHandler& session_;
   CursorState& cursor_;
+  MemoryAccount& account_;
 };
 
 // Continues the cursor's query until writer's row limit.
@@ -158,10 +191,11 @@ Task<Status> start_query(SessionHandler& session, BoundPortal& cursor, int32_t o
   state->options = options;
   NestedWriter starter(writer, make_cursor_encoder(cursor, writer), 0, discard_messages);
   if ((options & kScrollOption) != 0) {
-    state->query =
-        std::exchange(cursor.portal, {cursor.portal.statement, {}, std::make_unique<ScrollResult>(session, *state)});
+    auto rows = std::make_unique<ScrollResult>(session, *state, writer.get_computation_control().get_memory());
+    state->query = std::exchange(cursor.portal, {cursor.portal.statement, {}, std::move(rows)});
+    state->query->is_scrollable = true;
     SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await session.execute_portal(*state->query, starter));
-    if (!result.is_suspended) state->query.reset();
+    if (!result.is_suspended) state->complete_query();
   } else {
     SIDEDB_CO_TRY(co_await resume_query(session, cursor, starter));
   }

@@ -186,6 +186,8 @@ Status TransactionControl::apply_options(const TransactionOptions& options) {
 }
 
 Task<Status> TransactionControl::commit_transaction() {
+  // As in PostgreSQL, it covers neither held cursors nor deferred checks.
+  connection_.disable_statement_timeout();
   if (portals_.may_have_runnable_portal()) {
     const Status cursor_status = co_await portals_.prepare_for_commit();
     if (!cursor_status) roll_back_transaction();

@@ -121,7 +121,6 @@ SystemCatalog::SystemCatalog(const SessionState& session)
   for (const Schema& schema : catalog_->schemas)
     schemas_.push_back({schema.id ? compute_oid(schema.id) : kInitialSchemaOid, schema.name, schema.comment});
   for (const SchemaEntry& schema : schemas_) schemas_by_name_.emplace(schema.name, &schema);
-  searched_schemas_ = list_searched_schemas(/*includes_implicit=*/true);
   for (const SystemRelation& relation : list_system_relations()) {
     const ClassKind kind = relation.view_query.empty() ? ClassKind::kTable : ClassKind::kView;
     relations_.emplace_back(relation.oid, kind, relation.schema_name, relation.name).system = &relation;
@@ -184,6 +183,10 @@ const RelationEntry* SystemCatalog::find_relation(std::string_view schema_name, 
     relations_by_name_.reserve(relations_.size());
     for (const RelationEntry& relation : relations_)
       relations_by_name_[{relation.schema_name, relation.name}] = &relation;
+  }
+  if (const uint64_t hash = session_.connection.get_settings().get_search_path_hash(); hash != search_path_hash_) {
+    searched_schemas_ = list_searched_schemas(/*includes_implicit=*/true);
+    search_path_hash_ = hash;
   }
   using Names = std::span<const std::string_view>;
   for (const std::string_view candidate : schema_name.empty() ? Names(searched_schemas_) : Names(&schema_name, 1)) {

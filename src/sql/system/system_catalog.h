@@ -126,9 +126,10 @@ class SystemCatalog {
   CatalogPointer catalog_;
   std::vector<SchemaEntry> schemas_;
   absl::flat_hash_map<std::string_view, const SchemaEntry*> schemas_by_name_;
-  std::vector<std::string_view> searched_schemas_;
   std::vector<RelationEntry> relations_;  // in OID order
   // These are filled on first use.
+  mutable std::vector<std::string_view> searched_schemas_;
+  mutable std::optional<uint64_t> search_path_hash_;  // for searched_schemas_; it can change between two fetches
   mutable absl::flat_hash_map<std::pair<std::string_view, std::string_view>, const RelationEntry*> relations_by_name_;
   mutable absl::flat_hash_map<int64_t, ConstraintEntry> constraints_;
 };
