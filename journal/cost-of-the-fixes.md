@@ -18,3 +18,20 @@ transaction or a failed query, and compaction ended in all.
 The one clear cost is that of [confirming each statement](bug-stale-read-under-row-lock.md): an interactive transaction's idle median
 rose from 2.7-2.9 ms to 4.2-4.4 ms. The rates of scans vary too much between runs to show a difference. The first two runs followed
 the builds, and probably met [the flush of their files](bug-night-stalls.md).
+
+A second series alternated 0.2.0 with b58e327 in the same way, after a flush, with 20 million rows for the pipelined nights. The first
+interactive night of 0.2.0 was stopped after 200 s. No finished run had a wrong answer, a failed transaction or a failed query.
+
+| | 0.2.0, pipelined | b58e327, pipelined | 0.2.0, interactive | b58e327, interactive |
+| --- | --- | --- | --- | --- |
+| Transaction p99 ratio | 346, 1.41, 2.87 | 2.11, 2.18, 1.39 | 1.47, 1.66 | 1.87, 1.26, 3.07 |
+| The same until the last publish | 352, 1.37, 3.55 | 2.62, 2.32, 1.33 | 1.63, 1.87 | 2.12, 1.34, 4.33 |
+| Commit p99 ratio | 4.33, 1.31, 2.95 | 1.95, 2.05, 1.32 | 1.35, 1.39 | 1.34, 1.24, 1.50 |
+| Idle p99, ms | 3.1, 2.9, 3.0 | 3.0, 3.2, 3.1 | 7.2, 6.2 | 8.3, 9.7, 9.4 |
+| Loaded p99, ms | 1,088, 4.1, 8.7 | 6.4, 7.0, 4.4 | 10.6, 10.4 | 15.6, 12.3, 28.9 |
+| Refresh, thousand rows/s | 173, 344, 207 | 303, 208, 306 | 185, 134 | 120, 134, 118 |
+| Scans, million rows/s | 24, 14, 14 | 14, 25, 16 | 14, 18 | 31, 26, 12 |
+| Most stolen cores in a period | 1.26, 0, 0 | 2.33, 0, 0.03 | 0.08, 0.03 | 0.03, 0.07, 0.34 |
+
+Both builds broke the ratio of 2 in a pipelined night without stolen time, which led to [a tighter target](bug-tail-target-above-promise.md). The
+first pipelined night of b58e327 had a backlog of 1.6 s in its first idle period, with 2.3 stolen cores and no bulk work.

@@ -11,7 +11,8 @@ namespace {
 constexpr double kTailFraction = 0.05;
 // Rare long stalls, as on a rate-limited disk, miss that percentile. The 99th has a looser target of its own.
 constexpr double kOutlierFraction = 0.01;
-constexpr int kMinimumOutlierFactor = 2;
+// Times the target of the 95th. With the default target_percent, the product stays below the promised ratio of 2.
+constexpr double kMinimumOutlierFactor = 1.25;
 // At low transaction rates, one slow sample is not evidence of interference.
 constexpr double kMinimumAllowedSamples = 0.5;
 // The weight that the unloaded samples keep in each tick.
@@ -104,8 +105,8 @@ void LatencyTarget::update_target(Signal& signal, LatencyCounts counts) const {
         is_growth_limited ? std::min(target, previous_target * kMaximumTargetGrowth) : target);
   };
   signal.target = compute_target(kTailFraction, signal.target);
-  signal.outlier_target =
-      std::max(compute_target(kOutlierFraction, signal.outlier_target), kMinimumOutlierFactor * signal.target);
+  signal.outlier_target = std::max(compute_target(kOutlierFraction, signal.outlier_target),
+                                   std::chrono::duration_cast<Duration>(kMinimumOutlierFactor * signal.target));
 }
 
 }  // namespace sidedb

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
 #include <random>
 
@@ -22,6 +23,7 @@ class BulkBudgetTest : public testing::Test {
   // Returns the mean number of running bulk threads on the first machine.
   double run_ticks(int tick_count, double thread_demand, int samples_per_tick = 1000) {
     machines_[0].demands[Resource::kCpu] = thread_demand;
+    samples_.clear();
     for (SimulatedMachine& machine : machines_) machine.mean_usage = {};
     for (int tick = 0; tick < tick_count; ++tick) {
       double slowdown = 1;
@@ -30,7 +32,10 @@ class BulkBudgetTest : public testing::Test {
         for (const Resource resource : kResources) machine.mean_usage[resource] += machine.usage[resource] / tick_count;
       }
       for (int i = 0; i < samples_per_tick; ++i) {
-        histogram_.record_latency(std::chrono::duration_cast<Duration>(unloaded_latency_ * slowdown * noise_(random_)));
+        const double tail_threads = i % 25 == 0 ? machines_[0].usage[Resource::kCpu] : 0;
+        samples_.push_back(std::chrono::duration_cast<Duration>(unloaded_latency_ * slowdown * noise_(random_) +
+                                                                tail_delay_per_thread_ * tail_threads));
+        histogram_.record_latency(samples_.back());
       }
       ForegroundLatencies latencies;
       histogram_.add_to_counts(latencies.transactions);
@@ -64,6 +69,12 @@ class BulkBudgetTest : public testing::Test {
     return std::max({get_slowdown(Resource::kCpu), get_slowdown(Resource::kDisk), get_slowdown(Resource::kNetwork)});
   }
 
+  Duration find_p99_latency() {
+    const auto percentile = samples_.begin() + samples_.size() * 99 / 100;
+    std::ranges::nth_element(samples_, percentile);
+    return *percentile;
+  }
+
   uint64_t get_metric(const std::string& name) const {
     MetricValues metrics;
     governor_.add_to_metrics(metrics);
@@ -77,6 +88,8 @@ class BulkBudgetTest : public testing::Test {
   std::mt19937 random_{1};
   std::lognormal_distribution<double> noise_{0, 0.3};
   Duration unloaded_latency_ = 1ms;
+  Duration tail_delay_per_thread_{};  // of 4% of the transactions
+  std::vector<Duration> samples_;     // of the last run_ticks()
   bool shows_delays_ = true;
   double available_cores_ = INFINITY;
   double& thread_capacity_ = machines_[0].capacities[Resource::kCpu];
@@ -118,6 +131,16 @@ TEST_F(BulkBudgetTest, LimitsOnlyTheMachineAndResourceThatDelayTransactions) {
       EXPECT_NEAR(fraction, resource == scarce_resource ? 0.12 : 0.93, resource == scarce_resource ? 0.02 : 0.08);
     }
   }
+}
+
+TEST_F(BulkBudgetTest, KeepsThe99thPercentileBelowTwiceItsUnloadedValueIfThe95thIsUnaffected) {
+  thread_capacity_ = INFINITY;
+  noise_ = std::lognormal_distribution<double>(0, 0.1);
+  tail_delay_per_thread_ = 100us;
+  run_ticks(50, 0);
+  const Duration unloaded_p99 = find_p99_latency();
+  EXPECT_GT(run_ticks(500, 48), 4);
+  EXPECT_LT(find_p99_latency() / (1.0 * unloaded_p99), 1.7);
 }
 
 TEST_F(BulkBudgetTest, KeepsMostOfItsThroughputBesideStallsWithAnotherCause) {
