@@ -10,6 +10,7 @@
 #include "log_node/peer_synchronizer.h"
 #include "log_node/subscription_table.h"
 #include "protocol/recovery_messages.h"
+#include "runtime/disk_stalls.h"
 
 namespace sidedb {
 namespace {
@@ -175,6 +176,7 @@ class LogNode : public Node {
                       {"flush_lsn", state.flushed.lsn.value},
                       {"start_lsn", store_.get_positions().start.lsn.value},
                       {"disk_bytes", directory_.get_disk_bytes()}};
+    add_disk_stall(status);
     co_return status;
   }
 

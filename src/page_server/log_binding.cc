@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "page_server/checkpoint_rewind.h"
+#include "runtime/disk_stalls.h"
 
 namespace sidedb {
 namespace {
@@ -88,6 +89,7 @@ Status LogBinding::check_sender(const LogIdentity& sender) const {
 void LogBinding::add_to_status(NodeStatus& status) const {
   get_state().add_to_status(status);
   status.wait = wait_;
+  add_disk_stall(status);
 }
 
 Task<Result<StoredDataSummary>> LogBinding::summarize_stored_data(SummarizeStoredData /*request*/) {

@@ -11,6 +11,7 @@
 #include "runtime/bulk_pacing.h"
 #include "runtime/descriptor_cache.h"
 #include "runtime/disk_schedule.h"
+#include "runtime/disk_stalls.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/file_release.h"
 #include "runtime/file_system.h"
@@ -71,6 +72,7 @@ class SystemFile final : public File {
     size_t total = 0;
     while (total < buffer.size()) {
       const ssize_t size = transfer_bytes(buffer.size() - total, [&](size_t request_bytes) {
+        const PendingDiskCall call;
         return TEMP_FAILURE_RETRY(pread(descriptor_, &buffer[total], request_bytes, offset + total));
       });
       if (size < 0) return check_read(errno, "read", path_).get_error();
@@ -93,6 +95,7 @@ class SystemFile final : public File {
     const ForegroundRequest request(foreground_disk_writes);
     while (!bytes.empty()) {
       const ssize_t size = transfer_bytes(bytes.size(), [&](size_t request_bytes) {
+        const PendingDiskCall call;
         return TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), request_bytes, offset));
       });
       SIDEDB_TRY(check_system_call(size, "write", path_));
@@ -105,9 +108,13 @@ class SystemFile final : public File {
 
   Status sync() override {
     const ForegroundRequest request(foreground_disk_writes);
+    const PendingDiskCall call;
     return check_system_call(fdatasync(descriptor_), "sync", path_);
   }
-  Status sync_with_metadata() { return check_system_call(fsync(descriptor_), "sync", path_); }
+  Status sync_with_metadata() {
+    const PendingDiskCall call;
+    return check_system_call(fsync(descriptor_), "sync", path_);
+  }
   Status truncate(uint64_t size) override { return check_system_call(ftruncate(descriptor_, size), "truncate", path_); }
 
   Result<int64_t> get_modification_time() override {
@@ -164,6 +171,7 @@ class SystemFileSystem final : public FileSystem {
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode, Caching caching) override {
     int flags = convert_open_mode(mode);
     if (caching == Caching::kDirect) flags |= O_DIRECT;
+    const PendingDiskCall call;
     const int descriptor = open(path.c_str(), flags, 0600);
     if (descriptor < 0 && mode != OpenMode::kCreate) return check_read(errno, "open", path).get_error();
     SIDEDB_TRY(check_system_call(descriptor, "open", path));
