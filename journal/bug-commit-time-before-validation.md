@@ -19,12 +19,17 @@ and a rebuilt node takes it from its peers. A new primary repeats it in its hear
 clock of an idle primary could also be set back unnoticed: the sequencer now samples it every 50 ms, and writes a record with the
 time before the step and one with the time after it.
 
+**Fourth attempt.** A model tester of the fault promises found two more forms. After a restart, a log node rebuilt its finer levels from
+a log that had only the second occurrence of a time, and preferred them; an uncertain interval of the stored level now takes precedence. And a
+brief step of all clocks by hours into the past erased the correct times; their ranges are now kept, also in checkpoints, and stay uncertain.
+
 **Rejected.** Storing only the difference between the clocks of the primary and the log node. It needs no periodic write, but misses a
 step of all clocks during a restart, as on a single machine.
 
 **Costs and limits.** An idle log node syncs one block twice per lease; a busy one synced its flush mark more often already.
-The record's checksum is now computed under the append mutex, like its copy. A step of over an hour still
-erases the later times if they are also over an hour ahead of the log node's clock; otherwise one far-future reading would make every timestamp uncertain.
+The record's checksum is now computed under the append mutex, like its copy. After a step of over an hour
+that the log node's clock shares, only the times within an hour before an erased record are uncertain; otherwise one far-future reading would
+make every timestamp uncertain.
 
-**Tests.** `test_a_commit_with_a_slow_validation_has_the_time_at_which_it_became_visible`, `TimesThatAClockRepeatsAreUncertain`,
+**Tests.** `test_a_commit_with_a_slow_validation_has_the_time_at_which_it_became_visible`, `RecordTimesTest`,
 `tests/faults/test_extract_times.py`.

@@ -5,10 +5,12 @@
 namespace sidedb {
 namespace {
 
-constexpr uint8_t kLogFormatVersion = 2;
+constexpr uint8_t kLogFormatVersion = 3;
 constexpr uint8_t kFirstVersionWithTime = 2;
+constexpr uint8_t kFirstVersionWithDurablePosition = 3;
 constexpr size_t kChecksumOffset = 4;
 constexpr size_t kVersionOffset = 8;
+constexpr size_t kDurablePositionOffset = kLogRecordHeaderBytes + sizeof(int64_t);
 
 uint32_t compute_record_checksum(std::string_view record) {
   return static_cast<uint32_t>(compute_checksum(record.substr(kVersionOffset)));
@@ -25,14 +27,16 @@ void append_mutation(std::string& output, const Mutation& mutation) {
 void begin_log_record(std::string& record, std::span<const CatalogChange> changes) {
   record.assign(kVersionOffset, '\0');
   append_fixed(record, kLogFormatVersion);
-  append_fixed(record, int64_t{0});
+  record.resize(kDurablePositionOffset + sizeof(uint64_t) + sizeof(int64_t));
   append_length_prefixed(record, changes.empty() ? std::string() : serialize(changes));
 }
 
-void finish_log_record(std::string& record, int64_t unix_microseconds) {
+void finish_log_record(std::string& record, int64_t unix_microseconds, DurablePosition durable) {
   SIDEDB_CHECK(record.size() <= kMaximumLogRecordBytes);
   store_fixed(record.data(), static_cast<uint32_t>(record.size()));
   store_fixed(record.data() + kLogRecordHeaderBytes, unix_microseconds);
+  store_fixed(record.data() + kDurablePositionOffset, durable.lsn.value);
+  store_fixed(record.data() + kDurablePositionOffset + sizeof(uint64_t), durable.unix_microseconds);
   store_fixed(record.data() + kChecksumOffset, compute_record_checksum(record));
 }
 
@@ -52,9 +56,12 @@ Result<LogRecord> parse_log_record(std::string_view bytes) {
                       version, kLogFormatVersion);
   }
   const int64_t unix_microseconds = version >= kFirstVersionWithTime ? reader.read_fixed<int64_t>() : 0;
+  DurablePosition durable;
+  if (version >= kFirstVersionWithDurablePosition)
+    durable = {Lsn(reader.read_fixed<uint64_t>()), reader.read_fixed<int64_t>()};
   const std::string_view catalog_changes = reader.read_length_prefixed();
   if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "log record of {} bytes is malformed", size);
-  return LogRecord{size, catalog_changes, reader.get_remaining(), unix_microseconds};
+  return LogRecord{size, catalog_changes, reader.get_remaining(), unix_microseconds, durable};
 }
 
 Result<std::vector<CatalogChange>> parse_catalog_changes(std::string_view catalog_changes) {

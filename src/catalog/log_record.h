@@ -2,6 +2,7 @@
 //
 //   u32 size of the whole record | u32 checksum of all that follows it | u8 format version
 //   from version 2: i64 time of the commit, in microseconds since 1970 by the primary's clock
+//   from version 3: u64 and i64 of a DurablePosition
 //   length-prefixed serialized catalog changes (empty if there are none)
 //   mutations to the end: varint(map id << 2 | kind), length-prefixed key, length-prefixed row
 //
@@ -53,11 +54,17 @@ class MutationReader {
   ByteReader reader_;
 };
 
+// How far the primary knew the log to be durable when it appended a record, and since when. Zero if it is unknown.
+struct DurablePosition {
+  Lsn lsn;
+  int64_t unix_microseconds = 0;
+};
+
 // Builds a record in place: begin_log_record(), append_mutation() for each mutation, then finish_log_record().
 // record is cleared first, so its capacity can be reused. unix_microseconds is a time between the request for
 // the commit and the record's append, or zero if it is unknown.
 void begin_log_record(std::string& record, std::span<const CatalogChange> changes = {});
-void finish_log_record(std::string& record, int64_t unix_microseconds = 0);
+void finish_log_record(std::string& record, int64_t unix_microseconds = 0, DurablePosition durable = {});
 
 // Views into the parsed bytes.
 struct LogRecord {
@@ -65,6 +72,7 @@ struct LogRecord {
   std::string_view catalog_changes;  // serialized; empty if there are none
   std::string_view mutations;
   int64_t unix_microseconds = 0;  // zero if it is unknown
+  DurablePosition durable;
 };
 
 // The size that the record at the start of bytes declares. bytes holds at least kLogRecordHeaderBytes.

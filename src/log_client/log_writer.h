@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/catalog.h"
+#include "catalog/log_record.h"
 #include "common/cluster_config.h"
 #include "runtime/synchronization.h"
 
@@ -30,6 +31,8 @@ class LogWriter {
   virtual Lsn get_capacity_lsn() const = 0;
   // A majority of log nodes durably holds every record up to it.
   virtual LsnWatermark& get_commit_watermark() = 0;
+  // The commit watermark, and the time of its last advance.
+  virtual DurablePosition get_durable_position() const { return {}; }
 
   // True if no other primary can have committed anything yet. Check it after reading and before replying.
   virtual bool has_lease() const = 0;

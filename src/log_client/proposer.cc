@@ -313,7 +313,10 @@ void Proposer::record_state(size_t node_index, LogNodeState state) {
     flush_incarnations_[node_index] = state.get_incarnation(node_index);
   }
   recorded = std::move(state);
-  commit_watermark_.advance_to(compute_commit_lsn(states_, election_.term));
+  const Lsn commit_lsn = compute_commit_lsn(states_, election_.term);
+  if (commit_lsn <= commit_watermark_.get_lsn()) return;
+  commit_unix_microseconds_ = get_unix_microseconds();
+  commit_watermark_.advance_to(commit_lsn);
 }
 
 }  // namespace sidedb

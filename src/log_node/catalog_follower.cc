@@ -55,7 +55,7 @@ Task<> CatalogFollower::follow_log() {
 Task<Status> CatalogFollower::apply_next_records() {
   if (const LogCheckpoint checkpoint = store_.get_checkpoint();
       checkpoint.position.lsn > applied_watermark_.get_lsn()) {
-    record_times_.restore_intervals(*checkpoint.record_times);
+    record_times_.restore_intervals(*checkpoint.record_times, checkpoint.abandoned_times);
     spans_.discard_open_transactions();
     publish_catalog(checkpoint.catalog, checkpoint.position.lsn);
     reserve_checkpoint_space();
@@ -72,7 +72,7 @@ Task<Status> CatalogFollower::apply_next_records() {
   };
   const int64_t current_time = get_unix_microseconds();
   const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
-    record_times_.add_record(lsn, record.size, record.unix_microseconds, current_time);
+    record_times_.add_record(lsn, record.size, record.unix_microseconds, current_time, record.durable);
     if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) spans_.add_part(*part, lsn);
     if (record.catalog_changes.empty()) return true;
     const Status applied = apply_record(lsn, record.catalog_changes);
@@ -112,6 +112,7 @@ Task<Status> CatalogFollower::advance_checkpoint() {
   checkpoint.earlier_term_ends.assign(term_ends.end() - std::min(std::ssize(term_ends), kMaximumEarlierTerms),
                                       term_ends.end());
   checkpoint.record_times = record_times_.copy_stored_intervals();
+  checkpoint.abandoned_times = record_times_.copy_abandoned_times();
   co_return co_await store_.install_checkpoint(std::move(checkpoint));
 }
 

@@ -13,8 +13,39 @@ constexpr std::array<int64_t, 3> kIntervalMicroseconds = {1, 1000, 1'000'000};
 // The clocks of two primaries differ, and earlier releases took a record's time before its position. So times are
 // slightly out of order. Beyond this, a clock was set back.
 constexpr int64_t kMaximumDisorderMicroseconds = 1'000'000;
-// If it was set back by more than this, and this node's clock is as far behind the readings before, those were wrong.
+// If it was set back by more than this, and this node's clock is as far behind the readings before, those may have been
+// far in the future. Then only the times within this distance of those readings become uncertain.
 constexpr int64_t kMaximumRepeatedMicroseconds = 3'600'000'000;
+constexpr int64_t kRetainedMicroseconds = kIntervalsPerLevel * kIntervalMicroseconds.back();
+constexpr size_t kMaximumAbandonedRanges = 1000;
+
+struct TimedRecord {
+  Lsn begin_lsn;
+  Lsn lsn;
+  int64_t time = 0;
+  DurablePosition durable;
+};
+
+bool is_large_step(const Level& level, int64_t time, int64_t current_time) {
+  return !level.empty() && level.back().last_time - std::max(time, current_time) > kMaximumRepeatedMicroseconds;
+}
+
+// Adds to ranges the intervals of level that end after time.
+void abandon_later_times(const Level& level, int64_t time, std::vector<AbandonedTimes>& ranges) {
+  const size_t earlier_count = ranges.size();
+  for (auto interval = std::ranges::upper_bound(level, time, {}, &RecordInterval::last_time); interval != level.end();
+       ++interval) {
+    const int64_t first_time =
+        std::max(interval->first_time, interval->last_time - kRetainedMicroseconds) - kMaximumRepeatedMicroseconds;
+    if (ranges.size() == earlier_count || ranges.back().last_time < first_time) {
+      const Lsn lower = interval == level.begin() ? Lsn() : std::prev(interval)->lsn;
+      ranges.push_back({.lsns = {lower}, .first_time = first_time});
+    }
+    ranges.back().lsns.upper = interval->lsn;
+    ranges.back().last_time = interval->last_time;
+  }
+  if (ranges.size() > kMaximumAbandonedRanges) ranges.erase(ranges.begin(), ranges.end() - kMaximumAbandonedRanges);
+}
 
 // Makes the times from time up to the latest one uncertain, because the clock shows them for the second time.
 void merge_repeated_times(Level& level, Lsn lsn, int64_t time) {
@@ -25,12 +56,11 @@ void merge_repeated_times(Level& level, Lsn lsn, int64_t time) {
   level.push_back(merged);
 }
 
-void add_to_level(Level& level, int64_t interval_microseconds, Lsn begin_lsn, Lsn lsn, int64_t time,
-                  int64_t current_time) {
+void add_to_level(Level& level, int64_t interval_microseconds, const TimedRecord& record, int64_t current_time) {
+  auto [begin_lsn, lsn, time, durable] = record;
   if (!level.empty() && lsn <= level.back().lsn) return;
   const int64_t step_microseconds = level.empty() ? 0 : level.back().last_time - time;
-  if (step_microseconds > kMaximumRepeatedMicroseconds &&
-      level.back().last_time - current_time > kMaximumRepeatedMicroseconds) {
+  if (is_large_step(level, time, current_time)) {
     while (!level.empty() && level.back().last_time > time) level.pop_back();
   } else if (step_microseconds > kMaximumDisorderMicroseconds) {
     return merge_repeated_times(level, lsn, time);
@@ -42,38 +72,65 @@ void add_to_level(Level& level, int64_t interval_microseconds, Lsn begin_lsn, Ls
   // An interval includes its end, so that no interval has records on both sides of a multiple of its length.
   if (!level.empty() && first_time == time &&
       (time - 1) / interval_microseconds == (previous.last_time - 1) / interval_microseconds) {
-    level.back() = {lsn, previous.first_time, time};
+    level.back() = {lsn,        previous.first_time, time, previous.first_durable_lsn, previous.first_durable_time,
+                    durable.lsn};
     return;
   }
-  level.push_back({lsn, first_time, time});
+  const DurablePosition first_durable = previous.lsn == begin_lsn ? durable : DurablePosition{};
+  level.push_back({lsn, first_time, time, first_durable.lsn, first_durable.unix_microseconds, durable.lsn});
   if (level.size() <= kIntervalsPerLevel) return;
   level.pop_front();
   level.front().first_time = 0;  // it now stands for all earlier records too
 }
 
+// The end of the records that were durable at time, which is between the records of previous and those of next.
+Lsn find_durable_lsn(const RecordInterval& previous, const RecordInterval& next, int64_t time) {
+  if (!next.first_durable_lsn) return previous.lsn;
+  if (next.first_durable_time <= time) return next.first_durable_lsn;
+  return previous.last_durable_lsn ? previous.last_durable_lsn : previous.lsn;
+}
+
+// True if time is in an interval that has times which occurred twice, or records without a time.
+bool is_in_long_interval(const Level& level, int64_t time) {
+  const auto interval = std::ranges::upper_bound(level, time, {}, &RecordInterval::last_time);
+  return interval != level.end() && interval->first_time <= time &&
+         interval->last_time - interval->first_time > kMaximumDisorderMicroseconds;
+}
+
 LsnBounds find_in_level(const Level& level, int64_t time) {
   if (level.empty()) return {Lsn(), Lsn::get_maximum()};
   const auto next = std::ranges::upper_bound(level, time, {}, &RecordInterval::last_time);
-  const Lsn lower = next == level.begin() ? Lsn() : std::prev(next)->lsn;
-  return {lower, next == level.end() || next->first_time > time ? lower : next->lsn};
+  if (next == level.end()) return {level.back().lsn, level.back().lsn};
+  const Lsn lower = next == level.begin() ? Lsn() : find_durable_lsn(*std::prev(next), *next, time);
+  return {lower, next->first_time > time ? lower : next->lsn};
 }
 
 }  // namespace
 
-void RecordTimes::add_record(Lsn lsn, uint64_t record_bytes, int64_t time, int64_t current_time) {
+void RecordTimes::add_record(Lsn lsn, uint64_t record_bytes, int64_t time, int64_t current_time,
+                             DurablePosition durable) {
   if (time <= 0) return;
   const std::scoped_lock lock(mutex_);
+  if (const Level& level = levels_.back(); is_large_step(level, time, current_time) && lsn > level.back().lsn) {
+    abandon_later_times(level, time, abandoned_times_);
+  }
   for (size_t i = 0; i < levels_.size(); ++i) {
-    add_to_level(levels_[i], kIntervalMicroseconds[i], Lsn(lsn.value - record_bytes), lsn, time, current_time);
+    add_to_level(levels_[i], kIntervalMicroseconds[i], {Lsn(lsn.value - record_bytes), lsn, time, durable},
+                 current_time);
   }
 }
 
 LsnBounds RecordTimes::find_position(int64_t time) const {
   const std::scoped_lock lock(mutex_);
   LsnBounds bounds;
-  for (const Level& level : levels_) {
-    bounds = find_in_level(level, time);
+  // After a restore, the finer levels may have seen only the second occurrence of time.
+  for (size_t i = is_in_long_interval(levels_.back(), time) ? levels_.size() - 1 : 0; i < levels_.size(); ++i) {
+    bounds = find_in_level(levels_[i], time);
     if (bounds.lower) break;
+  }
+  for (const auto& [lsns, first_time, last_time] : abandoned_times_) {
+    if (first_time <= time && time < last_time)
+      bounds = {std::min(bounds.lower, lsns.lower), std::max(bounds.upper, lsns.upper)};
   }
   return bounds;
 }
@@ -83,11 +140,17 @@ std::shared_ptr<const RecordIntervals> RecordTimes::copy_stored_intervals() cons
   return std::make_shared<RecordIntervals>(levels_.back().begin(), levels_.back().end());
 }
 
-void RecordTimes::restore_intervals(const RecordIntervals& intervals) {
+std::vector<AbandonedTimes> RecordTimes::copy_abandoned_times() const {
+  const std::scoped_lock lock(mutex_);
+  return abandoned_times_;
+}
+
+void RecordTimes::restore_intervals(const RecordIntervals& intervals, std::vector<AbandonedTimes> abandoned_times) {
   const std::scoped_lock lock(mutex_);
   Level& level = levels_.back();
   if (intervals.empty() || (!level.empty() && intervals.back().lsn <= level.back().lsn)) return;
   levels_ = {};
+  abandoned_times_ = std::move(abandoned_times);
   level.assign(intervals.begin(), intervals.end());
 }
 

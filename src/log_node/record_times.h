@@ -6,6 +6,7 @@
 #include <deque>
 #include <mutex>
 
+#include "catalog/log_record.h"
 #include "protocol/log_messages.h"
 
 namespace sidedb {
@@ -16,18 +17,22 @@ class RecordTimes {
  public:
   // Adds the committed record of record_bytes that ends at lsn, unless it is known. A time of zero is unknown.
   // current_time is by this node's clock.
-  void add_record(Lsn lsn, uint64_t record_bytes, int64_t time, int64_t current_time = 0);
+  void add_record(Lsn lsn, uint64_t record_bytes, int64_t time, int64_t current_time = 0, DurablePosition durable = {});
+  // A record precedes time only if it was durable by then, because a scan that began then may otherwise lack it. Only
+  // a later record shows that; without one, the time of the append counts.
   LsnBounds find_position(int64_t time) const;
 
   // The intervals by second, which may reach beyond the checkpoint that stores them.
   std::shared_ptr<const RecordIntervals> copy_stored_intervals() const;
+  std::vector<AbandonedTimes> copy_abandoned_times() const;
   // Has no effect unless intervals reach beyond the known records.
-  void restore_intervals(const RecordIntervals& intervals);
+  void restore_intervals(const RecordIntervals& intervals, std::vector<AbandonedTimes> abandoned_times = {});
 
  private:
   mutable std::mutex mutex_;
   // Each level covers the log up to the last record. The first has the shortest intervals.
   std::array<std::deque<RecordInterval>, 3> levels_;
+  std::vector<AbandonedTimes> abandoned_times_;
 };
 
 }  // namespace sidedb

@@ -91,11 +91,11 @@ bool Sequencer::is_clock_set_back(int64_t unix_microseconds) const {
 
 void Sequencer::append_with_time(std::string& record) {
   const auto append = [this](std::string& bytes, int64_t unix_microseconds) {
-    finish_log_record(bytes, unix_microseconds);
+    finish_log_record(bytes, unix_microseconds, log_.get_durable_position());
     const Lsn lsn = log_.append(bytes);
     SIDEDB_CHECK(lsn == get_visible_lsn(), "record has LSN {} instead of {}", lsn, get_visible_lsn());
   };
-  // The time follows the visibility, so an extract that begins after that time has the commit.
+  // The time follows the visibility, so an extract from the primary that begins after that time has the commit.
   const int64_t now = get_unix_microseconds();
   if (!is_clock_set_back(now)) {
     latest_unix_microseconds_ = std::max(latest_unix_microseconds_, now);

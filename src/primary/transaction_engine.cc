@@ -98,9 +98,8 @@ struct TransactionEngine::Components {
     const auto is_placement = [](const CatalogChange& change) {
       return std::holds_alternative<SplitShard>(change) || std::holds_alternative<ChangeReplicas>(change);
     };
-    if (request.changes.empty() || !std::ranges::all_of(request.changes, is_placement)) {
-      return make_error(ErrorCode::kProtocolViolation, "{} takes one or more changes of shards",
-                        ProposePlacement::kMethod);
+    if (!std::ranges::all_of(request.changes, is_placement)) {
+      return make_error(ErrorCode::kProtocolViolation, "{} takes only changes of shards", ProposePlacement::kMethod);
     }
     SIDEDB_ASSIGN(const Lsn lsn, shared.sequencer.append_changes(request.changes, request.controller_epoch));
     return ProposalResult{lsn};

@@ -65,8 +65,19 @@ struct RecordInterval {
   Lsn lsn;
   int64_t first_time = 0;
   int64_t last_time = 0;
+  // From the DurablePosition of the first and of the last record; zero if that is unknown.
+  Lsn first_durable_lsn;
+  int64_t first_durable_time = 0;
+  Lsn last_durable_lsn;
 };
 using RecordIntervals = std::vector<RecordInterval>;
+
+// Times that the primary's clock had shown before it was set back by a large step, and the records of then.
+struct AbandonedTimes {
+  LsnBounds lsns;
+  int64_t first_time = 0;
+  int64_t last_time = 0;
+};
 
 // The start of a node's retained log. Stored on disk: see common/serialization.h before changing it.
 struct LogCheckpoint {
@@ -75,6 +86,7 @@ struct LogCheckpoint {
   std::shared_ptr<const RecordIntervals> record_times = std::make_shared<RecordIntervals>();
   // The last position of each term before that of position, ascending. Terms before the first entry are unknown.
   std::vector<LogPosition> earlier_term_ends;
+  std::vector<AbandonedTimes> abandoned_times;
 };
 
 // Requests to the RPC address.

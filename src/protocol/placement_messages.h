@@ -9,7 +9,7 @@ namespace sidedb {
 struct ProposePlacement {
   static constexpr std::string_view kMethod = "primary.propose_placement";
   using Response = ProposalResult;
-  std::vector<CatalogChange> changes;  // only SplitShard and ChangeReplicas; not empty
+  std::vector<CatalogChange> changes;  // only SplitShard and ChangeReplicas; without any, the record is empty
   Lsn controller_epoch;
 };
 

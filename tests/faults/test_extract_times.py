@@ -1,12 +1,16 @@
-"""`--since TIMESTAMP` for a time that occurs twice, although no commit had it at its first occurrence."""
+"""`--since TIMESTAMP` for a time that occurs twice, and for one at which a commit was not yet durable."""
 
 import os
 import shutil
 import struct
+import time
+from datetime import UTC, datetime
 
+import psycopg
 import pytest
 from support.cluster import wait_until
 
+from faults.scenario import pause_node
 from faults.test_log_recovery import compile_library, kill_nodes, query_rows, start_cluster_with_row, start_nodes
 
 
@@ -83,3 +87,17 @@ def test_a_time_after_a_restart_of_all_nodes_is_exact(create_cluster):
     options = ["--table=t", "--on-conflict=keep-newer", f"--since={extract_time}"]
     cluster.run_command("load", *options, "-", input="k\n1\n2\n")
     assert query_rows(cluster.connect_primary, "TABLE t") == [(1,)]
+
+
+def test_a_commit_that_a_scan_could_not_see_yet_follows_the_extract(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", "--log-nodes=1")
+    with cluster.connect_primary() as writer:
+        writer.execute("BEGIN; DELETE FROM t")
+        with pause_node(cluster, "log-1"):
+            writer.pgconn.send_query(b"COMMIT")
+            time.sleep(0.2)
+            extract_time = datetime.now(UTC)
+        assert writer.pgconn.get_result().status == psycopg.pq.ExecStatus.COMMAND_OK
+        assert writer.pgconn.get_result() is None
+    cluster.run_command("load", "--table=t", "--on-conflict=keep-newer", f"--since={extract_time}", "-", input="k\n1\n")
+    assert query_rows(cluster.connect_primary, "TABLE t") == []

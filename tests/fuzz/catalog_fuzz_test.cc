@@ -69,7 +69,7 @@ class CatalogFuzzTest : public testing::Test, public FuzzTest {
     begin_log_record(record, {&change, 1});
     append_mutation(record, {MapId(1), VersionKind::kRow, "key", "row"});
     if (has_mutated_bytes) mutator.mutate_bytes(record);
-    record.resize(std::max(record.size(), kLogRecordHeaderBytes + sizeof(int64_t)));
+    record.resize(std::max(record.size(), kLogRecordHeaderBytes + sizeof(int64_t) + sizeof(DurablePosition)));
     finish_log_record(record);
     return record;
   }

@@ -1,5 +1,7 @@
 #include "bulk_load/driver/cluster_clients.h"
 
+#include "protocol/placement_messages.h"
+
 namespace sidedb {
 namespace {
 
@@ -41,8 +43,10 @@ Task<Result<LabelPage>> ClusterClients::read_labels(std::string first_label, uin
 }
 
 Task<Result<LsnBounds>> ClusterClients::find_lsn_at_time(int64_t unix_microseconds) {
-  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await read_latest_lsn());
-  co_return co_await log_reader_->find_lsn_at_time(lsn, unix_microseconds, kCatalogTimeout);
+  // Only a later record shows when the last commits became durable.
+  SIDEDB_CO_ASSIGN(const ProposalResult empty_record,
+                   co_await primary_.call(ProposePlacement{}, kProposalAttemptTimeout, kProposalTimeout));
+  co_return co_await log_reader_->find_lsn_at_time(empty_record.lsn, unix_microseconds, kCatalogTimeout);
 }
 
 Task<Result<ProposalResult>> ClusterClients::propose_change(CatalogChange change) {

@@ -71,6 +71,52 @@ TEST(RecordTimesTest, AClockThatIsSetBackMakesItsRecordsUncertain) {
   EXPECT_EQ(find_bounds(times, 300 * kSecond), make_bounds(5, 5));
 }
 
+TEST(RecordTimesTest, ARecordPrecedesATimeOnlyIfItWasDurableByThen) {
+  RecordTimes times;
+  times.add_record(Lsn(1), 1, 100 * kSecond);
+  times.add_record(Lsn(2), 1, 110 * kSecond, 0, {Lsn(1), 101 * kSecond});
+  times.add_record(Lsn(3), 1, 120 * kSecond, 0, {Lsn(1), 101 * kSecond});
+  times.add_record(Lsn(4), 1, 130 * kSecond, 0, {Lsn(3), 125 * kSecond});
+  RecordTimes restored_times;
+  restored_times.restore_intervals(*times.copy_stored_intervals());
+  for (const RecordTimes* source : {&times, &restored_times}) {
+    EXPECT_EQ(find_bounds(*source, 115 * kSecond), make_bounds(1, 1));
+    EXPECT_EQ(find_bounds(*source, 124 * kSecond), make_bounds(1, 1));
+    EXPECT_EQ(find_bounds(*source, 125 * kSecond), make_bounds(3, 3));
+  }
+}
+
+TEST(RecordTimesTest, RepeatedTimesStayUncertainIfOnlyTheirSecondOccurrenceIsReplayed) {
+  const auto add_records = [](RecordTimes& times, uint64_t first_lsn) {
+    const std::vector<int64_t> seconds = {100, 130, 110, 115, 120, 150};
+    for (uint64_t lsn = first_lsn; lsn <= seconds.size(); ++lsn)
+      times.add_record(Lsn(lsn), 1, seconds[lsn - 1] * kSecond);
+  };
+  RecordTimes times;
+  add_records(times, 1);
+  RecordTimes restored_times;
+  restored_times.restore_intervals(*times.copy_stored_intervals());
+  add_records(restored_times, 4);
+  EXPECT_EQ(find_bounds(restored_times, 125 * kSecond), make_bounds(1, 5));
+}
+
+TEST(RecordTimesTest, ALargeStepBackMakesOnlyTheTimesNearEarlierRecordsUncertain) {
+  constexpr int64_t kHour = 3600 * kSecond;
+  RecordTimes times;
+  uint64_t lsn = 0;
+  // The clock is briefly far behind, and later briefly far ahead.
+  for (const int64_t time :
+       {100 * kHour, 100 * kHour + 10 * kSecond, kHour, 101 * kHour, 9000 * kHour, 102 * kHour, 104 * kHour}) {
+    times.add_record(Lsn(++lsn), 1, time, time);
+  }
+  RecordTimes restored_times;
+  restored_times.restore_intervals(*times.copy_stored_intervals(), times.copy_abandoned_times());
+  for (const RecordTimes* source : {&times, &restored_times}) {
+    EXPECT_EQ(find_bounds(*source, 100 * kHour + 5 * kSecond), make_bounds(0, 3));
+    EXPECT_EQ(find_bounds(*source, 103 * kHour), make_bounds(6, 6));
+  }
+}
+
 TEST(RecordTimesTest, TimesThatAClockRepeatsAreUncertain) {
   RecordTimes times;
   uint64_t lsn = 0;

@@ -1,0 +1,22 @@
+# `--since TIMESTAMP` undid commits that were not yet durable at that time
+
+**Found.** By a model tester of the fault promises, without any fault. An extract from the scan endpoint was loaded again with `keep-newer` and
+its `now()`. In 40 rounds beside 8 writers, 12 acknowledged updates were undone.
+
+**Cause.** A record had the time at which it became visible on the primary. A scan sees it only when it is durable.
+
+**Fix.** Each record also has the primary's commit position and the time of its last advance. Log nodes keep these for the first and the last
+record of each interval, and a commit precedes a time only if it was durable by then. Before it looks up a time, a load has the primary append
+an empty record, which reports on the last commits.
+
+**Rejected.** An empty record after every pause, which would double the syncs of a quiet log. Keeping the times of advances in the primary's
+memory, which a failover loses.
+
+**Costs.** Log records have format version 3, with 16 more bytes. A log node's index of times takes up to 13 MB more.
+
+**Limits.** If the commit position advanced several times between two records, only the last advance is known. A commit that was
+acknowledged in between counts as later until then, so its row is kept. Nothing follows the last records of a primary that has failed, so
+they count from their append: a time between that and their sync can still undo them. Refusing such times would refuse every time between the
+last commit and a failover.
+
+**Tests.** `test_a_commit_that_a_scan_could_not_see_yet_follows_the_extract`, `RecordTimesTest.ARecordPrecedesATimeOnlyIfItWasDurableByThen`.
