@@ -11,7 +11,9 @@ before it for 2 s, or if the log has a new term and does not contain it. The del
 A running primary may also tell the log nodes what they had acknowledged. They then wait for an operator, as they should.
 
 A model tester of the fix found that `sidedb load` kept an extract position of lost commits while it read a pipe. The command
-now makes the same checks, and fails (`test_a_load_fails_if_its_extract_position_is_lost`).
+now makes the same checks, and fails (`test_a_load_fails_if_its_extract_position_is_lost`). A model tester of the fault promises
+found that other loads then exited with 1 too, although a retry succeeds; they now exit with 75
+(`test_a_load_without_an_extract_position_may_be_retried_after_an_accepted_loss`).
 
 **Cost.** Each such node asks the log nodes for their state once a second.
 

@@ -46,6 +46,16 @@ void print_text_result(const std::string& label, const LoadResult& result, std::
   }
 }
 
+// A keep-newer load must not be repeated blindly: its position is lost, and the default would be a later one.
+Error explain_lost_history(const Error& cause, ConflictPolicy policy) {
+  Error error{ErrorCode::kUnavailable, "the log has lost commits while the load was running", cause.message};
+  if (policy == ConflictPolicy::kKeepNewer) {
+    error.code = cause.code;
+    error.hint = "The position of the extract may be among them. Take the extract again.";
+  }
+  return error;
+}
+
 Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments& arguments) {
   SIDEDB_CO_ASSIGN(LoadOptions options, make_load_options(arguments, is_interrupted));
   const std::string label = arguments.label.value_or(generate_load_label());
@@ -60,9 +70,12 @@ Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments&
   cancel_on_signals();
   enable_history_checks();  // an extract position means nothing in another history of the log
 
+  const ConflictPolicy policy = options.policy;
   const TimePoint start_time = get_monotonic_time();
   const Result<LoadResult> result = co_await get_load_driver(cluster).run_load(std::move(options));
   display.clear_line();
+  if (!result && has_reason(result.get_error(), kLogHistoryChanged))
+    co_return explain_lost_history(result.get_error(), policy);
   SIDEDB_CO_TRY(result);
   if (arguments.is_json) {
     print_json_result(label, *result);

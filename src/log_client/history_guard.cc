@@ -28,10 +28,9 @@ void start_guarding_history(const ClusterConfig& cluster) {
 void enable_history_checks() { is_enabled = true; }
 
 Status HistoryGuard::check_confirmation(Status status) {
-  if (is_node && status.has_error(ErrorCode::kObjectNotInPrerequisiteState)) {
-    get_environment().restart_node(status.get_error().message);
-  }
-  return status;
+  if (!status.has_error(ErrorCode::kObjectNotInPrerequisiteState)) return status;
+  if (is_node) get_environment().restart_node(status.get_error().message);
+  return add_reason(status.get_error(), kLogHistoryChanged);
 }
 
 void HistoryGuard::record_position(LogPosition committed) {

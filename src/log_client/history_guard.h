@@ -2,10 +2,15 @@
 #pragma once
 
 #include "common/cluster_config.h"
+#include "common/error_reason.h"
 #include "protocol/log_entry.h"
 #include "runtime/environment.h"
 
 namespace sidedb {
+
+// With kObjectNotInPrerequisiteState: the log has lost commits that this process has read. Only a new process can go
+// on.
+constexpr ErrorReason kLogHistoryChanged{"check_log_history"};
 
 // Enables every HistoryGuard of this process, which must run a node without durable state, and reads the log once a
 // second on the current loop. cluster must live as long as the process.

@@ -157,6 +157,18 @@ def test_a_load_fails_if_its_extract_position_is_lost(create_cluster):
     assert query_rows(cluster.connect_primary, "SELECT v FROM t WHERE k = 1") == [(-1,)]
 
 
+def test_a_load_without_an_extract_position_may_be_retried_after_an_accepted_loss(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000")
+    execute(cluster, "UPDATE u SET note = repeat('x', 1000)")
+    command = cluster.build_command("load", "--table=t", "--label=night", "-")
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as load:
+        load.stdin.write(b"k,v,note\n9,9," + b"x" * (1 << 21) + b"\n")  # returns once the load reads its input
+        lose_log_majority(cluster)
+        cluster.run_command("log accept-data-loss")
+        query_rows(cluster.connect_primary, "UPDATE u SET note = repeat('x', 2000) RETURNING k")
+    assert load.returncode == 75
+
+
 def test_shards_without_a_common_position_are_kept_only_with_force(create_cluster):
     cluster = start_cluster_without_log_3(create_cluster, *SHORT_HISTORY, "flush_interval_ms=3600000")
     execute(cluster, "UPDATE t SET v = -v")
