@@ -159,6 +159,7 @@ class ClusterLoadDriver : public LoadDriver {
     SIDEDB_CO_TRY(check_options(options));
     const auto context = std::make_shared<LoadContext>(resources_, std::move(options));
     if (uses_default_since(context->options)) {
+      context->default_since_unix_microseconds = get_unix_microseconds();
       SIDEDB_CO_ASSIGN(context->default_since_lsn, co_await resources_.clients.read_latest_lsn());
     }
     if (!context->source) {

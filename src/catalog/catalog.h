@@ -17,10 +17,11 @@ namespace sidedb {
 
 struct OpenLoad {
   LoadId id;
-  BeginLoad begin;  // since_lsn is resolved
+  BeginLoad begin;  // since_lsn is resolved to the load's precedence; see extract_order.h
   Lsn seal_lsn;     // zero while the load is not sealed
   SealLoad seal;
   uint32_t resume_count = 0;
+  Lsn extract_lsn;  // since_lsn as it was proposed
 
   // The stamp of the load's versions in map if it is published at publish_lsn.
   VersionStamp get_stamp(MapId map, Lsn publish_lsn) const;
@@ -30,6 +31,14 @@ struct RecentPublish {
   LoadId load;
   Lsn publish_lsn;
   uint64_t row_count = 0;
+};
+
+// A table of a keep-newer load whose extract has a time.
+struct Extract {
+  MapId table;
+  Lsn lsn;
+  int64_t unix_microseconds = 0;
+  Lsn precedence;
 };
 
 struct Catalog;
@@ -66,6 +75,7 @@ struct Catalog {
   bool omits_labels = false;
   std::vector<RecentPublish> recent_publishes;  // a bounded number, the newest last
   AccessPointer access = get_initial_access();
+  std::vector<Extract> published_extracts;  // a bounded number, the newest last
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/access_change.h"
+#include "catalog/extract_order.h"
 #include "catalog/placement_summary.h"
 #include "catalog/sequence_change.h"
 #include "common/cluster_config.h"
@@ -278,6 +279,8 @@ class ChangeApplier {
                         kMaximumOpenLoads);
     }
     OpenLoad load{LoadId(catalog_.lsn.value), change};
+    load.extract_lsn = change.since_lsn;
+    SIDEDB_ASSIGN(load.begin.since_lsn, choose_extract_precedence(catalog_, change));
     if (!change.since_lsn) load.begin.since_lsn = catalog_.lsn;
     if (load.begin.since_lsn > catalog_.lsn || load.begin.since_lsn < catalog_.tombstone_horizon) {
       return make_error(ErrorCode::kInvalidParameterValue,
@@ -380,6 +383,7 @@ class ChangeApplier {
     std::vector<RecentPublish>& recent = catalog_.recent_publishes;
     if (recent.size() >= kMaximumRecentPublishes) recent.erase(recent.begin());
     recent.push_back({load.id, catalog_.lsn, seal.row_count});
+    record_published_extract(catalog_, load);
     if (catalog_.omits_labels) return;
     // Format 1 promised to keep every label.
     const bool expires = seal.identity && is_generated_label(load.begin.label);

@@ -129,6 +129,9 @@ struct BeginLoad {
   // published the label. Zero in format 1, whose primaries knew all labels.
   Term label_check_term;
   std::string time_zone;  // in which CHECK constraints are evaluated; empty means UTC
+  // The time of the extract, if it is known. since_lsn is then the end of the last record before it.
+  std::optional<int64_t> since_unix_microseconds;
+  bool has_explicit_time = false;  // otherwise that time is the start of the driver, by its own clock
 };
 
 // Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.

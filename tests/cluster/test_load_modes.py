@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import os
 import threading
 
 import psycopg
@@ -159,6 +160,30 @@ def test_a_later_extract_deletes_the_row_of_an_earlier_one_that_is_published_las
     run_load(cluster, *options[1], "--mode=delete", path)
     run_load(cluster, *options[0], path)
     assert primary.execute(f"SELECT id FROM {table} WHERE id IN (5000, 5001)").fetchall() == []
+
+
+def test_extracts_without_a_commit_between_them_are_ordered_by_time(cluster, primary, table, tmp_path):
+    primary.execute(f"UPDATE {table} SET generation = 9 WHERE id = 0")
+    times = [primary.execute("SELECT clock_timestamp()::text").fetchone()[0] for _ in range(3)]
+    primary.execute(f"UPDATE {table} SET generation = 9 WHERE id = 3")
+    for index, ids in ((2, [0, 3]), (0, [0, 1, 2, 3]), (1, [0, 1, 3])):
+        path = write_csv(tmp_path / "a.csv", generate_items(ids, 10 + index))
+        run_load(cluster, "--table", table, "--on-conflict=keep-newer", "--since", times[index], path)
+    with cluster.connect_scan() as scan:
+        for connection in (primary, scan):
+            assert [row[1] for row in read_rows(connection, f"{table} WHERE id < 4")] == [12, 11, 10, 9]
+
+
+def test_a_stream_does_not_overwrite_a_later_extract_without_a_commit_between_them(cluster, primary, table, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    options = ["--table", table, "--on-conflict=keep-newer"]
+    with start_load(cluster, *options, tmp_path / "pipe") as load:
+        with (tmp_path / "pipe").open("w") as pipe:
+            # The write exceeds the pipe's buffer, so it returns only after the load has begun to read.
+            pipe.write(write_csv(tmp_path / "a.csv", generate_items(range(1000), 1, note_bytes=2000)).read_text())
+            run_load(cluster, *options, write_csv(tmp_path / "b.csv", generate_items([0], 2)))
+        wait_for_load(load)
+    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 2")] == [2, 1]
 
 
 def test_an_update_that_could_break_the_schema_is_refused(cluster, primary, table, tmp_path):

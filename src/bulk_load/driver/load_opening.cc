@@ -76,7 +76,10 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, Term label_chec
                   .mode = options.mode,
                   .resume_window_ms = static_cast<uint64_t>(options.resume_window.count()),
                   .label_check_term = label_check_term,
-                  .time_zone = options.read_options.value_format.time_zone};
+                  .time_zone = options.read_options.value_format.time_zone,
+                  .since_unix_microseconds = options.since_unix_microseconds ? options.since_unix_microseconds
+                                                                             : context.default_since_unix_microseconds,
+                  .has_explicit_time = options.since_unix_microseconds.has_value()};
   SIDEDB_CO_ASSIGN(begin.since_lsn, co_await find_since_lsn(context));
   co_return co_await context.resources.clients.propose_change(std::move(begin));
 }

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
+#include "catalog/log_record.h"
 #include "common/election_number.h"
 #include "common/serialization.h"
 
@@ -50,6 +53,52 @@ TEST_F(CatalogTest, APublishAppliesOnceAndKeepsItsLabel) {
   EXPECT_FALSE(apply(AbortLoad{publish.load}));
   catalog_ = *deserialize<CatalogPointer>(serialize(catalog_));
   EXPECT_TRUE(apply(BeginLoad{"night", {kTable}}).has_error(ErrorCode::kDuplicateObject));
+}
+
+TEST_F(CatalogTest, ExtractsOfOnePositionAreOrderedByTimeOrRefused) {
+  const Lsn position = catalog_->lsn;
+  ASSERT_TRUE(apply(RecordTime{1}));
+  const CatalogPointer initial_catalog = catalog_;
+  std::string smallest_record;
+  begin_log_record(smallest_record);
+  std::array<int64_t, 7> times = {1, 2, 3, 4, 5, 6, 7};
+  do {
+    catalog_ = initial_catalog;
+    std::map<int64_t, VersionStamp> stamps;
+    for (const int64_t time : times) {
+      const Status status = apply(BeginLoad{.label = std::to_string(time),
+                                            .tables = {kTable},
+                                            .policy = ConflictPolicy::kKeepNewer,
+                                            .since_lsn = position,
+                                            .since_unix_microseconds = time,
+                                            .has_explicit_time = true});
+      if (!status) {
+        ASSERT_GE(stamps.size(), 4U);
+        ASSERT_LT(time, stamps.rbegin()->first);
+        continue;
+      }
+      const OpenLoad load = *catalog_->find_open_load(std::to_string(time));
+      ASSERT_TRUE(apply(seal_load(load.id)));
+      stamps[time] = load.get_stamp(kTable, catalog_->lsn);
+    }
+    ASSERT_TRUE(std::ranges::is_sorted(std::views::values(stamps)));
+    ASSERT_GE(stamps.begin()->second.precedence, position);
+    ASSERT_LT(stamps.rbegin()->second.precedence.value, position.value + smallest_record.size());
+  } while (std::ranges::next_permutation(times).found);
+}
+
+TEST_F(CatalogTest, AnExtractDoesNotShareItsPrecedenceWithAnEarlierOpenOne) {
+  BeginLoad begin{
+      .tables = {kTable}, .policy = ConflictPolicy::kKeepNewer, .since_lsn = catalog_->lsn, .has_explicit_time = true};
+  const auto begin_extract = [&](int64_t time) {
+    begin.label = std::to_string(time);
+    begin.since_unix_microseconds = time;
+    return apply(begin);
+  };
+  for (int64_t time = 1; time <= 5; ++time) ASSERT_TRUE(begin_extract(time));
+  EXPECT_TRUE(begin_extract(6).has_error(ErrorCode::kInsufficientResources));
+  ASSERT_TRUE(apply(seal_load(catalog_->find_open_load("5")->id)));
+  EXPECT_TRUE(begin_extract(6));
 }
 
 TEST_F(CatalogTest, AnAbortExcludesThePublishAndFreesTheLabel) {
