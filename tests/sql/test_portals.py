@@ -73,3 +73,24 @@ def test_waiting_statement_with_a_long_pipeline_ends_only_with_its_client(cluste
         else:
             holder.execute("SELECT pg_sleep(1), pg_advisory_unlock(2)")
             assert list_integers(exchange_messages(client)) == [7]
+
+
+@pytest.mark.parametrize("endpoint", ["primary", "scan", "postgres"])
+@pytest.mark.parametrize(
+    ("statements", "sqlstate", "tenant"),
+    [
+        (["DISCARD ALL", "SELECT 1 / 0"], b"22012", ""),
+        (["SET app.tenant = 'second'", "DISCARD ALL"], b"25001", "first"),
+    ],
+)
+def test_discard_all_is_a_transaction_of_its_own_in_a_pipeline(
+    cluster, postgres, endpoint, statements, sqlstate, tenant
+):
+    connect = postgres.connect if endpoint == "postgres" else getattr(cluster, f"connect_{endpoint}")
+    messages = [
+        message for text in statements for message in (*build_portal_messages("", text), build_execute_message(""))
+    ]
+    with connect(sslmode="disable") as connection:
+        connection.execute("SET app.tenant = 'first'")
+        assert b"C" + sqlstate in exchange_messages(connection, *messages)[-1][1]
+        assert connection.execute("SELECT coalesce(current_setting('app.tenant', true), '')").fetchone() == (tenant,)

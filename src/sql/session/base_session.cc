@@ -181,6 +181,14 @@ Task<Result<ExecutionResult>> BaseSession::execute_session_statement(Portal& por
         SIDEDB_CO_ASSIGN(portal.state, execute_show(*statement.get_node().variable_show_stmt));
       }
       co_return co_await static_cast<BufferedResult&>(*portal.state).write_rows(writer);
+    case PG_QUERY__NODE__NODE_DISCARD_STMT: {
+      const PgQuery__DiscardMode target = statement.get_node().discard_stmt->target;
+      SIDEDB_CO_ASSIGN(const std::string_view command_tag, execute_discard(target));
+      // Otherwise a later error in the pipeline would restore the settings.
+      if (target == PG_QUERY__DISCARD_MODE__DISCARD_ALL)
+        SIDEDB_CO_TRY(co_await transaction_.commit_implicit_transaction());
+      co_return ExecutionResult{command_tag};
+    }
     default:
       if (selects_role(statement.get_node())) SIDEDB_CO_TRY(co_await refresh_authorization());
       SIDEDB_CO_ASSIGN(const std::string_view command_tag, execute_command(statement.get_node()));
@@ -209,10 +217,8 @@ Result<std::string_view> BaseSession::execute_command(const ParseNode& node) {
       return execute_deallocate(node.deallocate_stmt->name);
     case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
       return close_cursor(connection_.get_portals(), node.close_portal_stmt->portalname);
-    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
-      return "UNLISTEN";  // LISTEN is refused, so there is no channel to leave
     default:
-      return execute_discard(node.discard_stmt->target);
+      return "UNLISTEN";  // LISTEN is refused, so there is no channel to leave
   }
 }
 
@@ -243,8 +249,9 @@ Result<std::string_view> BaseSession::execute_discard(PgQuery__DiscardMode targe
   if (target == PG_QUERY__DISCARD_MODE__DISCARD_PLANS) return "DISCARD PLANS";
   if (target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) return "DISCARD TEMP";
   const bool discards_all = target == PG_QUERY__DISCARD_MODE__DISCARD_ALL;
-  if (discards_all && is_in_block()) {
-    return Error{ErrorCode::kActiveSqlTransaction, "DISCARD ALL cannot run inside a transaction block"};
+  if (discards_all && (is_in_block() || transaction_.has_earlier_statement())) {
+    return Error{ErrorCode::kActiveSqlTransaction,
+                 "DISCARD ALL cannot run inside a transaction block, or after another statement of a pipeline"};
   }
   discard_sequence_values();
   if (!discards_all) return "DISCARD SEQUENCES";

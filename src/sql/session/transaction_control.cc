@@ -48,13 +48,12 @@ void TransactionControl::begin_implicit_transaction() {
   properties_ = {*parse_isolation_level(settings.get_default_isolation()), settings.is_default_read_only(),
                  get_current_timestamp()};
   properties_.is_deferrable = settings.is_default_deferrable();
-  is_first_command_ = true;
+  statement_count_ = 0;
   backend_.begin_transaction();
 }
 
 void TransactionControl::update_statement_timestamp(bool is_new_command) {
-  if (!std::exchange(is_first_command_, false) && is_new_command)
-    properties_.statement_timestamp = get_current_timestamp();
+  if (++statement_count_ > 1 && is_new_command) properties_.statement_timestamp = get_current_timestamp();
 }
 
 Task<Status> TransactionControl::commit_implicit_transaction() {
@@ -99,7 +98,7 @@ void TransactionControl::begin_chained_block() {
   const TransactionOptions options = get_options();
   begin_implicit_transaction();
   SIDEDB_CHECK(apply_options(options));
-  is_first_command_ = false;
+  statement_count_ = 1;
   state_ = State::kInBlock;
 }
 

@@ -45,6 +45,7 @@ class TransactionControl {
   // For each statement. Those of one Query message are one command, and the first command has the transaction's
   // timestamp.
   void update_statement_timestamp(bool is_new_command);
+  bool has_earlier_statement() const { return statement_count_ > 1; }
   Task<Status> commit_implicit_transaction();
   // Rolls back at once, to the newest savepoint if there is one, releasing the locks. A block stays failed until the
   // client rolls back too.
@@ -78,7 +79,7 @@ class TransactionControl {
   TransactionProperties& properties_;
   TransactionBackend& backend_;
   State state_ = State::kIdle;
-  bool is_first_command_ = false;      // of the transaction
+  uint64_t statement_count_ = 0;       // of the transaction, the running one included
   std::vector<Savepoint> savepoints_;  // while there is one, the backend's transaction is open even in a failed block
 };
 
