@@ -18,7 +18,8 @@ An owner can grant itself its privileges again, and `REASSIGN OWNED` needs the l
 log in is terminated if it holds the lock and another has waited for a second.
 
 A model tester of this fix let a demoted superuser commit its earlier `ALTER ROLE ... SUPERUSER`. So each run of the function
-also checks its author's rights, and the commit fails if they are gone.
+also checks its author's rights, and the commit fails if they are gone. Another model tester found that a change of the current
+role's own password, after `SET ROLE`, still lacked that check.
 
 **Rejected.** Failing a commit after any concurrent grant: password changes would fail each other. A separate lock for
 grants, held until the end of the transaction: an owner takes it with one `GRANT`. Terminating every holder that blocks a

@@ -131,6 +131,7 @@ def test_disabled_role_loses_its_session_if_it_blocks_ddl(open_session, administ
     [
         ("SUPERUSER", "ALTER ROLE {0} SUPERUSER", "ALTER ROLE {0} NOSUPERUSER"),
         ("SUPERUSER", "SET ROLE sidedb; ALTER ROLE {0} SUPERUSER", "ALTER ROLE {0} NOSUPERUSER"),
+        ("SUPERUSER", "SET ROLE {0}_other; ALTER ROLE {0}_other PASSWORD 'changed'", "ALTER ROLE {0} NOSUPERUSER"),
         ("SUPERUSER", "GRANT sidedb TO {0}", "ALTER ROLE {0} NOSUPERUSER"),
         ("LOGIN", "REVOKE ALL ON owned FROM {0}_other", "ALTER TABLE owned OWNER TO {0}_other"),
     ],

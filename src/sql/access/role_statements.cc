@@ -132,6 +132,15 @@ Status edit_role(const DdlContext& context, RoleId id, SchemaLockUse lock_use,
   return change_access_as_current_user(context, make_role_edit(id, std::move(edit)), lock_use);
 }
 
+// id is the current role. The commit fails if the session may no longer act as it.
+Status edit_own_role(const DdlContext& context, RoleId id, std::function<void(DatabaseRole&)> edit) {
+  const auto checked_edit = [login_role = get_authorization(context.get_session()).get_login_role(), id,
+                             edit = make_role_edit(id, std::move(edit))](const AccessControl& access) {
+    return !access.roles.contains(id) || can_set_role(access, login_role, id) ? edit(access) : make_denied_change();
+  };
+  return context.change_access(checked_edit, SchemaLockUse::kNone);
+}
+
 Status add_membership(const DdlContext& context, RoleId parent, RoleId member_id) {
   const AccessPointer access = context.get_catalog()->access;
   const DatabaseRole& member = access->roles.at(member_id);
@@ -258,7 +267,7 @@ Task<Status> alter_role(DdlContext& context, const PgQuery__AlterRoleStmt& state
   const auto set_attributes = [attributes = RoleAttributes{options}](DatabaseRole& role) {
     attributes.apply_attributes(role);
   };
-  if (sets_own_password) co_return context.change_access(make_role_edit(id, set_attributes), SchemaLockUse::kNone);
+  if (sets_own_password) co_return edit_own_role(context, id, set_attributes);
   SIDEDB_CO_TRY(edit_role(context, id, SchemaLockUse::kNone, set_attributes));
   co_return change_members(context, id, options.members, adds_members ? add_membership : remove_membership);
 }
