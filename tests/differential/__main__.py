@@ -13,7 +13,7 @@ import tomllib
 from support.cluster import run_cluster, run_psql
 from support.postgres import run_postgres
 
-from differential.comparison import READ_ONLY_OPTION, Comparison, Verdict, describe_columns
+from differential.comparison import Comparison, Verdict, describe_columns
 from differential.execution import run_statement
 from differential.psql_scripts import read_psql_script
 from differential.report import Report
@@ -83,15 +83,14 @@ def compare_file(path, arguments, cluster, postgres):
     """Returns the Report, and whether the servers can run another file."""
     report = Report()
     exclusions = read_exclusions()
-    connect_reference = functools.partial(postgres.connect, dbname=DATABASE_NAME)
     connectors = [
-        functools.partial(connect_reference, options=CONNECTION_OPTIONS),
-        functools.partial(connect_reference, options=f"{CONNECTION_OPTIONS} {READ_ONLY_OPTION}"),
-        functools.partial(cluster.connect_primary, dbname=DATABASE_NAME, options=CONNECTION_OPTIONS),
-        functools.partial(cluster.connect_scan, dbname=DATABASE_NAME, options=CONNECTION_OPTIONS),
+        functools.partial(connect, dbname=DATABASE_NAME)
+        for connect in (postgres.connect, postgres.connect, cluster.connect_primary, cluster.connect_scan)
     ]
     with contextlib.ExitStack() as stack:
-        comparison = Comparison(*(stack.enter_context(contextlib.closing(connect())) for connect in connectors))
+        comparison = Comparison(
+            *(stack.enter_context(contextlib.closing(connect(options=CONNECTION_OPTIONS))) for connect in connectors)
+        )
         for setup_path in arguments.setup:
             for statement in read_statements(setup_path, arguments) if not setup_path.samefile(path) else []:
                 for finding in comparison.compare_statement(statement):
@@ -106,7 +105,7 @@ def compare_file(path, arguments, cluster, postgres):
                 report.add_finding(path.name, finding)
             if not comparison.is_connected():
                 return report, False
-    with connect_reference() as reference, cluster.connect_primary() as primary:
+    with connectors[0]() as reference, cluster.connect_primary() as primary:
         return report, drop_all_objects(reference) and drop_all_objects(primary)
 
 

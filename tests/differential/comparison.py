@@ -20,7 +20,6 @@ from differential.unspecified_results import FIRST_USER_OID, find_unspecified_ca
 
 RESPONSE_TIMEOUT = 120  # seconds; it only ends a statement that ignores statement_timeout
 FEATURE_NOT_SUPPORTED = "0A000"
-READ_ONLY_OPTION = "-c default_transaction_read_only=on"
 # A write or a row lock in a read-only session, and currval or lastval in a session that has not called nextval.
 READ_ONLY_SESSION_ERRORS = {"25006", "55000"}
 # pg_settings does not list the session's user and role. Setting the user resets the role, so the order matters.
@@ -83,8 +82,7 @@ class Comparison:
     """One session on each server. PostgreSQL keeps the effects of a statement only if the primary has run it.
 
     A failed statement does not abort its transaction, so that the following statements are still compared.
-    read_only_reference is a second session on PostgreSQL, with READ_ONLY_OPTION. Like scan, it runs only
-    queries.
+    read_only_reference is a second session on PostgreSQL. Like scan, it is read-only and runs only queries.
     """
 
     def __init__(self, reference, read_only_reference, primary, scan):
@@ -136,12 +134,11 @@ class Comparison:
         with disconnect_after(self.scan, RESPONSE_TIMEOUT):
             self.copy_settings_to_scan()
             actual = run_statement(self.scan, statement.text)
-        if is_in_transaction(self.scan):
-            run_statement(self.scan, "ROLLBACK")
         if statement.may_write() or actual.sqlstate in READ_ONLY_SESSION_ERRORS:
-            with roll_back_afterwards(self.read_only_reference):
-                run_statement(self.read_only_reference, "SET TRANSACTION READ ONLY")
-                expected = run_statement(self.read_only_reference, statement.text)
+            run_statement(self.read_only_reference, "SET default_transaction_read_only = on")
+            expected = run_statement(self.read_only_reference, statement.text)
+        for connection in filter(is_in_transaction, (self.scan, self.read_only_reference)):
+            run_statement(connection, "ROLLBACK")
         return self.build_finding("scan", statement, expected, actual)
 
     def build_finding(self, endpoint, statement, expected, actual):

@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from differential.comparison import READ_ONLY_OPTION, Comparison, Verdict, classify_outcome
+from differential.comparison import Comparison, Verdict, classify_outcome
 from differential.execution import run_statement
 from differential.psql_scripts import read_psql_script
 from differential.statements import Statement, rewrite_for_coverage
@@ -20,7 +20,7 @@ def reference(postgres):
 @pytest.fixture
 def comparison(cluster, postgres, reference):
     with (
-        postgres.connect(options=READ_ONLY_OPTION) as read_only_reference,
+        postgres.connect() as read_only_reference,
         cluster.connect_primary() as primary,
         cluster.connect_scan() as scan,
     ):
@@ -79,6 +79,7 @@ def test_scan_runs_each_query_unless_its_transaction_has_written(comparison):
         "SELECT 1 AS currval, 2 AS update": Verdict.EQUAL,
         "SELECT 1; INSERT INTO counters DEFAULT VALUES": Verdict.SAME_ERROR,
         "SELECT id FROM counters FOR SHARE": Verdict.SAME_ERROR,
+        "SELECT 1; SAVEPOINT outside": Verdict.SAME_ERROR,
         "SELECT lastval()": Verdict.SAME_ERROR,
         "BEGIN": None,
         "SHOW TimeZone": None,
