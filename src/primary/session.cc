@@ -463,9 +463,11 @@ std::string Session::generate_hidden_key() {
 }
 
 Lsn Session::get_current_lsn() {
-  // The commit watermark would trail snapshots, and scans too: log nodes may learn of a commit before the primary.
-  transaction_.observe_lsn(shared_.sequencer.get_visible_lsn());
-  return transaction_.observed_lsn;
+  // A later position would let keep-newer undo the commits that an extract at the snapshot lacks. The commit watermark
+  // would trail scans: log nodes may learn of a commit before the primary.
+  const Lsn lsn = snapshot_ ? snapshot_ : shared_.sequencer.get_visible_lsn();
+  transaction_.observe_lsn(lsn);
+  return lsn;
 }
 
 }  // namespace sidedb

@@ -238,7 +238,7 @@ class EngineSession {
   virtual Result<Sequence> get_sequence_state(SequenceId sequence) { return get_catalog()->sequences.at(sequence); }
   // A key for a table without a primary key: unique in the cluster's lifetime, and ascending.
   virtual std::string generate_hidden_key() = 0;
-  // At or after every commit that was acknowledged or read so far. Like a row, it is shown only once it is durable.
+  // That of the snapshot, which has every commit acknowledged before it. Like a row, it is shown only once durable.
   virtual Lsn get_current_lsn() = 0;
 };
 
