@@ -21,5 +21,7 @@ SideDB. A cancel request still ends the commit.
 
 **Left.** A refetch does not evaluate `WHERE`, volatile functions or subqueries again, and keeps the values of a union, a `WITH` query
 or a sorted subquery. It also keeps those of the rows beyond 32 MiB of inputs, so that no large cursor newly fails.
+On the scan endpoint, a query with a subquery stays on DuckDB and keeps its values, because the row executor does not spill.
+`test_refetch_evaluates_the_predicate_with_the_current_settings` is expected to fail.
 
 **Test.** `tests/sql/cursor_evaluation.sql` and `tests/sql/sessions/session_commands.sql`.

@@ -9,7 +9,10 @@ The model that fixed this suspected the converse, which also reproduced: a `DELE
 a savepoint has shown that there were no children. While a savepoint exists, the searched range is now recorded as read.
 So is a unique value that a write found free, which had the same anomaly.
 
+A model tester of clients found the same for the row behind a duplicate primary key, which is now read too. If the snapshot lacks
+that row, the statement fails with `40001`, as it does for a unique value.
+
 **Cost.** One more range read for each parent or value. Without an index on the foreign key, the range is the whole child
 table, so any concurrent write to it fails the commit with `40001`.
 
-**Tests.** `test_child_behind_foreign_key_error_is_validated_at_commit` and the two after it.
+**Tests.** `test_child_behind_foreign_key_error_is_validated_at_commit` and the four after it.

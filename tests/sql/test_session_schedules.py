@@ -213,6 +213,23 @@ def test_parse_locks_the_relations_of_its_result_columns(sessions, relation):
     assert reader.pgconn.exec_prepared(b"", []).ntuples == 2
 
 
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+@pytest.mark.parametrize(
+    ("start", "query"),
+    [
+        (REPEATABLE_READ, "SELECT sidedb_current_lsn()"),
+        ("BEGIN; DECLARE c CURSOR FOR SELECT sidedb_current_lsn()", "FETCH c"),
+    ],
+)
+def test_current_lsn_is_that_of_the_snapshot(sessions, start, query):
+    reader, writer, _ = sessions
+    (earlier_lsn,) = writer.execute("SELECT sidedb_current_lsn()").fetchone()
+    reader.execute(start)
+    writer.execute("UPDATE cells SET value = 0")
+    (later_lsn,) = writer.execute("SELECT sidedb_current_lsn()").fetchone()
+    assert earlier_lsn <= reader.execute(query).fetchone()[0] < later_lsn
+
+
 def test_wait_for_a_deleted_row_leaves_no_lock_on_its_key(sessions, executor):
     deleter, waiter, inserter = sessions
     deleter.execute("BEGIN; DELETE FROM cells WHERE id = 1")
@@ -304,3 +321,40 @@ def test_free_unique_value_behind_undone_insert_is_validated_at_commit(sessions,
     reader.execute("INSERT INTO parents VALUES (3, 3, 0); ROLLBACK TO attempt")
     inserter.execute(f"INSERT INTO parents SELECT 4, {code}, max(value) FROM cells")
     assert run_simple_query(reader, "UPDATE cells SET value = 0; COMMIT").sqlstate == expected_sqlstate
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+@pytest.mark.parametrize("statement", ["INSERT INTO cells VALUES (2, 0)", "UPDATE cells SET id = 2 WHERE id = 1"])
+def test_row_behind_duplicate_primary_key_is_validated_at_commit(sessions, statement):
+    reader, deleter, _ = sessions
+    with pytest.raises(errors.UniqueViolation):
+        reader.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT attempt; {statement}")
+    deleter.execute("DELETE FROM cells WHERE id = 2")
+    with pytest.raises(errors.SerializationFailure):
+        reader.execute("ROLLBACK TO attempt; UPDATE parents SET size = 0; COMMIT")
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+def test_savepoint_does_not_show_a_primary_key_after_the_serializable_snapshot(sessions):
+    reader, inserter, _ = sessions
+    reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE parents; SAVEPOINT attempt")
+    inserter.execute("INSERT INTO cells VALUES (3, 0)")
+    assert run_simple_query(reader, "INSERT INTO cells VALUES (3, 0)").sqlstate == "40001"
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param(
+            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refetch skips WHERE")
+        ),
+        "postgres",
+    ],
+    indirect=True,
+)
+def test_refetch_evaluates_the_predicate_with_the_current_settings(connect):
+    reader = connect()
+    reader.execute("""BEGIN; SET LOCAL app.value = '10';
+        DECLARE c SCROLL CURSOR FOR SELECT id FROM cells WHERE value::text = current_setting('app.value');
+        FETCH c; SET LOCAL app.value = '20'""")
+    assert reader.execute("FETCH FIRST c").fetchall() == [(2,)]

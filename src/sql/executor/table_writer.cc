@@ -1,6 +1,7 @@
 #include "sql/executor/table_writer.h"
 
 #include "sql/access/access_checks.h"
+#include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/table_constraints.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/executor/original_rows.h"
@@ -82,8 +83,16 @@ Task<Result<RowPointer>> TableWriter::lock_new_key(std::string_view key) {
   if (!has_transaction_snapshot(context_.session->transaction.isolation_level)) return lock_key(key, true);
   return [](TableWriter& writer, std::string_view new_key) -> Task<Result<RowPointer>> {
     Result<RowPointer> newest_row = co_await writer.lock_key(new_key, true);
-    if (!newest_row || *newest_row) co_return newest_row;
-    co_return co_await writer.lock_key(new_key, false);
+    if (!newest_row) co_return newest_row;
+    if (!*newest_row) co_return co_await writer.lock_key(new_key, false);
+    // After a rollback to the savepoint, the transaction still knows of the duplicate. This read makes its commit
+    // validate that.
+    const auto& queue = writer.context_.session->transaction.foreign_key_queue;
+    if (!queue || !queue->has_serializable_savepoint()) co_return newest_row;
+    SIDEDB_CO_ASSIGN(const RowPointer visible_row,
+                     co_await writer.context_.get_engine().read_row(writer.table_.id, new_key));
+    if (visible_row) co_return newest_row;
+    co_return Error{ErrorCode::kSerializationFailure, "could not serialize access due to concurrent update"};
   }(*this, key);
 }
 
