@@ -14,6 +14,10 @@ a later term than the primary, and it has the primary's whole log. A restarted c
 of active log nodes has told it their terms. The same proof settles a torn last write, which used to need an operator
 while another log node was gone, and a write that vanishes just before a power loss is now one more rollback.
 
+**Second attempt.** A model tester of the fault promises stopped the log without stopping a candidate. With one log node dead and
+another restarted, a deposed primary restarted itself before it had reported, and could then not learn its term from a majority. It now
+keeps reporting, without a lease, until a majority is active (`DeposedPrimaryReportsToARestartedNodeBeforeItsOwnRestart`).
+
 **Rejected.** A peer that has kept running proves nothing: it may have been cut off while the others committed. The
 primary alone proves nothing either: a standby may have been elected and have died without its knowledge. Page servers
 trail the acknowledgments.

@@ -80,6 +80,20 @@ Task<ElectionResult> Candidate::win_votes() {
   }
 }
 
+Task<> Candidate::report_until_majority_is_active() {
+  for (;; co_await sleep_for(lease_duration_ / kPollIntervalDivisor)) {
+    const RequestVote pre_vote{.report = CandidateReport{name_, start_tokens_, *highest_term_}};
+    ConcurrentCalls<LogVote> calls(channels_, pre_vote, lease_duration_ / kPreVoteTimeoutDivisor);
+    LogNodeStates states(channels_.size());
+    while (const auto response = co_await calls.wait_for_response()) {
+      if (!response->result) continue;
+      start_tokens_[response->node_index] = response->result->state.start_token;
+      states[response->node_index] = response->result->state;
+      if (select_quorum_members(states).size() >= get_majority(states.size())) co_return;
+    }
+  }
+}
+
 Task<Status> Candidate::check_page_servers(LogPosition end) {
   const std::vector<const NodeConfig*> page_servers = cluster_.list_nodes(Role::kPageServer);
   const ClusterId cluster_id = get_environment().log_identity.get_identity().cluster_id;

@@ -20,6 +20,10 @@ class Candidate {
   // Waits until a majority grants a pre-vote, which changes nothing on the log nodes, and then its votes.
   Task<ElectionResult> win_votes();
 
+  // For a deposed primary. Sends its CandidateReport to the log nodes until a majority of them is active. A later
+  // process could not make that report, without which a restarted log node may be unable to complete the majority.
+  Task<> report_until_majority_is_active();
+
   // Fails if a reachable page server has applied the log beyond end, which means that the log nodes have lost records.
   // A page server of another cluster counts only if the log is empty.
   Task<Status> check_page_servers(LogPosition end);

@@ -31,7 +31,7 @@ class ElectedLogWriter : public LogWriter {
       spdlog::warn("abandoning term {}: {}", election.term, status.get_error());
       proposer_->stop_replication();
     }
-    proposer_->enable_restart();
+    proposer_->set_deposition_handler([this](Term term) { spawn(restart_as_standby(term)); });
     spdlog::info("{} is the primary of term {} from LSN {}", config_.name, catalog_->term, catalog_->lsn);
   }
 
@@ -51,6 +51,12 @@ class ElectedLogWriter : public LogWriter {
   void set_truncation_lsn(Lsn lsn) override { proposer_->set_truncation_lsn(lsn); }
 
  private:
+  Task<> restart_as_standby(Term later_term) {
+    co_await candidate_.report_until_majority_is_active();
+    get_environment().restart_node(
+        fmt::format("term {} supersedes this primary's term {}", later_term, catalog_->term));
+  }
+
   Task<Status> start_term(ElectionResult election) {
     SIDEDB_CO_TRY(co_await candidate_.check_page_servers(election.start));
     const CatalogChange change = StartTerm{election.term, config_.name};

@@ -297,9 +297,7 @@ void Proposer::record_state(size_t node_index, LogNodeState state) {
   if (is_stopped_) return;
   if (state.term > election_.term) {
     stop_replication();
-    if (is_restart_enabled_) {
-      environment_.restart_node(fmt::format("term {} supersedes this primary's term {}", state.term, election_.term));
-    }
+    if (deposition_handler_) deposition_handler_(state.term);
     return;
   }
   std::optional<LogNodeState>& recorded = states_[node_index];

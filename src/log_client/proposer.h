@@ -16,8 +16,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   // Ends the lease and all replication. It also happens when a log node reports a higher term.
   void stop_replication();
   bool is_stopped() const { return is_stopped_; }
-  // From now on, a higher term restarts the node.
-  void enable_restart() { is_restart_enabled_ = true; }
+  // handler receives the later term that stops the replication.
+  void set_deposition_handler(std::function<void(Term)> handler) { deposition_handler_ = std::move(handler); }
 
   // These are thread-safe; see LogWriter.
   Lsn append_record(std::string_view record);
@@ -109,7 +109,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   std::atomic<Lsn> truncation_lsn_;
   std::atomic<Lsn> capacity_lsn_;
   bool is_stopped_ = false;
-  bool is_restart_enabled_ = false;
+  std::function<void(Term)> deposition_handler_;
 };
 
 }  // namespace sidedb

@@ -177,6 +177,26 @@ TEST(LogProofTest, DeposedPrimaryDoesNotProveASnapshotOfItsTerm) {
   }
 }
 
+TEST(LogProofTest, DeposedPrimaryReportsToARestartedNodeBeforeItsOwnRestart) {
+  for (const bool resumes_first : {false, true}) {
+    LogCluster cluster(1);
+    cluster.run_for(2s);
+    cluster.get_log_node(2).kill();
+    SimulatedMachine& primary = cluster.simulation.get_machine("primary");
+    primary.pause();
+    cluster.run_for(100ms);
+    ASSERT_TRUE(cluster.wait_for_commit());
+    cluster.get_log_node(0).kill();
+    if (!resumes_first) cluster.get_log_node(0).start();
+    cluster.run_for(500ms);
+    primary.resume();
+    cluster.run_for(500ms);
+    if (resumes_first) cluster.get_log_node(0).start();
+    EXPECT_TRUE(cluster.wait_for_commit(10s));
+    cluster.heal_and_verify();
+  }
+}
+
 TEST(LogProofTest, RunningPrimaryProvesANodeWhoseLastWriteIsUncertain) {
   LogCluster cluster(1);
   cluster.run_for(2s);
