@@ -21,6 +21,8 @@ refused before 30 s any more, so a disk that is full for a moment fails no trans
   space now trims its earlier files to their contents, and repeats the write only if the flush mark does not prove its sync.
 - Full page servers filled the log, which then refused the `DROP TABLE` that would free them. Commits that drop a map may now
   use 1 MiB of the reserve, counted anew in each term and whenever there is space again.
+- A model tester of that fix used up this allowance with about 250 routine `TRUNCATE` statements. Commits that also create a map now leave
+  half of it to those that only drop.
 
 **Rejected.** Letting log nodes ask the page servers for the truncation position. After a restart they would still lack
 the space to recover and to learn the commit position.

@@ -11,5 +11,6 @@ greatest value of up to 12.26, and a maximum of 11.64-12.67. The test now bounds
 to the second greatest value. The maxima of the two interactive kinds may be 0.4 and 0.35 greater than before; those of the other
 three must be smaller.
 
-**Review.** A model reviewer judged the higher maxima a weakening: the run that failed now passes. That is not corrected yet. It proposed
-the same assertions on seeds 1 to 10, of which at most one may reach the old maxima.
+**Review.** A model reviewer judged the higher maxima a weakening: the run that failed now passes. As it proposed,
+`BusyRoundTripTest` now makes the same assertions on seeds 1 to 10, of which at most one may reach the old maxima. The tighter bounds on
+the mean and on the other three kinds hold for every seed.

@@ -47,3 +47,17 @@ shows the absence of an error.
 | A scan worker's memory budget | **Broken**: 2,052 and 2,272 MiB with a `memory_bytes` of 512 MiB, because sessions, buffers and row values each get that much. `test_scan_memory_budget.py` is an expected failure |
 | A client may pause its reading for any time | **Broken** when session memory is full: the largest session is disconnected |
 | A vanished client's locks are released within 30 s | **Broken** before Linux 6.15 if the client had stopped reading. By reading; no such kernel was available |
+
+## Simulations that changed with the proof of a restarted log node
+
+Since [a rolled-back directory lost commits](bug-rolled-back-log-directory.md), a log node that restarts without both peers needs a primary and
+standbys that have kept running. A model that wrote none of the resulting test changes compared them with release 0.2.0.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| `RemainingLogNodesRestartAfterPowerLosses` spares the candidates | Required for the automatic restart. But **weaker** than necessary: no directed test showed that two log nodes keep every commit across a power loss of all machines, where no primary can resend any | `RemainingLogNodesKeepEveryCommitAcrossPowerLossesOfAllMachines` has the original faults. It asserts that the log waits, accepts the loss, and requires every commit |
+| `IntactMajorityRestartsAtOnce` and `TwoOfThreeRestartAfterAPowerLoss` stop only the log nodes | The same | `IntactMajorityKeepsEveryCommitIfAnOperatorRestartsItWithoutAPrimaryThatKeptRunning`, for kills and power losses of 3 and 5 nodes |
+| `DamagedLastWriteThatThePresentPeerHasNeedsNoOtherPeer` and `RestoredCopyOfADirectoryWaitsForThePeers` spare the candidates | Required, and only in their set-up. The faults under test and the assertions are unchanged | None |
+| `NoDiskIsTrustedIfDisksCanRollBack` spares the candidates | Stricter: the log would otherwise wait without that setting too | None |
+| The cluster simulation's operator also accepts a loss if a candidate has started since the last commit | Required. It acts only beside a lost log node and after 45 s without progress, and the checker still requires every acknowledged commit. But it also still helped with an uncertain last write that running candidates must now settle | It acts only if a candidate has started since the last commit |
+| The random log simulation restores snapshots under default settings | Stricter | None |

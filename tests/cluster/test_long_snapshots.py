@@ -1,6 +1,7 @@
 """A long snapshot costs page servers only the versions that it can see."""
 
 import pytest
+from faults.scenario import pause_node
 from psycopg import errors
 from support.cluster import wait_until
 
@@ -63,3 +64,27 @@ def test_snapshots_retain_only_their_own_versions_of_hot_rows(create_cluster):
         with pytest.raises(errors.SerializationFailure):
             primary_reader.execute("UPDATE items SET payload = '' WHERE id = 1")
         primary_reader.execute("ROLLBACK")
+
+
+def test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows(create_cluster):
+    settings = ["minimum_history_ms=100", "read_lease_ms=1000", "flush_interval_ms=200"]
+    cluster = create_cluster("--page-servers=2", "--standbys=0", "--loaders=0", "--scan-workers=0", settings=settings)
+    with cluster.connect_primary() as writer, cluster.connect_primary() as reader:
+        writer.execute("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2)")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t WHERE k = 1")
+        writer.execute("UPDATE t SET v = -v")
+        wait_until(lambda: cluster.get_node("primary-1")["metrics"]["recent_version_bytes"] == 0, "it has no version")
+        (lsn,) = writer.execute("SELECT sidedb_current_lsn()").fetchone()
+        with pause_node(cluster, "primary-1"):
+            wait_until(
+                lambda: all(
+                    node["metrics"]["history_horizon_lsn"] >= lsn for node in cluster.list_nodes("page_server")
+                ),
+                "the lease has expired",
+            )
+        try:
+            assert reader.execute("TABLE t").fetchall() == [(1, 1), (2, 2)]
+        except errors.Error as error:
+            assert error.sqlstate == "72000"
+        reader.execute("ROLLBACK")
+        assert reader.execute("TABLE t").fetchall() == [(1, -1), (2, -2)]
