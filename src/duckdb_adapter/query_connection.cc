@@ -31,8 +31,9 @@ void QueryConnection::close_connection() {
   stop_query_interrupts(*connection->context);
   connection->Interrupt();
   // The result collector of an unfinished query shares the ownership of the context, so the connection's destructor
-  // would neither wait for the query's tasks nor free its memory.
-  connection->context->Destroy();
+  // would neither wait for the query's tasks nor free its memory. Destroy() would change the transaction while they
+  // still use it.
+  connection->context->CancelTransaction();
 }
 
 void QueryConnection::interrupt(const Error& error) {
