@@ -145,6 +145,7 @@ void LogApplier::update_filter() {
   std::vector<MapRange> ranges;
   const ServerViewPointer view = store_.get_view();
   for (const ReplicaPointer& replica : view->replicas) {
+    if (replica->drop_lsn && replica->drop_lsn <= store_.get_applied_lsn()) continue;
     const KeyRange& range = replica->contents.range;
     if (!ranges.empty() && ranges.back().map == replica->map && ranges.back().range.end == range.begin) {
       ranges.back().range.end = range.end;

@@ -66,16 +66,21 @@ std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const Ser
         }
         add_replica(make_replica(std::move(metadata), shard.range));
       });
+  const size_t live_count = replicas.size();
   for (const ReplicaPointer& replica : view.replicas) {
     if (transition.new_catalog.find_map(replica->map)) continue;
-    Replica dropped = *replica;
-    if (!dropped.drop_lsn) {
-      dropped.drop_lsn = transition.record_lsn;
-      dropped.dropped_replica_count = transition.old_catalog.find_map(replica->map)->replica_count;
+    // A snapshot can keep many thousands of these, so they are neither copied nor sorted again.
+    if (replica->drop_lsn) {
+      replicas.push_back(replica);
+      continue;
     }
+    Replica dropped = *replica;
+    dropped.drop_lsn = transition.record_lsn;
+    dropped.dropped_replica_count = transition.old_catalog.find_map(replica->map)->replica_count;
     add_replica(std::move(dropped));
   }
-  std::ranges::stable_sort(replicas, {}, [](const ReplicaPointer& replica) { return replica->map; });
+  std::ranges::inplace_merge(replicas, replicas.begin() + live_count, {},
+                             [](const ReplicaPointer& replica) { return replica->map; });
   return replicas;
 }
 
