@@ -10,3 +10,6 @@ The new test also showed that an `INSERT` read the literals of a default such as
 time zone. They are now read in UTC, as when they were stored.
 
 **Test.** `tests/sql/schema/type_changes.sql`.
+
+A later model tester found that a `timestamptz(1)` default which was written outside UTC stayed rounded after its column was widened.
+Only the rounded value had recorded the time zone. A new default now stores the exact value (`tests/sql/schema/type_changes.sql`).

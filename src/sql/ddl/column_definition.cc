@@ -8,6 +8,7 @@
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/storage_hints.h"
 #include "sql/parser/expression_text.h"
+#include "sql/parser/quoting.h"
 #include "sql/system/object_literals.h"
 
 namespace sidedb {
@@ -160,6 +161,16 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
   SIDEDB_ASSIGN(const std::string text, format_expression(expression));
   SIDEDB_ASSIGN(result.expression, map_sequence_names(text, qualify_name));
   classify_default(*value, column, result);
+  if (result.kind == DefaultKind::kConstant && column.type.modifier >= 0 && session_binding.has_local_time_literal()) {
+    // A later change of the precision needs the value in this time zone, before it is rounded.
+    const TypeId type = column.type.id;
+    SIDEDB_ASSIGN(const ExpressionPointer exact_value,
+                  bind_default_expression(session_binding, expression, {.name = column.name, .type = {type}}));
+    if (get_scalar_type(type) == TypeId::kTimestampTz && exact_value->kind == ExpressionKind::kConstant) {
+      result.expression =
+          fmt::format("{}::{}", quote_literal(format_value(type, exact_value->constant)), get_catalog_type_name(type));
+    }
+  }
   if (result.kind != DefaultKind::kExpression) return result;
   Plan stored_plan;
   BindContext stored_binding(*catalog, {}, stored_plan);

@@ -36,3 +36,9 @@ ROLLBACK TO outer_step; COMMIT
 SELECT * FROM labels
 INSERT INTO labels VALUES (1000) -- error 23505
 RESET ALL; DROP SCHEMA conversions CASCADE; DROP SEQUENCE conversion_ids
+
+-- A default keeps its digits and its time zone when the precision changes.
+BEGIN; SET LOCAL TIME ZONE 'America/New_York'; CREATE TABLE rounded_default (a timestamptz(1) DEFAULT '2024-01-02 03:04:05.678901', b timestamptz(1)[] DEFAULT '{2024-01-02 03:04:05.678901}')
+SET LOCAL TIME ZONE 'Asia/Tokyo'; INSERT INTO rounded_default DEFAULT VALUES RETURNING *
+ALTER TABLE rounded_default ALTER a TYPE timestamptz, ALTER b TYPE timestamptz(3)[]; INSERT INTO rounded_default DEFAULT VALUES RETURNING *
+ROLLBACK
