@@ -22,3 +22,6 @@ The refusal of `nextval` after an uncommitted `ALTER SEQUENCE` is gone, and a co
 test.
 
 **Tests.** `test_values_beyond_a_rolled_back_limit_stay_used`, `test_rollback_of_sequence_change_repeats_no_value`, `tests/sql/schema/sequence_changes.sql` and `tests/sql/test_session_schedules.py`.
+
+A later model tester found that `currval` returned the value of a rolled back sequence for another session's new sequence, which had
+got the same id. A rollback now discards the values of the ids that it frees (`tests/sql/test_session_schedules.py`).

@@ -356,7 +356,12 @@ Task<Result<WireStatementPointer>> QueryProcessor::prepare_statement(std::string
 
 Result<BoundPortal*> QueryProcessor::open_portal(const BindMessage& message, const WireStatementPointer& statement) {
   SIDEDB_ASSIGN(BoundPortal* const bound, portals_.open_portal(message, statement, settings_.get_time_zone()));
-  if (const Status status = statement->is_empty ? Ok{} : handler_.bind_portal(bound->portal); !status) {
+  if (statement->is_empty) return bound;
+  monitor_.begin_statement(settings_.get_statement_timeout());  // the handler may plan the statement again
+  Status status = handler_.bind_portal(bound->portal);
+  if (status) status = monitor_.check_interrupt();
+  monitor_.end_statement();
+  if (!status) {
     portals_.close_portal(message.portal_name);
     return status.get_error();
   }

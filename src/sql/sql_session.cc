@@ -61,6 +61,12 @@ class SqlSession final : public BaseSession {
     }
   }
 
+  // Some drivers prepare an outdated statement again only if its Bind fails.
+  Status bind_portal(Portal& portal) override {
+    SIDEDB_TRY(BaseSession::bind_portal(portal));
+    return revalidate_plan(state_, static_cast<SqlStatement&>(*portal.statement));
+  }
+
   Status check_may_continue() const override {
     if (!get_transaction_start()) return Ok{};
     return engine_->check_may_keep_schema_lock(get_connection().get_settings().get_authorization().get_login_role());
@@ -218,13 +224,26 @@ class SqlSession final : public BaseSession {
     co_return Ok{};
   }
 
+  // Their ids will be those of other sequences.
+  void forget_rolled_back_sequences() {
+    if (state_.current_sequence_values.empty()) return;
+    const uint32_t last_id = engine_->get_catalog()->last_object_id;
+    absl::erase_if(state_.current_sequence_values, [&](const auto& entry) { return entry.first.value > last_id; });
+  }
+
   void begin_transaction() override { engine_->begin_transaction(); }
   Task<Status> commit_transaction() override {
     return state_.transaction.foreign_key_queue ? check_foreign_keys_and_commit(state_) : engine_->commit();
   }
-  void roll_back_transaction() override { engine_->rollback(); }
+  void roll_back_transaction() override {
+    engine_->rollback();
+    forget_rolled_back_sequences();
+  }
   void create_savepoint() override { engine_->create_savepoint(); }
-  void roll_back_to_savepoint(size_t index) override { engine_->roll_back_to_savepoint(index); }
+  void roll_back_to_savepoint(size_t index) override {
+    engine_->roll_back_to_savepoint(index);
+    forget_rolled_back_sequences();
+  }
   void release_savepoint(size_t index) override { engine_->release_savepoint(index); }
   void release_advisory_locks() override { engine_->release_advisory_locks(); }
   void discard_sequence_values() override { state_.current_sequence_values.clear(); }

@@ -94,3 +94,12 @@ def test_discard_all_is_a_transaction_of_its_own_in_a_pipeline(
         connection.execute("SET app.tenant = 'first'")
         assert b"C" + sqlstate in exchange_messages(connection, *messages)[-1][1]
         assert connection.execute("SELECT coalesce(current_setting('app.tenant', true), '')").fetchone() == (tenant,)
+
+
+def test_bind_reports_changed_result_columns(connect):
+    connection = connect(sslmode="disable")
+    parse_message, bind_message = build_portal_messages("", "TABLE cells")
+    exchange_messages(connection, parse_message)
+    connect().execute("ALTER TABLE cells ADD note text")
+    ((_, error_fields),) = exchange_messages(connection, bind_message)
+    assert b"C0A000" in error_fields

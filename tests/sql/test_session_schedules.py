@@ -30,6 +30,12 @@ SCHEDULES = {
         (0, "BEGIN; ALTER TABLE children ALTER id RESTART WITH 7"),
         (1, f"{SHORT_TIMEOUT} SELECT nextval('children_id_seq')", "55P03"),
     ],
+    "currval forgets a sequence whose creation is rolled back": [
+        (0, "BEGIN; CREATE SEQUENCE undone; SELECT nextval('undone'), nextval('parents_id_seq'); ROLLBACK"),
+        (1, "CREATE SEQUENCE created OWNED BY cells.id"),
+        (0, "SELECT currval('created')", "55000"),
+        (0, "SELECT currval('parents_id_seq')", [3]),
+    ],
     "FOR KEY SHARE detects a changed unique key": [
         (0, REPEATABLE_READ),
         (1, "UPDATE parents SET code = 5 WHERE id = 1; UPDATE parents SET size = 5 WHERE id = 2"),

@@ -17,7 +17,7 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   explicit BaseSession(SessionContext& connection) : connection_(connection) {}
 
   Result<std::vector<std::string_view>> split_query(std::string_view sql) final;
-  Status bind_portal(Portal& portal) final;
+  Status bind_portal(Portal& portal) override;
   Task<Result<ExecutionResult>> execute_portal(Portal& portal, ResultWriter& writer) final;
   // A query sees the state at its Bind. Its snapshot is taken only when something else is about to happen.
   Task<Status> start_bound_portals() final;

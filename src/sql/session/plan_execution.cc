@@ -33,22 +33,30 @@ Result<SizedPlan> plan_again(SessionState& session, const SqlStatement& statemen
   return SizedPlan{std::move(plan), computation.get_allocated_bytes()};
 }
 
+bool is_plan_current(SessionState& session, const SqlStatement& statement) {
+  return statement.search_path_hash == session.connection.get_settings().get_search_path_hash() &&
+         statement.plan->is_valid_for(*session.engine.get_catalog());
+}
+
+Result<PlanPointer> replace_plan(SessionState& session, SqlStatement& statement) {
+  SIDEDB_ASSIGN(const SizedPlan replacement, plan_again(session, statement, MapId::get_maximum()));
+  if (replacement.size_bytes <= statement.maximum_plan_bytes) {
+    statement.plan = replacement.plan;
+    statement.search_path_hash = session.connection.get_settings().get_search_path_hash();
+    statement.has_replaced_plan = true;
+  }
+  return replacement.plan;
+}
+
 // Returns a plan that stays valid until the transaction ends or changes the schema itself, and that the current
 // user may execute.
 Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& statement) {
   const LockTimeoutScope timeout(session);
   get_authorization(session);  // for "$user" in the search path
-  const uint64_t search_path_hash = session.connection.get_settings().get_search_path_hash();
   while (true) {
     PlanPointer plan = statement.plan;
-    if (statement.search_path_hash != search_path_hash || !plan->is_valid_for(*session.engine.get_catalog())) {
-      SIDEDB_CO_ASSIGN(const SizedPlan replacement, plan_again(session, statement, MapId::get_maximum()));
-      plan = replacement.plan;
-      if (replacement.size_bytes <= statement.maximum_plan_bytes) {
-        statement.plan = plan;
-        statement.search_path_hash = search_path_hash;
-        statement.has_replaced_plan = true;
-      }
+    if (!is_plan_current(session, statement)) {
+      SIDEDB_CO_ASSIGN(plan, replace_plan(session, statement));
     }
     for (const TableReference& reference : plan->table_references) {
       SIDEDB_CO_TRY(co_await session.engine.lock_table(reference.table->id, reference.lock_mode));
@@ -220,6 +228,13 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
 }
 
 }  // namespace
+
+Status revalidate_plan(SessionState& session, SqlStatement& statement) {
+  if (!statement.plan || !statement.returns_rows) return Ok{};
+  get_authorization(session);  // for "$user" in the search path
+  if (!is_plan_current(session, statement)) SIDEDB_TRY(replace_plan(session, statement));
+  return Ok{};
+}
 
 Task<Status> start_plan(SessionState& session, Portal& portal) {
   auto& statement = static_cast<SqlStatement&>(*portal.statement);

@@ -29,6 +29,10 @@ struct BufferedResult final : PendingResult {
 // the rows, portal gets a PendingResult.
 Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer);
 
+// Fails if a schema change has changed the result columns of statement. It takes no lock, so the execution checks
+// again.
+Status revalidate_plan(SessionState& session, SqlStatement& statement);
+
 // Takes the locks and the snapshot of a query, and gives portal a PendingResult. It ignores other statements.
 Task<Status> start_plan(SessionState& session, Portal& portal);
 

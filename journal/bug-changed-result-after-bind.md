@@ -1,0 +1,12 @@
+# postgres.js never prepared an outdated statement again
+
+**Found** by a model tester of clients. After `ADD COLUMN`, a prepared `SELECT *` failed for as long as its connection lasted.
+
+**Cause.** That driver discards a statement only if its Bind fails, as it does in PostgreSQL. The primary checked the plan at Execute.
+
+**Fix.** Bind checks the plan of a statement that returns rows too. It takes no lock, so DDL between Bind and Execute can still fail
+one Execute; the next Bind then fails.
+
+**Left.** The scan endpoint learns the catalog only when an execution pins its position, so it still fails at Execute.
+
+**Test.** `test_bind_reports_changed_result_columns`.
