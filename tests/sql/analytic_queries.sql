@@ -55,3 +55,6 @@ SELECT n, s.price, s.share FROM (SELECT * FROM stop_prices WHERE id > 2) s FULL 
 SELECT share, count(*) FROM stop_prices WHERE id > 2 GROUP BY ROLLUP (share);
 SELECT share FROM stop_prices WHERE id > 2 GROUP BY stop; -- error 42803
 SELECT * FROM (WITH w AS (SELECT id, 60 / id AS share FROM legs) SELECT * FROM w a JOIN w b USING (share)) pairs;
+
+-- Near the end of a month, a later row can have an earlier limit. A frame's bounds still do not move backward.
+SELECT t, count(*) OVER (ORDER BY t RANGE '1 month' PRECEDING), count(*) OVER (ORDER BY t RANGE BETWEEN CURRENT ROW AND '1 month' FOLLOWING), first_value(t) OVER (ORDER BY t DESC RANGE '1 month' PRECEDING), min(t) OVER (PARTITION BY extract(hour FROM t) < 12 ORDER BY t RANGE BETWEEN '2 months' PRECEDING AND '1 month' PRECEDING EXCLUDE TIES) FROM generate_series(timestamp '2023-01-27', '2023-04-02', '7 hours') t

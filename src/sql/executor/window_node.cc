@@ -28,6 +28,7 @@ Task<Result<int64_t>> evaluate_distance(const FrameBound& bound, ExecutionContex
 struct CallState {
   int64_t start_distance = 0;
   int64_t end_distance = 0;
+  PositionRange bounds;  // of the latest frame, before any exclusion
   // A moving frame is aggregated in two parts, so that each row is added a constant number of times. accumulator has
   // accumulated_rows, which reach to the frame's end, and suffixes[i] has the i + 1 rows before those.
   std::optional<Accumulator> accumulator;
@@ -51,7 +52,10 @@ class WindowPartition {
 
   Task<Result<Flow>> produce_rows(std::span<const WindowCall> calls, std::span<CallState> states,
                                   RowConsumer consume_row) {
-    for (CallState& state : states) state.accumulator.reset();
+    for (CallState& state : states) {
+      state.accumulator.reset();
+      state.bounds = {};
+    }
     for (; position_ < size_; ++position_) {
       if (position_ == group_starts_[group_index_ + 1]) ++group_index_;
       for (size_t i = 0; i < calls.size(); ++i) {
@@ -94,9 +98,12 @@ class WindowPartition {
     return std::ranges::partition_point(positions, is_before_bound) - positions.begin();
   }
 
-  std::array<PositionRange, 3> locate_frame(const WindowCall& call, const CallState& state) const {
-    const PositionRange frame{locate_bound(call.unit, call.start, state.start_distance, false),
-                              locate_bound(call.unit, call.end, state.end_distance, true)};
+  // As in PostgreSQL, no bound moves backward, although one month before March 31, 01:00 precedes one month before
+  // March 30, 23:00.
+  std::array<PositionRange, 3> locate_frame(const WindowCall& call, CallState& state) const {
+    PositionRange& frame = state.bounds;
+    frame = {std::max(frame.begin, locate_bound(call.unit, call.start, state.start_distance, false)),
+             std::max(frame.end, locate_bound(call.unit, call.end, state.end_distance, true))};
     if (call.exclusion == FrameExclusion::kNone) return {frame};
     const PositionRange current_row{position_, position_ + 1};
     const PositionRange excluded = call.exclusion == FrameExclusion::kCurrentRow ? current_row : get_peers();
@@ -107,7 +114,7 @@ class WindowPartition {
     return ranges;
   }
 
-  Result<Value> compute_window_function(const WindowCall& call, const CallState& state) const {
+  Result<Value> compute_window_function(const WindowCall& call, CallState& state) const {
     const DetachableSection section;
     const Expression& expression = *call.call.call;
     const auto get_argument = [&](int64_t position, size_t argument_index) -> const Value& {
