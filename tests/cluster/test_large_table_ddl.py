@@ -199,6 +199,16 @@ def test_duplicate_written_during_a_unique_build_fails_the_build(cluster, primar
     check_index(cluster, primary, "code")
 
 
+def test_build_whose_table_is_truncated_can_be_retried(cluster, primary):
+    with (
+        cluster.connect_primary() as other,
+        start_paused_build(cluster, primary, "CREATE INDEX ON items (code)") as build,
+    ):
+        other.execute("TRUNCATE items")
+    assert isinstance(build.exception(), errors.SerializationFailure)
+    wait_until_build_is_dropped(cluster)
+
+
 def test_canceled_or_rolled_back_build_leaves_no_index(cluster, primary):
     with start_paused_build(cluster, primary, "CREATE INDEX ON items (category)") as build:
         primary.cancel_safe()

@@ -66,13 +66,10 @@ class OnlineIndexBuild {
     SIDEDB_CO_TRY(co_await commit_pending_index());
     // A statement that started before does not maintain the index, so the copy must see its writes.
     SIDEDB_CO_TRY(co_await wait_for_writers());
-    TableCopy copy{table_, staging_table_, index_};
-    SIDEDB_CO_TRY(co_await get_service(context_).copy_table(std::move(copy)));
-    if (index_.is_unique) {
-      // Transactions that wrote before the index was complete may have missed a conflict, so they must end first.
-      SIDEDB_CO_TRY(co_await wait_for_writers());
-      SIDEDB_CO_TRY(co_await check_index_is_unique(context_, *table_, index_));
-    }
+    const Status status = co_await copy_and_check_rows();
+    // No lock keeps other DDL from dropping the rows meanwhile, which is then the cause of the error.
+    if (!status && !status.has_error(ErrorCode::kQueryCanceled)) SIDEDB_CO_TRY(refresh_definition());
+    SIDEDB_CO_TRY(status);
     SIDEDB_CO_TRY(co_await begin_locked_transaction());
     // The snapshot also tells later statements of a pipeline that they must not restart this transaction.
     session_.begin_statement();
@@ -80,6 +77,15 @@ class OnlineIndexBuild {
   }
 
  private:
+  Task<Status> copy_and_check_rows() {
+    TableCopy copy{table_, staging_table_, index_};
+    SIDEDB_CO_TRY(co_await get_service(context_).copy_table(std::move(copy)));
+    if (!index_.is_unique) co_return Ok{};
+    // Transactions that wrote before the index was complete may have missed a conflict, so they must end first.
+    SIDEDB_CO_TRY(co_await wait_for_writers());
+    co_return co_await check_index_is_unique(context_, *table_, index_);
+  }
+
   void restart_transaction() {
     session_.engine.rollback();
     session_.engine.begin_transaction();
