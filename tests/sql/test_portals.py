@@ -103,3 +103,13 @@ def test_bind_reports_changed_result_columns(connect):
     connect().execute("ALTER TABLE cells ADD note text")
     ((_, error_fields),) = exchange_messages(connection, bind_message)
     assert b"C0A000" in error_fields
+
+
+def test_portal_with_an_oversized_new_plan_keeps_its_table_in_use(connect):
+    connection = connect(sslmode="disable")
+    connection.execute("CREATE OR REPLACE VIEW replaced AS SELECT 1 AS id")
+    connection.pgconn.prepare(b"small", b"TABLE replaced")
+    connection.execute("CREATE OR REPLACE VIEW replaced AS SELECT id FROM cells WHERE id::text <> repeat('x', 1000000)")
+    connection.execute("BEGIN")
+    exchange_messages(connection, (b"B", b"p\0small" + bytes(7)), build_execute_message("p", 1))
+    assert connection.pgconn.exec_(b"TRUNCATE cells").error_field(ord("C")) == b"55006"

@@ -9,7 +9,7 @@
 #include "pgwire/portal_store.h"
 #include "sql/access/access_statements.h"
 #include "sql/constraints/foreign_key_queue.h"
-#include "sql/session/sql_statement.h"
+#include "sql/session/plan_execution.h"
 #include "sql/system/system_catalog.h"
 #include "types/utf8.h"
 
@@ -84,8 +84,10 @@ Task<Status> DdlContext::begin_access_change(SchemaLockUse lock_use) {
 
 Status DdlContext::check_table_not_in_use(const Table& table) const {
   for (const BoundPortal* bound : session_.connection.get_portals().list_idle_portals()) {
-    const std::shared_ptr<const Plan>& plan = static_cast<const SqlStatement&>(*bound->portal.statement).plan;
-    if (!plan || plan->must_run_to_completion || !plan->reads_table(table.id)) continue;
+    const auto* result = dynamic_cast<const PendingResult*>(bound->portal.state.get());
+    const Plan* plan = result != nullptr ? result->find_running_plan() : nullptr;
+    if (plan == nullptr) plan = static_cast<const SqlStatement&>(*bound->portal.statement).plan.get();
+    if (plan == nullptr || plan->must_run_to_completion || !plan->reads_table(table.id)) continue;
     return make_error(ErrorCode::kObjectInUse,
                       "cannot change table \"{}\" because it is being used by active queries in this session",
                       table.name);

@@ -133,6 +133,11 @@ class ScrollResult final : public PendingResult {
   ScrollResult(SessionHandler& session, CursorState& cursor, MemoryAccount& account)
       : session_(session), cursor_(cursor), account_(account) {}
 
+  const Plan* find_running_plan() const override {
+    const auto* result = cursor_.query ? dynamic_cast<const PendingResult*>(cursor_.query->state.get()) : nullptr;
+    return result != nullptr ? result->find_running_plan() : nullptr;
+  }
+
   // PostgreSQL runs the query again from its start, so all rows have the settings of the commit.
   Task<Status> prepare_for_commit() override {
     for (size_t i = 0; i < cursor_.rows.size() && cursor_.find_row_recomputer() != nullptr; ++i) {

@@ -137,6 +137,7 @@ class SuspendedQuery final : public PendingResult {
     get_system_catalog(*context_);  // so that the rows do not show later DDL
   }
 
+  const Plan* find_running_plan() const override { return plan_.get(); }
   RowRecomputer* find_row_recomputer() override { return recomputer_ ? &*recomputer_ : nullptr; }
 
   // Computes the remaining rows, because the view ends with the transaction.

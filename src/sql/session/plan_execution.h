@@ -9,6 +9,8 @@ namespace sidedb {
 struct PendingResult : PortalState {
   // Writes as many rows as the client asked for.
   virtual Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) = 0;
+  // Null unless a query is suspended. Its plan may differ from that of the portal's statement.
+  virtual const Plan* find_running_plan() const { return nullptr; }
 };
 
 // Its rows are all computed by the portal's first execution.
