@@ -26,8 +26,10 @@ void append_mutation(std::string& output, const Mutation& mutation) {
 
 void begin_log_record(std::string& record, std::span<const CatalogChange> changes) {
   record.assign(kVersionOffset, '\0');
-  append_fixed(record, kLogFormatVersion);
-  record.resize(kDurablePositionOffset + sizeof(uint64_t) + sizeof(int64_t));
+  // Page servers derive the end of a term from the size of this record, so it keeps the format of release 0.2.0.
+  const bool starts_term = !changes.empty() && std::holds_alternative<StartTerm>(changes.front());
+  append_fixed(record, starts_term ? kFirstVersionWithTime : kLogFormatVersion);
+  record.resize(kDurablePositionOffset + (starts_term ? 0 : sizeof(uint64_t) + sizeof(int64_t)));
   append_length_prefixed(record, changes.empty() ? std::string() : serialize(changes));
 }
 
@@ -35,8 +37,10 @@ void finish_log_record(std::string& record, int64_t unix_microseconds, DurablePo
   SIDEDB_CHECK(record.size() <= kMaximumLogRecordBytes);
   store_fixed(record.data(), static_cast<uint32_t>(record.size()));
   store_fixed(record.data() + kLogRecordHeaderBytes, unix_microseconds);
-  store_fixed(record.data() + kDurablePositionOffset, durable.lsn.value);
-  store_fixed(record.data() + kDurablePositionOffset + sizeof(uint64_t), durable.unix_microseconds);
+  if (static_cast<uint8_t>(record[kVersionOffset]) >= kFirstVersionWithDurablePosition) {
+    store_fixed(record.data() + kDurablePositionOffset, durable.lsn.value);
+    store_fixed(record.data() + kDurablePositionOffset + sizeof(uint64_t), durable.unix_microseconds);
+  }
   store_fixed(record.data() + kChecksumOffset, compute_record_checksum(record));
 }
 

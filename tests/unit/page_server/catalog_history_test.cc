@@ -3,9 +3,19 @@
 #include <gtest/gtest.h>
 
 #include "catalog/log_record.h"
+#include "common/serialization.h"
 
 namespace sidedb {
 namespace {
+
+TEST(CatalogHistoryTest, FindsTheEndOfATermThatAnEarlierReleaseHasEnded) {
+  const std::string changes = serialize(std::vector<CatalogChange>{StartTerm{Term(1), "primary"}});
+  // Format version 2 has a time, and one byte for the length of these changes.
+  const uint64_t record_bytes = kLogRecordHeaderBytes + sizeof(int64_t) + 1 + changes.size();
+  CatalogHistory history(Lsn(), std::make_shared<Catalog>());
+  ASSERT_TRUE(history.append_changes(Lsn(100 + record_bytes), changes));
+  EXPECT_EQ(history.list_term_ends().at(0).lsn, Lsn(100));
+}
 
 TEST(CatalogHistoryTest, KeepsFewCatalogsAndReturnsEachOfThem) {
   constexpr uint64_t kRecordCount = 1000;
