@@ -28,6 +28,10 @@ server has the target's term, and the command refuses to choose between two grou
 (`test_an_accepted_loss_does_not_adopt_the_history_of_a_server_that_missed_a_restore`). `--force` also moved the log past absent
 servers, which then gave up the only replicas of their shards. That is refused.
 
+**Third attempt.** A model tester of the fault promises found two gaps. The refusal needed a responding server with the log's history;
+an absent one now suffices. And a server with an earlier term and LSN passed for one that was merely behind, so the only current replica was
+given up; its position must now be in the log (`test_a_server_that_missed_a_restore_long_ago_does_not_replace_the_current_replica`).
+
 **Not possible.** A page server keeps 5 s of history and flushes every 15 to 30 s. If the surviving log is older and the page
 servers have crashed too, no file may hold a consistent state. Keeping history since the cluster's oldest flush would
 guarantee one, but would delay every merge, and stop them all while a server is down.

@@ -26,7 +26,7 @@ Error add_refusal_hint(Error error) {
 Task<Result<RewindTarget>> read_log_target(RpcChannel& log_channel, LogPosition position) {
   SIDEDB_CO_ASSIGN(const StoredLogSummary log, co_await log_channel.call(SummarizeStoredLog{}, kRequestTimeout));
   SIDEDB_CO_ASSIGN(CatalogPointer catalog, co_await log_channel.call(ReadStoredCatalog{position.lsn}, kRequestTimeout));
-  RewindTarget target{position, std::move(catalog), log.start_lsn};
+  RewindTarget target{position, std::move(catalog), log.start_lsn, {}, log.term_ends};
   for (const LogPosition end : log.term_ends) {
     if (end.term > position.term) target.later_terms.push_back(end.term);
   }
@@ -147,7 +147,11 @@ Task<Result<RewindTarget>> PageServerRewinder::force_latest_target(LogPosition l
 }
 
 Task<Result<ContinueLog>> PageServerRewinder::prepare_continuation(RpcChannel& log_channel, LogPosition log_end) {
-  SIDEDB_CO_TRY(check_single_history(servers_, log_end));
+  std::vector<NodeName> absent_names;
+  for (const NodeConfig* node : cluster_.list_nodes(Role::kPageServer)) {
+    if (!is_forced_ && !servers_.contains(node->name)) absent_names.push_back(node->name);
+  }
+  SIDEDB_CO_TRY(check_single_history(servers_, log_end, std::move(absent_names)));
   // Page servers that were added by lost commits may have the only replicas of a shard.
   SIDEDB_CO_ASSIGN(const CatalogPointer latest_catalog,
                    co_await read_server_catalog(get_latest_position().lsn, log_end));

@@ -29,7 +29,11 @@ ShardCopy examine_copy(const RewindTarget& target, MapId map, const Shard& shard
   const auto& [term_ends, replicas, forced_lsn] = server->second;
   // Such a server has passed the target in the log that continues.
   const bool is_current = std::ranges::count(target.later_terms, term_ends.back().term) > 0;
-  const bool is_behind = term_ends.back() < target.position && term_ends.back().lsn < target.position.lsn;
+  // A server that has missed a restore may have an earlier term and LSN too, but the log does not contain them.
+  const LogPosition position = term_ends.back();
+  const LogPosition* term_end = find_term_end(target.term_ends, position.term);
+  const bool is_behind =
+      position < target.position && (!position.term || (term_end != nullptr && position <= *term_end));
   const bool has_same_history = is_current || is_behind || find_term_end(term_ends, target.position.term) != nullptr;
   auto replica = std::ranges::partition_point(replicas, [&](const ReplicaSummary& other) {
     return other.map != map ? other.map < map : !other.range.is_before_end(shard.range.begin);
@@ -48,7 +52,7 @@ ShardCopy examine_copy(const RewindTarget& target, MapId map, const Shard& shard
     if (key.empty() || !shard.range.is_before_end(key)) return copy;
   }
   if (term_ends.back() > target.position) return {is_current ? CopyState::kExact : CopyState::kRemoved};
-  return {term_ends.back().lsn >= target.log_start_lsn ? CopyState::kPending : CopyState::kIncomplete};
+  return {has_same_history && position.lsn >= target.log_start_lsn ? CopyState::kPending : CopyState::kIncomplete};
 }
 
 // Returns false if the shard has no exact replica.
@@ -156,8 +160,9 @@ void share_term_ends(StoredDataSummaries& servers) {
   }
 }
 
-Status check_single_history(const StoredDataSummaries& servers, LogPosition log_end) {
-  std::vector<NodeName> following_names;
+Status check_single_history(const StoredDataSummaries& servers, LogPosition log_end,
+                            std::vector<NodeName> absent_names) {
+  std::vector<NodeName> following_names = std::move(absent_names);
   std::vector<NodeName> unrelated_names;
   for (const auto& [name, server] : servers) {
     if (find_term_end(server.term_ends, log_end.term) != nullptr) {
@@ -171,9 +176,9 @@ Status check_single_history(const StoredDataSummaries& servers, LogPosition log_
                            "the data of {} may belong to another history than the log and {}",
                            fmt::join(unrelated_names, ", "), fmt::join(following_names, ", "));
   error.hint =
-      "If the former have missed a restore, restore their directories too, or empty them, which destroys the shards "
-      "that "
-      "no other server has. If their data is the current one, stop the latter and run the command again.";
+      "Start all page servers. If the former have missed a restore, restore their directories too, or empty them, "
+      "which destroys the shards that no other server has. If their data is the current one, stop the latter and run "
+      "the command with --force.";
   return error;
 }
 

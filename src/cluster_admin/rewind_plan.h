@@ -12,9 +12,10 @@ using KeptShards = std::map<NodeName, std::vector<ShardId>>;
 
 struct RewindTarget {
   LogPosition position;
-  CatalogPointer catalog;         // at position
-  Lsn log_start_lsn;              // the log has the records from here up to position
-  std::vector<Term> later_terms;  // of the log after position
+  CatalogPointer catalog;              // at position
+  Lsn log_start_lsn;                   // the log has the records from here up to position
+  std::vector<Term> later_terms;       // of the log after position
+  std::vector<LogPosition> term_ends;  // of the log; empty if it lacks position
 };
 
 // The replicas that have exactly the rows at target.position, or get them from the log. Fails with
@@ -40,7 +41,8 @@ const LogPosition* find_term_end(const std::vector<LogPosition>& term_ends, Term
 void share_term_ends(StoredDataSummaries& servers);
 
 // Fails if some servers have applied the term of log_end, and others are in a later term that may not have followed it,
-// as after a restore that they missed.
-Status check_single_history(const StoredDataSummaries& servers, LogPosition log_end);
+// as after a restore that they missed. absent_names count as servers of the former kind.
+Status check_single_history(const StoredDataSummaries& servers, LogPosition log_end,
+                            std::vector<NodeName> absent_names);
 
 }  // namespace sidedb

@@ -280,3 +280,33 @@ def test_a_loss_is_final_although_the_absent_node_has_the_term_of_earlier_accept
     cluster.stop()
     cluster.start()
     assert query_rows(cluster.connect_scan, "SELECT k FROM keyless") == [(3,), (3,)]
+
+
+def test_a_server_that_missed_a_restore_long_ago_does_not_replace_the_current_replica(create_cluster, tmp_path):
+    cluster = create_cluster(*SMALL_CLUSTER, "--standbys=0", settings=[*SHORT_HISTORY, "flush_interval_ms=100"])
+    execute(cluster, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)")
+    cluster.stop()
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup", ignore=shutil.ignore_patterns("page-1"))
+    cluster.start()
+    execute(cluster, "INSERT INTO t VALUES (2, 2)")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    cluster.stop()
+    for directory in list(backup.iterdir()):
+        shutil.rmtree(cluster.directory / "data" / directory.name)
+        directory.rename(cluster.directory / "data" / directory.name)
+    # The restored cluster passes the term and the LSN of page-1.
+    start_nodes(cluster, excluded_names=["page-1"])
+    query_rows(cluster.connect_primary, "SELECT 1")
+    cluster.kill_node("primary-1")
+    cluster.start_node("primary-1")
+    query_rows(cluster.connect_primary, "INSERT INTO t SELECT k, k FROM generate_series(3, 500) k RETURNING k")
+    wait_until(
+        lambda: len({node["metrics"]["flush_lsn"] for node in cluster.list_nodes("log_node")}) == 1, "logs are equal"
+    )
+    cluster.kill_node("log-3")
+    for _ in range(20):  # until page-2 has stored that it lacks the history of the end of log-3
+        execute(cluster, "UPDATE t SET v = v + 1 WHERE k = 1; SELECT pg_sleep(0.15)")
+    lose_log_majority(cluster)
+    cluster.run_command("log accept-data-loss")
+    wait_until(lambda: cluster.get_node("page-2")["state"] == "up", "page-2 has its replica", timeout=20)
+    assert query_rows(cluster.connect_scan, "SELECT count(*), count(*) FILTER (WHERE k = 2) FROM t") == [(499, 0)]

@@ -344,6 +344,9 @@ def test_an_accepted_loss_does_not_adopt_the_history_of_a_server_that_missed_a_r
     query_rows(cluster.connect_primary, "INSERT INTO t VALUES (3) RETURNING k")
     cluster.start_node("page-1")
     assert "page-1 may belong to another history" in cluster.run_command("log accept-data-loss", check=False).stderr
+    cluster.kill_node("page-2")
+    assert "page-1 may belong to another history" in cluster.run_command("log accept-data-loss", check=False).stderr
+    cluster.start_node("page-2")
     assert query_rows(cluster.connect_scan, "SELECT k FROM t ORDER BY k") == [(1,), (3,)]
 
 
