@@ -188,7 +188,10 @@ class PageServer : public Node {
         scan_service_(store_, prepared_loads_, executors.scan_pool, executors.probe_pool),
         metadata_service_(store_, *directory_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
 
-  Status recover_staged_files(const std::vector<std::string>& file_names) { return staging_.recover_files(file_names); }
+  Status recover_staged_files(const std::vector<std::string>& file_names) {
+    for (const std::string& file_name : file_names) recovered_loads_.insert(parse_load_id(file_name));
+    return staging_.recover_files(file_names);
+  }
 
   Status start_serving(LogReaderFactory create_log_reader) {
     add_handlers();
@@ -247,6 +250,18 @@ class PageServer : public Node {
     add_method(repair_server_, transfer_, &FileTransfer::serve_file_part);
   }
 
+  // The id of a load is the LSN of its first record. If that is beyond the log's end, an accepted loss has removed it.
+  Task<> discard_lost_loads(std::unique_ptr<LogReader> log_reader) {
+    Result<Lsn> end_lsn = co_await log_reader->read_latest_lsn(1s);
+    while (!end_lsn) {
+      co_await sleep_for(100ms);
+      end_lsn = co_await log_reader->read_latest_lsn(1s);
+    }
+    for (const LoadId load : recovered_loads_) {
+      if (Lsn(load.value) > *end_lsn) executors_.bulk_loop.post([this, load] { staging_.discard_load(load); });
+    }
+  }
+
   Task<> start_tasks(LogReaderFactory create_log_reader) {
     applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, binding_, create_log_reader());
     co_await applier_->wait_for_confirmation();
@@ -258,6 +273,7 @@ class PageServer : public Node {
     spawn(abandon_aborted_loads(store_, flusher_, create_log_reader(), [this](LoadId load) {
       executors_.bulk_loop.post([this, load] { staging_.discard_load(load); });
     }));
+    if (!recovered_loads_.empty()) spawn(discard_lost_loads(create_log_reader()));
     spawn(checkpointer_.write_checkpoints());
     spawn(flusher_.flush_due_replicas());
     spawn(copier_.restore_replicas());
@@ -376,6 +392,7 @@ class PageServer : public Node {
   RowService row_service_;
   ScanService scan_service_;
   MetadataService metadata_service_;
+  std::set<LoadId> recovered_loads_;  // that had staged files at the start
   std::optional<LogApplier> applier_;
   RpcServer foreground_server_;
   RpcServer bulk_server_;

@@ -6,8 +6,9 @@ import time
 
 import pytest
 from support.cluster import wait_until
+from support.loading import get_load_state, start_load
 
-from faults.scenario import pause_node, wait_for_recovery
+from faults.scenario import list_load_files, pause_node, wait_for_recovery
 from faults.test_log_recovery import (
     SMALL_CLUSTER,
     kill_nodes,
@@ -310,3 +311,18 @@ def test_a_server_that_missed_a_restore_long_ago_does_not_replace_the_current_re
     cluster.run_command("log accept-data-loss")
     wait_until(lambda: cluster.get_node("page-2")["state"] == "up", "page-2 has its replica", timeout=20)
     assert query_rows(cluster.connect_scan, "SELECT count(*), count(*) FILTER (WHERE k = 2) FROM t") == [(499, 0)]
+
+
+def test_the_files_of_a_lost_load_are_removed(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000")
+    execute(cluster, "UPDATE u SET note = repeat('x', 10000)")  # the log will not reach the LSN of the load again
+    path = cluster.directory / "rows.csv"
+    path.write_text("k,v\n9,9\n")
+    with cluster.connect_primary() as blocker:
+        blocker.execute("BEGIN; LOCK TABLE t IN SHARE MODE")
+        with start_load(cluster, "--table=t", "--label=lost", path):
+            wait_until(lambda: get_load_state(cluster, "lost") == "sealed", "the load is sealed")
+    lose_log_majority(cluster)
+    assert list_load_files(cluster)
+    cluster.run_command("log accept-data-loss")
+    wait_until(lambda: not list_load_files(cluster), "the files are removed", timeout=20)
