@@ -46,7 +46,10 @@ TEST(TransactionTest, CommitIsVisibleBeforeTheLogReceivesIt) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     const SessionPointer reader = fixture.begin_session();
     Lsn visible_lsn;
-    fixture.get_cluster().observe_append = [&] { visible_lsn = reader->get_current_lsn(); };
+    fixture.get_cluster().observe_append = [&] {
+      reader->begin_statement();
+      visible_lsn = reader->get_current_lsn();
+    };
     co_await fixture.commit_row("a", "new");
     fixture.get_cluster().observe_append = nullptr;
     EXPECT_EQ(visible_lsn, fixture.get_cluster().get_end_lsn());
