@@ -13,4 +13,7 @@ three must be smaller.
 
 **Review.** A model reviewer judged the higher maxima a weakening: the run that failed now passes. As it proposed,
 `BusyRoundTripTest` now makes the same assertions on seeds 1 to 10, of which at most one may reach the old maxima. The tighter bounds on
-the mean and on the other three kinds hold for every seed.
+the mean and on the other three kinds hold for every seed. A second model reviewer noted that the one exception could be seed 1, the run
+that had failed. It is: seed 1 still exceeds an old maximum, and the other nine do not. The share of such seeds did not change with the new
+messages beyond chance, so nothing was tuned for that seed. The old maxima, 12.4 and 9.9, are not those of release 0.2.0, which were 10.9 and 7.5: the difference is
+the cost of [confirming reads under row locks](bug-stale-read-under-row-lock.md).

@@ -61,3 +61,7 @@ standbys that have kept running. A model that wrote none of the resulting test c
 | `NoDiskIsTrustedIfDisksCanRollBack` spares the candidates | Stricter: the log would otherwise wait without that setting too | None |
 | The cluster simulation's operator also accepts a loss if a candidate has started since the last commit | Required. It acts only beside a lost log node and after 45 s without progress, and the checker still requires every acknowledged commit. But it also still helped with an uncertain last write that running candidates must now settle | It acts only if a candidate has started since the last commit |
 | The random log simulation restores snapshots under default settings | Stricter | None |
+
+A second model reviewer agreed that the restored tests are as strict about lost commits, but not about availability: release 0.2.0 restarted
+from two of three log nodes without an operator. That is the recorded cost of the fix, because those two directories equal the ones of a cluster in
+which one was rolled back.
