@@ -19,4 +19,7 @@ tests the next, and its scans read the original rows.
 A statement that had waited for a row kept the lock on its key after the row was deleted or moved, which blocked an `INSERT`
 of that key. It now releases that lock.
 
+A later model tester found that a query locked its tables before its views. So a reader deadlocked the usual migration, which drops a
+view, alters its table and creates the view again. Relations are now locked in the order in which they are bound.
+
 **Tests.** `tests/sql/test_session_schedules.py`.

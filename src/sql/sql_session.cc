@@ -121,11 +121,7 @@ class SqlSession final : public BaseSession {
   Task<Status> lock_tables(const Plan& plan) {
     begin_implicit_transaction();
     const LockTimeoutScope timeout(state_);
-    for (const TableReference& reference : plan.table_references)
-      SIDEDB_CO_TRY(co_await engine_->lock_table(reference.table->id, reference.lock_mode));
-    for (const std::shared_ptr<const View>& view : plan.views)
-      SIDEDB_CO_TRY(co_await engine_->lock_table(view->get_lock_id(), TableLockMode::kAccessShare));
-    co_return Ok{};
+    co_return co_await lock_relations(*engine_, plan);
   }
 
   void append_prefetch_keys(const PipelinedBind& bind, const Plan* plan, RowKeyList& keys) {

@@ -236,6 +236,27 @@ def test_current_lsn_is_that_of_the_snapshot(sessions, start, query):
     assert earlier_lsn <= reader.execute(query).fetchone()[0] < later_lsn
 
 
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize(
+    ("relations", "first_change", "second_change"),
+    [
+        ("all_cells", "DROP VIEW all_cells", "ALTER TABLE cells ADD note text; CREATE VIEW all_cells AS TABLE cells"),
+        ("parents, all_cells", "LOCK parents", "DROP VIEW all_cells; CREATE VIEW all_cells AS TABLE cells"),
+    ],
+)
+def test_reader_of_a_view_does_not_deadlock_a_migration(
+    sessions, executor, is_prepared, relations, first_change, second_change
+):
+    migrator, reader, _ = sessions
+    migrator.execute("CREATE VIEW all_cells AS TABLE cells")
+    query = f"SELECT value FROM {relations} LIMIT 1"
+    reader.execute(f"PREPARE reading AS {query}")
+    migrator.execute(f"BEGIN; {first_change}")
+    pending = start_waiting_statement(executor, reader, "EXECUTE reading" if is_prepared else query)
+    migrator.execute(f"{second_change}; COMMIT")
+    assert pending.result().rowcount == 1
+
+
 def test_wait_for_a_deleted_row_leaves_no_lock_on_its_key(sessions, executor):
     deleter, waiter, inserter = sessions
     deleter.execute("BEGIN; DELETE FROM cells WHERE id = 1")

@@ -92,6 +92,7 @@ Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, con
   TableReference* reference = nullptr;
   if (const std::shared_ptr<const View>& view = named.relation.view) {
     context.get_plan().views.push_back(view);
+    context.get_plan().view_positions.push_back(context.get_plan().table_references.size());
     SIDEDB_ASSIGN(item, bind_stored_view(context, *view));
   } else {
     reference = &context.add_table_reference(named.relation.table,

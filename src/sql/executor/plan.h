@@ -19,6 +19,7 @@ struct Plan {
   std::deque<TableReference> table_references;
   std::vector<std::pair<SequenceId, QualifiedName>> sequences;  // those resolved by name
   std::vector<std::shared_ptr<const View>> views;
+  std::vector<size_t> view_positions;  // for each of views, the number of table_references that were bound before it
   std::vector<QualifiedName> shadowing_names;  // the search path would prefer these to a relation that the plan uses
   MapId newest_scanned_index;
   std::vector<PrivilegeRequirement> privilege_requirements;  // sessions share a plan, so each execution checks them

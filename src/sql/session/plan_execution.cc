@@ -58,12 +58,7 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
     if (!is_plan_current(session, statement)) {
       SIDEDB_CO_ASSIGN(plan, replace_plan(session, statement));
     }
-    for (const TableReference& reference : plan->table_references) {
-      SIDEDB_CO_TRY(co_await session.engine.lock_table(reference.table->id, reference.lock_mode));
-    }
-    for (const std::shared_ptr<const View>& view : plan->views) {
-      SIDEDB_CO_TRY(co_await session.engine.lock_table(view->get_lock_id(), TableLockMode::kAccessShare));
-    }
+    SIDEDB_CO_TRY(co_await lock_relations(session.engine, *plan));
     if (!plan->is_valid_for(*session.engine.get_catalog())) continue;
     SIDEDB_CO_TRY(get_authorization(session).check_requirements(plan->privilege_requirements));
     co_return plan;
@@ -229,6 +224,16 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
 }
 
 }  // namespace
+
+Task<Status> lock_relations(EngineSession& engine, const Plan& plan) {
+  for (size_t table_index = 0, view_index = 0;; ++table_index) {
+    for (; view_index < plan.views.size() && plan.view_positions[view_index] == table_index; ++view_index)
+      SIDEDB_CO_TRY(co_await engine.lock_table(plan.views[view_index]->get_lock_id(), TableLockMode::kAccessShare));
+    if (table_index == plan.table_references.size()) co_return Ok{};
+    const TableReference& reference = plan.table_references[table_index];
+    SIDEDB_CO_TRY(co_await engine.lock_table(reference.table->id, reference.lock_mode));
+  }
+}
 
 Status revalidate_plan(SessionState& session, SqlStatement& statement) {
   if (!statement.plan || !statement.returns_rows) return Ok{};
