@@ -19,3 +19,17 @@ refused only if more than 1,000 objects were both revoked and dropped after its 
 
 **Tests.** `test_dropped_relation_keeps_its_last_grants`, `test_dropped_relation_keeps_its_grants_among_many` and
 `test_many_drops_undo_no_revocation` in `tests/cluster/test_scan_privileges.py`.
+
+## A revoked role still read a dropped table
+
+**Found by** a model tester of the second fix, which caused it, and by reading. No release had this bug.
+
+| Effect on a pinned scan | Cause | Fix |
+| --- | --- | --- |
+| It read a dropped table after `REASSIGN OWNED` or `DROP OWNED` of its role | Those statements saw no entry for the table, so the scan used the old one | Their record names the roles, and the catalog keeps its position. The roles are removed from all entries of dropped objects |
+| It read through a dropped view whose owner had lost the table | `REASSIGN OWNED` gave the view to a role that could read the table | Only existing objects get the new owner |
+| It ignored a `REVOKE` that committed after the drop | Without an entry to compare with, the change did not count as a revocation | It does, and the entry then grants nothing |
+
+**Cost.** One more field in the stored catalog, and in the record of an access change.
+
+**Tests.** `test_role_loses_its_dropped_tables` and the three tests after it.

@@ -33,6 +33,12 @@ bool is_revocation(const ObjectAccess& previous, const ObjectAccess& next) {
                               [&](ObjectKind kind) { return keeps_privileges(next.owner, get_all_privileges(kind)); });
 }
 
+// The new owner is no role, so a view can read nothing afterwards.
+void remove_role(ObjectAccess& object, RoleId role) {
+  if (object.owner == role) object.owner = RoleId::get_maximum();
+  if (object.grants) object.grants->erase(role);
+}
+
 void remove_dropped_entries(AccessControl& access, const absl::flat_hash_set<ObjectId>& existing_ids,
                             size_t maximum_dropped_count) {
   std::erase_if(access.objects, [&](const auto& entry) {
@@ -85,14 +91,22 @@ void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
 
 AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count) {
   auto access = std::make_shared<AccessControl>(*catalog.access);
+  const absl::flat_hash_set<ObjectId> ids = list_object_ids(catalog);
   for (const auto& [id, object] : change.objects) {
     const auto previous = access->objects.find(id);
-    if (previous != access->objects.end() && is_revocation(previous->second, object))
+    // A REVOKE can commit after the object has been dropped and its entry removed.
+    if (previous == access->objects.end() ? !ids.contains(id) : is_revocation(previous->second, object))
       access->revocation_lsns[id] = catalog.lsn;
   }
   replace_access_entries(*access, change);
-  const absl::flat_hash_set<ObjectId> ids = list_object_ids(catalog);
   remove_dropped_entries(*access, ids, maximum_dropped_count);
+  for (const RoleId role : change.revoked_roles) {
+    access->role_revocation_lsns[role] = catalog.lsn;
+    for (auto& [id, object] : access->objects) {
+      if (!ids.contains(id)) remove_role(object, role);
+    }
+  }
+  std::erase_if(access->role_revocation_lsns, [&](const auto& entry) { return !access->roles.contains(entry.first); });
   std::erase_if(access->default_privileges, [&](const auto& entry) {
     return entry.second.empty() || (entry.first.schema && !ids.contains(*entry.first.schema));
   });
@@ -104,7 +118,13 @@ AccessPointer restore_dropped_access(const AccessPointer& newest, const AccessCo
       std::ranges::includes(std::views::keys(newest->objects), std::views::keys(earlier.objects)))
     return newest;
   auto access = std::make_shared<AccessControl>(*newest);
-  access->objects.insert(earlier.objects.begin(), earlier.objects.end());
+  for (const auto& entry : earlier.objects) {
+    const auto [restored, is_new] = access->objects.insert(entry);
+    if (!is_new) continue;
+    for (const auto& [role, lsn] : newest->role_revocation_lsns) {
+      if (lsn > earlier_lsn) remove_role(restored->second, role);
+    }
+  }
   return access;
 }
 

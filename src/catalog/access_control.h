@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/ids.h"
 
@@ -80,6 +81,7 @@ struct AccessControl {
   // No removed entry of objects had such a record after this one. Earlier releases stored neither field, so it is
   // unknown until the next term starts.
   Lsn forgotten_revocation_lsn = Lsn::get_maximum();
+  std::map<RoleId, Lsn> role_revocation_lsns;  // the last record that had the role in ChangeAccess::revoked_roles
 };
 using AccessPointer = std::shared_ptr<const AccessControl>;
 
@@ -91,6 +93,7 @@ struct ChangeAccess {
   std::map<RoleId, std::optional<DatabaseRole>> roles;  // nullopt drops the role and the memberships in it
   std::map<ObjectId, ObjectAccess> objects;
   std::map<DefaultPrivilegeKey, Grants> default_privileges;  // empty grants remove the entry
+  std::vector<RoleId> revoked_roles;  // they lose their ownership of, and their grants on, all dropped objects
 };
 
 }  // namespace sidedb

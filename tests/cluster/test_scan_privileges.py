@@ -99,3 +99,52 @@ def test_many_drops_undo_no_revocation(administrator, analyst, revokes_all):
     if not revokes_all:
         assert analyst.execute("SELECT id FROM view_0, pg_database LIMIT 1").fetchall() == [(1,)]
     assert run_simple_query(analyst, "SELECT id FROM rates").sqlstate == "42501"
+
+
+@pytest.mark.parametrize("precedes_drop", [False, True], ids=["after the drop", "before the drop"])
+@pytest.mark.parametrize("has_other_revocation", [False, True])
+@pytest.mark.parametrize(
+    ("grant", "revocation"),
+    [
+        ("ALTER TABLE rates OWNER TO {}", "REASSIGN OWNED BY {} TO sidedb"),
+        ("GRANT SELECT ON rates TO {}", "DROP OWNED BY {}"),
+    ],
+)
+def test_role_loses_its_dropped_tables(administrator, analyst, grant, revocation, has_other_revocation, precedes_drop):
+    role = analyst.info.user
+    administrator.execute(grant.format(role))
+    analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE rates")
+    if has_other_revocation:
+        administrator.execute(f"REVOKE SELECT ON rates FROM {role}_readers")
+    statements = [f"DROP TABLE rates CASCADE; GRANT CREATE ON SCHEMA {role} TO PUBLIC", revocation.format(role)]
+    for statement in reversed(statements) if precedes_drop else statements:
+        administrator.execute(statement)
+    assert run_simple_query(analyst, "TABLE rates").sqlstate == "42501"
+
+
+def test_other_roles_keep_the_dropped_tables_of_a_revoked_role(administrator, analyst):
+    role = analyst.info.user
+    administrator.execute(f"ALTER TABLE rates OWNER TO {role}_readers; GRANT SELECT ON rates TO {role}")
+    analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE rates")
+    administrator.execute(f"DROP TABLE rates CASCADE; REASSIGN OWNED BY {role}_readers TO sidedb")
+    administrator.execute(f"DROP OWNED BY {role}_readers; DROP ROLE {role}_readers")
+    assert analyst.execute("SELECT id FROM rates").fetchall() == [(1,)]
+
+
+def test_dropped_view_does_not_get_the_privileges_of_a_new_owner(administrator, analyst):
+    role = analyst.info.user
+    administrator.execute(f"ALTER VIEW inner_view OWNER TO {role}_readers; GRANT SELECT ON inner_view TO {role}")
+    analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE inner_view")
+    administrator.execute(f"REVOKE SELECT ON rates FROM {role}_readers; DROP VIEW inner_view CASCADE")
+    administrator.execute(f"REASSIGN OWNED BY {role}_readers TO sidedb")
+    assert run_simple_query(analyst, "TABLE inner_view").sqlstate == "42501"
+
+
+def test_revocation_that_commits_after_the_drop_applies(cluster, administrator, analyst):
+    role = analyst.info.user
+    administrator.execute(f"GRANT SELECT ON rates TO {role}")
+    analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE rates")
+    with cluster.connect_primary() as revoker, revoker.transaction():
+        revoker.execute(f"REVOKE SELECT ON {role}.rates FROM {role}")
+        administrator.execute(f"DROP TABLE rates CASCADE; GRANT CREATE ON SCHEMA {role} TO PUBLIC")
+    assert run_simple_query(analyst, "TABLE rates").sqlstate == "42501"

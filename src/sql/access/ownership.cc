@@ -40,9 +40,10 @@ bool remove_grants(Grants& grants, std::span<const RoleId> roles) {
   return std::erase_if(grants, [&](const auto& grant) { return std::ranges::count(roles, grant.first) > 0; }) > 0;
 }
 
-Status change_owner(const DdlContext& context, std::vector<ObjectId> objects, RoleId new_owner) {
-  return context.change_access([objects = std::move(objects), new_owner](const AccessControl& access) {
-    ChangeAccess change;
+Status change_owner(const DdlContext& context, std::vector<ObjectId> objects, RoleId new_owner,
+                    const std::vector<RoleId>& revoked_roles = {}) {
+  return context.change_access([objects = std::move(objects), new_owner, revoked_roles](const AccessControl& access) {
+    ChangeAccess change{.revoked_roles = revoked_roles};
     for (const ObjectId id : objects) change.objects[id] = transfer_ownership(get_object_access(access, id), new_owner);
     return change;
   });
@@ -165,7 +166,8 @@ Task<Status> reassign_owned(DdlContext& context, const PgQuery__ReassignOwnedStm
   SIDEDB_CO_ASSIGN(const std::vector<RoleId> roles, resolve_old_owners(context, SIDEDB_NODE_LIST(statement, roles)));
   SIDEDB_CO_ASSIGN(const RoleId owner, resolve_role(context, *statement.newrole));
   SIDEDB_CO_TRY(check_may_act_as(context, owner));
-  const AccessPointer access = context.get_catalog()->access;
+  // Without the entries of dropped objects: a dropped view must not get the privileges of the new owner.
+  const AccessPointer access = apply_access_change(*context.get_catalog(), {});
   std::vector<ObjectId> objects;
   for (const auto& [id, object] : access->objects) {
     if (std::ranges::count(roles, object.owner) > 0) objects.push_back(id);
@@ -174,7 +176,7 @@ Task<Status> reassign_owned(DdlContext& context, const PgQuery__ReassignOwnedStm
     if (std::ranges::binary_search(objects, schema.id) && get_object_access(*access, schema.id).owner != owner)
       SIDEDB_CO_TRY(check_may_create_schema(context, owner));
   }
-  co_return objects.empty() ? Ok{} : change_owner(context, std::move(objects), owner);
+  co_return change_owner(context, std::move(objects), owner, roles);
 }
 
 Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& statement) {
@@ -204,6 +206,7 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
     SIDEDB_CO_TRY(check_may_revoke(key.creator));
   const auto revoke_all = [roles, objects](const AccessControl& newest) {
     ChangeAccess change = remove_default_privileges(newest, roles);
+    change.revoked_roles = roles;
     for (const ObjectId id : objects) {
       ObjectAccess object = get_object_access(newest, id);
       if (object.grants && remove_grants(*object.grants, roles)) change.objects[id] = std::move(object);
