@@ -310,7 +310,7 @@ class ScanSession final : public BaseSession {
     if (!is_refused && !is_guarded) state->memory_error = result.get_error();
     portal.state = std::move(state);
     result = co_await run_row_executor(portal, writer);
-    if (!is_refused) statement.plan.reset();
+    statement.plan.reset();
     co_return result;
   }
 

@@ -37,6 +37,19 @@ PIVOT_COLUMNS = ", ".join(f"{call} FILTER (WHERE id > {key})" for call in PIVOT_
 DUCKDB_QUERIES = [
     pytest.param(f"SELECT {PIVOT_COLUMNS} FROM crates", id="many filters"),
     pytest.param(f"SELECT {PIVOT_COLUMNS} FROM crates GROUP BY ROLLUP (dock)", id="many filters in groups"),
+    "SELECT mode() WITHIN GROUP (ORDER BY coalesce(slot::float8, 'NaN')) FROM crates",
+    "SELECT dock, mode() WITHIN GROUP (ORDER BY slot::real DESC) FILTER (WHERE id < 5) FROM crates GROUP BY dock",
+    # LIMIT, OFFSET and DISTINCT ON over ordered input
+    "(TABLE serials ORDER BY id DESC LIMIT 9000) UNION ALL (TABLE serials ORDER BY id LIMIT 5) LIMIT 4 OFFSET 8998",
+    "SELECT max(id) FROM serials UNION ALL (VALUES (2), (1) UNION ALL SELECT min(id) FROM docks) LIMIT 2",
+    "SELECT id, tag FROM (TABLE crates ORDER BY id DESC) c, unnest(tags) tag LIMIT 4",
+    "SELECT id, n FROM (TABLE serials ORDER BY -id) s LEFT JOIN generate_series(bucket, 97, -1) n ON true LIMIT 5",
+    "SELECT id, tag, n FROM (TABLE crates ORDER BY id DESC) c, unnest(tags) tag, generate_series(1, id) n OFFSET 9",
+    "SELECT DISTINCT ON (id) id, tag FROM crates, unnest(tags) tag",
+    "SELECT DISTINCT ON (d.id) * FROM docks d, LATERAL (SELECT id FROM serials WHERE bucket = d.id ORDER BY -id) s",
+    "SELECT * FROM (SELECT unnest(array_agg(-id ORDER BY id)) FROM serials WHERE bucket = 1 GROUP BY bucket) s LIMIT 3",
+    "SELECT * FROM (SELECT generate_series(capacity, 9000) FROM crates JOIN docks USING (id)) s LIMIT 2 OFFSET 5000",
+    "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1 OFFSET 1) FROM crates ORDER BY id",
     # Window frames
     "SELECT id, sum(weight) OVER (ORDER BY dock RANGE BETWEEN 1 PRECEDING AND 0 PRECEDING) FROM crates",
     "SELECT id, sum(weight) OVER (ORDER BY dock::numeric(3,1) RANGE BETWEEN 0.0 FOLLOWING AND 2 FOLLOWING) FROM crates",
@@ -146,14 +159,12 @@ DUCKDB_QUERIES = [
 ]  # fmt: skip
 
 ROW_EXECUTOR_QUERIES = [
-    "SELECT mode() WITHIN GROUP (ORDER BY coalesce(slot::float8, 'NaN')) FROM crates",
     "SELECT (SELECT sum(c.id ORDER BY d.id) FROM docks d) FROM crates c",
     "SELECT (SELECT sum(coalesce(d.id * NULL, c.id)) FROM docks d) FROM crates c",
     "SELECT id, (SELECT count(*) FROM docks WHERE id = c.dock GROUP BY c.tags) FROM crates c",
     "SELECT id, (SELECT s.id FROM (TABLE serials ORDER BY id DESC) s WHERE bucket = c.id LIMIT 1) FROM crates c",
     "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1) FROM crates",
-    "SELECT id, tag FROM (TABLE crates ORDER BY id DESC) c, unnest(tags) tag LIMIT 4",
-    "SELECT DISTINCT ON (id) id, tag FROM crates, unnest(tags) tag",
+    "SELECT tag FROM crates, unnest(tags) tag WHERE id = 4 LIMIT 1",
     # Frames that start after their end
     "SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING) FROM crates",
     "SELECT id, count(*) OVER (ORDER BY id GROUPS BETWEEN 3 FOLLOWING AND 1 FOLLOWING) FROM crates",
@@ -332,6 +343,9 @@ def test_equal_parameter_values_do_not_merge_grouping_keys(connections):
     query = f"SELECT {keys}, count(*) FROM crates GROUP BY ROLLUP ({keys}) ORDER BY 1, 2, 3"
     actual, expected = (RawCursor(each).execute(query, [100_000, 100_000]).fetchall() for each in connections)
     assert actual == expected
+    cursor = RawCursor(connections[0])
+    plans = [cursor.execute(f"EXPLAIN {query}", [7, divisor], prepare=True).fetchall() for divisor in (7, 8)]
+    assert ["┌" in str(plan) for plan in plans] == [False, True]
 
 
 def test_row_executor_reads_the_snapshot_and_obeys_timeouts(cluster, connections):

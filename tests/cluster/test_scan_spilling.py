@@ -2,9 +2,20 @@
 
 import pytest
 from psycopg import errors
+from support.cluster import run_cluster
 
 LARGE_INPUT = "SELECT i FROM generate_series(1, 4000000) i"
 SMALL_INPUT = "SELECT i FROM generate_series(1, 20000) i"
+
+
+@pytest.fixture(scope="module")
+def small_scan(tmp_path_factory):
+    settings = ["scan_worker.thread_count=2", f"scan_worker.memory_bytes={128 << 20}"]
+    with (
+        run_cluster(tmp_path_factory.mktemp("cluster"), "--scan-workers=1", settings=settings) as cluster,
+        cluster.connect_scan() as connection,
+    ):
+        yield connection
 
 
 @pytest.mark.parametrize("thread_count", [1, 2])
@@ -47,6 +58,14 @@ def test_sort_with_a_large_offset_spills(create_cluster):
     query = "SELECT i, lpad(i::text, 200) FROM generate_series(1, 1000000) i ORDER BY i DESC LIMIT 2 OFFSET 999990"
     with create_cluster("--scan-workers=1", settings=settings).connect_scan() as scan:
         assert [row[0] for row in scan.execute(query)] == [10, 9]
+
+
+def test_limit_over_ordered_rows_lets_a_grouping_spill(small_scan):
+    groups = "SELECT i, ARRAY[count(*), 0] AS counts FROM generate_series(1, 1000000) i GROUP BY i"
+    query = f"({groups} ORDER BY i DESC LIMIT 2) UNION ALL ({groups} ORDER BY i LIMIT 2) LIMIT 3"
+    assert [row[0] for row in small_scan.execute(query)] == [1_000_000, 999_999, 1]
+    query = f"SELECT n FROM (SELECT unnest(counts) AS n FROM ({groups}) g) s LIMIT 3"
+    assert small_scan.execute(query).fetchall() == [(1,), (0,), (1,)]
 
 
 @pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="DuckDB cannot evict the states of list()")

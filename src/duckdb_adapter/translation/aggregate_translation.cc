@@ -212,16 +212,18 @@ ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const Aggrega
   const std::string_view name = call.call->function->name;
   const SqlType type{arguments[0]->type.id};
   const Fragment value = clauses.builder.add_argument(arguments[0]);
-  // DuckDB's mode counts each NaN as another value.
   if (is_json_type(type.id) || is_array_type(type.id) || type.id == kRecord || type.id == kChar ||
-      (name == "mode" && (needs_grouping_key(value.type) || is_float_type(type.id))) ||
+      (name == "mode" && needs_grouping_key(value.type)) ||
       (name == "percentile_cont" && type.id == kInterval)) {
     throw_unsupported_error(fmt::format("{} of type {}", name, format_type_name(type.id)));
   }
   const std::string list = fmt::format("list_sort(list({}){}, '{}', 'NULLS LAST')", value.sql, clauses.sql,
                                        call.order[0].is_descending ? "DESC" : "ASC");
   const std::string count = fmt::format("count({}){}", value.sql, clauses.sql);
-  std::string sql = fmt::format("list_aggregate({}, 'mode')", list);
+  // DuckDB's mode counts each NaN as another value.
+  std::string sql = name == "mode" && is_float_type(type.id)
+                        ? context_.writer.write_collection(*call.call->function, arguments, list, false).sql
+                        : fmt::format("list_aggregate({}, 'mode')", list);
   if (name != "mode") {
     get_or_throw(check_percentile(evaluate_constant(*arguments[1], "a percentile").value_or(Value())));
     const std::string position = fmt::format("({} * ({} - {}))", clauses.builder.add_argument(arguments[1]).sql, count,

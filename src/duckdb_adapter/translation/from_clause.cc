@@ -23,6 +23,22 @@ OrderState combine_orders(const Relation& left, const Relation& right) {
   return is_ordered ? OrderState::kUnavailable : OrderState::kNone;
 }
 
+// The FROM item that joins left and right with separator and suffix. numbering was created before left was translated.
+Relation join_items(TranslationContext& context, RowNumbering numbering, const Relation& left,
+                    std::string_view separator, const Relation& right, std::string_view suffix) {
+  Relation result{.sql = fmt::format("{}{}{}{}", left.sql, separator, right.sql, suffix),
+                  .order = combine_orders(left, right)};
+  if (!context.restores_row_order() || result.order == OrderState::kNone || left.order == OrderState::kUnavailable)
+    return result;
+  // PostgreSQL may run any other join with either side as the outer one, so the order of its right rows is free.
+  if (right.is_lateral && right.order != OrderState::kNone && !right.position) return result;
+  std::string keys = numbering.use_column();
+  if (right.position) keys += ", " + right.position->sql + right.position->direction;
+  return {.sql = fmt::format("(FROM {}{}{}{} ORDER BY {}) AS {}", numbering.write_rows(left.sql, left.order), separator,
+                             right.sql, suffix, keys, context.generate_name("t")),
+          .order = OrderState::kStreamed};
+}
+
 // The items that commas separate, or could.
 std::vector<const RowSource*> list_cross_joined_items(const RowSource& source) {
   std::vector<const RowSource*> items = {&source};
@@ -55,7 +71,12 @@ class FromTranslator {
 
  private:
   Relation translate_source(const SubquerySource& source, const ExpressionList& /*columns*/) {
-    return context_.make_relation(translate_select(context_, *source.query));
+    Subquery query = translate_select(context_, *source.query);
+    if (query.position_column.empty()) return context_.make_relation(query);
+    query.sql = std::move(query.positioned_rows_sql);
+    Relation relation = context_.make_relation(query);
+    relation.position = {query.position_column, " ASC NULLS LAST"};
+    return relation;
   }
 
   Relation translate_source(const FunctionSource& source, const ExpressionList& columns) {
@@ -117,6 +138,7 @@ class FromTranslator {
   Relation translate_source(const JoinSource& join, const ExpressionList& /*columns*/) {
     get_or_throw(check_stack_depth());
     const CorrelationCheck check(context_);
+    const RowNumbering numbering(context_);
     const size_t first_left_slot = context_.writer.get_slot_count();
     Relation left = translate_item(*join.left);
     mark_function_input(context_, left, *join.right);
@@ -129,12 +151,12 @@ class FromTranslator {
     check.check_join(join.kind, predicate, right, first_right_slot);
     if (join.kind != JoinKind::kInner && !right.is_lateral)
       predicate = make_hashable_condition(predicate, join.kind, slots);
-    const std::string_view keyword = join.kind == JoinKind::kInner  ? "INNER"
-                                     : join.kind == JoinKind::kLeft ? "LEFT"
-                                                                    : "FULL";
-    Relation result{.sql = fmt::format("({} {} JOIN {} ON {})", left.sql, keyword, right.sql,
-                                       context_.writer.write_predicate(predicate)),
-                    .order = combine_orders(left, right)};
+    const std::string_view separator = join.kind == JoinKind::kInner  ? " INNER JOIN "
+                                       : join.kind == JoinKind::kLeft ? " LEFT JOIN "
+                                                                      : " FULL JOIN ";
+    Relation result =
+        join_items(context_, numbering, left, separator, right, " ON " + context_.writer.write_predicate(predicate));
+    if (result.order != OrderState::kStreamed) result.sql = fmt::format("({})", result.sql);
     if (join.kind != JoinKind::kFull) {
       result.function_input_sql = left.function_input_sql;
       result.function_input_slot_count = left.function_input_slot_count;
@@ -152,14 +174,15 @@ class FromTranslator {
 Relation translate_from_clause(TranslationContext& context, const RowSource& source) {
   FromTranslator translator(context, source);
   const std::vector<const RowSource*> items = list_cross_joined_items(source);
+  const RowNumbering numbering(context);
   Relation result = translator.translate_item(*items.front());
   for (const RowSource* next_item : std::span(items).subspan(1)) {
     mark_function_input(context, result, *next_item);
     const Relation item = translator.translate_item(*next_item);
-    result.sql += ", " + item.sql;
-    result.unique_keys.clear();
-    result.is_projection = false;
-    result.order = combine_orders(result, item);
+    Relation joined = join_items(context, numbering, result, ", ", item, "");
+    joined.function_input_sql = std::move(result.function_input_sql);
+    joined.function_input_slot_count = result.function_input_slot_count;
+    result = std::move(joined);
   }
   return result;
 }

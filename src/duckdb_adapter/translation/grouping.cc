@@ -13,15 +13,6 @@ constexpr size_t kMaximumNativeSetCount = 16;
 // The column of write_joined_sets() that tells whether a set has the key.
 std::string write_key_flag(size_t key) { return fmt::format("\"has key {}\"", key); }
 
-// Whether the expressions are equal for some values of the parameters, which start() binds as constants.
-bool may_become_equal(const Expression& left, const Expression& right) {
-  if (!left.reads_parameters && !right.reads_parameters) return are_expressions_equal(left, right);
-  if (!left.reads_slots && !right.reads_slots) return true;
-  return left.kind == right.kind && left.function == right.function &&
-         std::ranges::equal(left.arguments, right.arguments,
-                            [](const auto& first, const auto& second) { return may_become_equal(*first, *second); });
-}
-
 // DuckDB gives an aggregate to an outer query if its text names only that query's columns, those before first_slot.
 // The text may have lost a column of expression, for example beside a NULL.
 void check_aggregate_level(TranslationContext& context, const Expression& expression, std::string_view sql,
@@ -59,9 +50,7 @@ void Grouping::add_keys(const QueryBlock& query, const ExpressionList& values) {
 
 size_t Grouping::add_key(ExpressionPointer expression) {
   if (const std::optional<size_t> key = find_key(*expression)) return *key;
-  const auto is_similar = [&](const Key& other) { return may_become_equal(*other.expression, *expression); };
-  if (sets_.size() > 1 && std::ranges::any_of(keys_, is_similar))
-    context_.refuse_shape("keys of grouping sets that differ only in a parameter");
+  if (sets_.size() > 1) ++context_.counts.grouping_set_keys;
   ExpressionWriter& writer = context_.writer;
   const bool is_column =
       expression->kind == ExpressionKind::kSlot && writer.get_slot(expression->index).kind == SlotKind::kColumn;

@@ -120,13 +120,27 @@ class QueryBlockTranslator {
     // DISTINCT ON keeps the first row in the order of its input.
     const bool keeps_first_rows = !distinct_targets_.empty() && order == OrderState::kStreamed;
     const bool has_reordering_target = has_target_slot(SlotKind::kWindow) || has_target_slot(SlotKind::kSubquery);
-    if (!distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size() && order == OrderState::kUnavailable)
-      context_.refuse_shape("DISTINCT ON that depends on this row order");
+    if (is_grouped || query_.distinct_keys || !ordering_.empty() || !query_.windows.empty())
+      ++context_.counts.buffering_blocks;
+    const bool needs_input_order =
+        query_.distinct_keys ? !distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size()
+                             : ordering_.empty() && !(limit + offset).empty() && !has_free_join_order();
+    if (needs_input_order && order == OrderState::kUnavailable) {
+      if (input_.position) add_sort_column(*input_.position);
+      context_.lacks_row_order |= !input_.position;
+    }
     if (query_.distinct_keys) order = OrderState::kNone;
-    if (order == OrderState::kUnavailable && ordering_.empty() && !(limit + offset).empty() && !has_free_join_order())
-      context_.refuse_shape("LIMIT or OFFSET that depends on this row order");
-    if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && has_reordering_target))
-      sort_by_input_order();
+    // The rows of a set-returning function keep their order if its input has any.
+    const bool needs_any_order = context_.restores_row_order() && has_set_call && order == OrderState::kNone &&
+                                 ordering_.empty() && !query_.distinct_keys && !is_total &&
+                                 input_.sql != kSingleRow && !correlation_.is_correlated();
+    if (needs_any_order) order = OrderState::kStreamed;
+    const bool must_sort = has_reordering_target || (needs_any_order && (is_grouped || window_input_.has_parallel_input()));
+    if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && must_sort))
+      add_sort_column({window_input_.use_column(), " ASC NULLS LAST"});
+    // DuckDB numbers rows on one thread, which is cheaper than a sort. It would remove a number that nothing reads.
+    const std::string serial_filter =
+        needs_any_order && !must_sort ? fmt::format(" WHERE {} > 0", window_input_.use_column()) : "";
     if (has_set_call && order == OrderState::kNone && !query_.distinct_keys)
       order = input_.sql == kSingleRow || is_total ? OrderState::kStreamed : OrderState::kUnavailable;
     if (correlation_.is_correlated()) order = lose_order(order);
@@ -135,7 +149,7 @@ class QueryBlockTranslator {
                                                       : std::vector<Target>();
     Subquery query = is_grouped ? write_groups(predicate, having_predicate)
                                 : context_.project_targets(
-                                      targets_, window_input_.write_rows(write_input(predicate), get_input_order()));
+                                      targets_, window_input_.write_rows(write_input(predicate), get_input_order()) + serial_filter);
     if (is_plain_distinct()) query = remove_duplicates(context_, query);
     if (!ordering_.empty() || !distinct_targets_.empty() || !limit.empty() || !offset.empty())
       query = write_ordering(query, postponed_targets, limit + offset);
@@ -178,10 +192,10 @@ class QueryBlockTranslator {
 
   OrderState get_input_order() const { return correlation_.is_correlated() ? lose_order(input_.order) : input_.order; }
 
-  // Makes the order of the input the last sort key. DuckDB's window and join operators do not keep it.
-  void sort_by_input_order() {
-    const SlotDefinition position{SlotKind::kWindow, {window_input_.use_column(), {TypeId::kBigint}}};
-    ordering_.push_back({targets_.size(), ""});
+  // Makes a column with the order of the input the last sort key. DuckDB's window and join operators do not keep it.
+  void add_sort_column(const SortKeyText& column) {
+    const SlotDefinition position{SlotKind::kWindow, {column.sql, {TypeId::kBigint}}};
+    ordering_.push_back({targets_.size(), column.direction});
     targets_.push_back({"key", make_slot_reference({TypeId::kBigint}, context_.writer.add_slot(position))});
   }
 
@@ -302,10 +316,16 @@ class QueryBlockTranslator {
     query.sql =
         context_.project_targets(std::span(relation.columns).first(output_count_), input + ordering + row_limits).sql;
     query.columns.resize(output_count_);
-    if (correlation_.is_correlated() && output_count_ == 1 && !sort_keys.empty()) {
-      const std::string rows = row_limits.empty() ? input : fmt::format("(FROM {}{}{})", input, ordering, row_limits);
-      query.keyed_rows_sql =
-          fmt::format("SELECT row({}, {}) FROM {}", write_column(0).sql, write_binary_sort_key(sort_keys), rows);
+    if (!correlation_.is_correlated() || sort_keys.empty()) return query;
+    const std::string rows = row_limits.empty() ? input : fmt::format("(FROM {}{}{})", input, ordering, row_limits);
+    const std::string key = write_binary_sort_key(sort_keys);
+    if (output_count_ == 1)
+      query.keyed_rows_sql = fmt::format("SELECT row({}, {}) FROM {}", write_column(0).sql, key, rows);
+    if (context_.restores_row_order()) {
+      query.position_column = context_.generate_name("position");
+      std::string columns;
+      for (size_t i = 0; i < output_count_; ++i) columns += write_column(i).sql + ", ";
+      query.positioned_rows_sql = fmt::format("SELECT {}{} AS {} FROM {}", columns, key, query.position_column, rows);
     }
     return query;
   }

@@ -46,6 +46,54 @@ void check_constants(const QueryBlock& query) {
   }
 }
 
+struct StatementTranslation {
+  TranslatedQuery query;
+  ConstructCounts counts;
+  bool lacks_row_order = false;  // see TranslationContext
+};
+
+StatementTranslation translate_statement(const QueryRequest& request, std::span<const TypeId> parameter_types,
+                                         std::optional<std::span<const Value>> parameter_values,
+                                         RowOrderMode row_order_mode) {
+  const ParseNode& statement = request.tree->get_statement(0);
+  get_or_throw(check_is_query(statement));
+  TranslatedQuery result{.is_explain = statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT};
+  Plan plan;
+  // As constants, parameters are pushed into scans and can be arguments that must be constant.
+  BindContext binding(request.tables->get_catalog(),
+                      {.time_zone = request.literal_time_zone.value_or(request.text_options.time_zone),
+                       .parameter_types = parameter_types,
+                       .functions = &get_scan_functions(),
+                       .search_path = &request.search_path,
+                       .is_for_planner = false,
+                       .parameter_values = parameter_values.value_or(std::span<const Value>())},
+                      plan);
+  const QueryBlockPointer block =
+      bind_read_only_query(binding, *(result.is_explain ? *statement.explain_stmt->query : statement).select_stmt);
+  if (parameter_values && request.check_privileges) get_or_throw(request.check_privileges(plan.privilege_requirements));
+  TranslationContext context(request, binding, row_order_mode);
+  Subquery query = translate_select(context, *block);
+  if (!context.refused_shape.empty()) throw_unsupported_error(context.refused_shape);
+  if (parameter_values) check_constants(*block);
+  for (size_t i = 0; i < query.columns.size(); ++i) query.columns[i].type = block->targets[i]->type;
+  if (result.is_explain) {
+    query.sql.insert(0, write_explain_prefix(*statement.explain_stmt));
+    query.columns = {{"QUERY PLAN", {TypeId::kText}, {TypeId::kText}}};
+  }
+  result.description = {plan.parameter_types,
+                        {},
+                        context.table_reference_count,
+                        context.has_fallible_subquery,
+                        query.order != OrderState::kNone};
+  for (const OutputColumn& column : query.columns) {
+    result.description.columns.push_back({column.name, column.type});
+    result.column_types.push_back(column.vector_type.get_logical_type());
+  }
+  result.sql = std::move(query.sql);
+  result.routines = context.writer.take_routines();
+  return {std::move(result), context.counts, context.lacks_row_order};
+}
+
 }  // namespace
 
 Error make_read_only_error(std::string_view operation) {
@@ -66,43 +114,18 @@ Status check_is_query(const ParseNode& statement) {
 
 TranslatedQuery translate_query(const QueryRequest& request, std::span<const TypeId> parameter_types,
                                 std::optional<std::span<const Value>> parameter_values) {
-  const ParseNode& statement = request.tree->get_statement(0);
-  get_or_throw(check_is_query(statement));
-  TranslatedQuery result{.is_explain = statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT};
-  Plan plan;
-  // As constants, parameters are pushed into scans and can be arguments that must be constant.
-  BindContext binding(request.tables->get_catalog(),
-                      {.time_zone = request.literal_time_zone.value_or(request.text_options.time_zone),
-                       .parameter_types = parameter_types,
-                       .functions = &get_scan_functions(),
-                       .search_path = &request.search_path,
-                       .is_for_planner = false,
-                       .parameter_values = parameter_values.value_or(std::span<const Value>())},
-                      plan);
-  const QueryBlockPointer block =
-      bind_read_only_query(binding, *(result.is_explain ? *statement.explain_stmt->query : statement).select_stmt);
-  if (parameter_values && request.check_privileges) get_or_throw(request.check_privileges(plan.privilege_requirements));
-  TranslationContext context(request, binding);
-  Subquery query = translate_select(context, *block);
-  if (!context.refused_shape.empty()) throw_unsupported_error(context.refused_shape);
-  if (parameter_values) check_constants(*block);
-  for (size_t i = 0; i < query.columns.size(); ++i) query.columns[i].type = block->targets[i]->type;
-  if (result.is_explain) {
-    query.sql.insert(0, write_explain_prefix(*statement.explain_stmt));
-    query.columns = {{"QUERY PLAN", {TypeId::kText}, {TypeId::kText}}};
-  }
-  result.description = {plan.parameter_types,
-                        {},
-                        context.table_reference_count,
-                        context.has_fallible_subquery,
-                        query.order != OrderState::kNone};
-  for (const OutputColumn& column : query.columns) {
-    result.description.columns.push_back({column.name, column.type});
-    result.column_types.push_back(column.vector_type.get_logical_type());
-  }
-  result.sql = std::move(query.sql);
-  result.routines = context.writer.take_routines();
-  return result;
+  StatementTranslation translation = translate_statement(request, parameter_types, parameter_values, RowOrderMode::kLost);
+  // As constants, equal parameters make one key of two, which changes the rows of grouping sets.
+  if (const size_t key_count = translation.counts.grouping_set_keys;
+      key_count > 0 && parameter_values && !parameter_values->empty() &&
+      translate_statement(request, parameter_types, std::nullopt, RowOrderMode::kLost).counts.grouping_set_keys != key_count)
+    throw_unsupported_error("keys of grouping sets that differ only in parameters with equal values");
+  // The row executor cannot spill. But unlike the further sorts, it stops after the last needed row of a plain query.
+  const bool may_spill = translation.counts.buffering_blocks > 0 || translation.query.description.table_reference_count > 1;
+  if (translation.lacks_row_order && may_spill)
+    translation = translate_statement(request, parameter_types, parameter_values, RowOrderMode::kRestored);
+  if (translation.lacks_row_order) throw_unsupported_error("LIMIT, OFFSET or DISTINCT ON that depends on this row order");
+  return std::move(translation.query);
 }
 
 }  // namespace sidedb

@@ -16,11 +16,13 @@ std::string RowNumbering::write_rows(std::string rows, OrderState order) const {
   if (column_name_.empty()) return rows;
   if (order == OrderState::kUnavailable)
     context_.refuse_shape("an aggregate or window function that depends on this row order");
-  // DuckDB's streaming counter is not thread-safe, and the branches of a union may run at once. A key stops streaming.
-  const bool has_parallel_input = order == OrderState::kNone && context_.union_count != earlier_union_count_;
+  // DuckDB's streaming counter is not thread-safe. A key stops streaming.
+  const bool needs_key = order == OrderState::kNone && has_parallel_input();
   return fmt::format("(SELECT *, row_number() OVER ({}) AS {} FROM {}) AS {}",
-                     has_parallel_input ? "PARTITION BY true" : "", column_name_, rows, context_.generate_name("t"));
+                     needs_key ? "PARTITION BY true" : "", column_name_, rows, context_.generate_name("t"));
 }
+
+bool RowNumbering::has_parallel_input() const { return context_.union_count != earlier_union_count_; }
 
 std::string write_materialized_definition(TranslationContext& context, std::string_view name, std::string_view query,
                                           OrderState order) {

@@ -17,6 +17,12 @@ enum class OrderState : uint8_t {
   kUnavailable,  // PostgreSQL's rows have an order, and DuckDB's do not
 };
 
+// What the translation does with the order of unions, lateral items and set-returning targets.
+enum class RowOrderMode : uint8_t {
+  kLost,      // it is OrderState::kUnavailable
+  kRestored,  // further sorts make it OrderState::kStreamed
+};
+
 // The order of rows that have passed through an operator which only PostgreSQL runs in order.
 constexpr OrderState lose_order(OrderState order) {
   return order == OrderState::kNone ? order : OrderState::kUnavailable;
@@ -32,6 +38,8 @@ class RowNumbering {
   const std::string& use_column();
   // The FROM item that adds the column to rows, which are a FROM clause with the given order; rows if it is not used.
   std::string write_rows(std::string rows, OrderState order) const;
+  // Whether the rows may come from the branches of a union, which run at once.
+  bool has_parallel_input() const;
 
  private:
   TranslationContext& context_;

@@ -91,6 +91,19 @@ std::string write_unordered_branch(TranslationContext& context, std::span<const 
   return fmt::format(" UNION ALL SELECT {} FROM generate_series(1, 0)", join_fragments(nulls));
 }
 
+// The rows of left_sql in their order, and then those of right_sql.
+std::string write_ordered_union(TranslationContext& context, std::string_view left_sql, std::string_view right_sql) {
+  RowNumbering numbering(context);
+  const std::string position = numbering.use_column();
+  const auto write_branch = [&](std::string_view sql) {
+    return numbering.write_rows(fmt::format("({})", sql), OrderState::kStreamed);
+  };
+  return fmt::format(
+      "SELECT * EXCLUDE ({0}, is_right) FROM (SELECT *, false AS is_right FROM {1} UNION ALL SELECT *, true FROM {2}) "
+      "ORDER BY is_right, {0}",
+      position, write_branch(left_sql), write_branch(right_sql));
+}
+
 Subquery translate_set_operation(TranslationContext& context, const SetOperationSource& source,
                                  std::vector<OutputColumn> columns) {
   const size_t recursion_count = context.recursive_reference_count;
@@ -104,6 +117,14 @@ Subquery translate_set_operation(TranslationContext& context, const SetOperation
   ++context.union_count;
   Subquery query{.columns = std::move(columns)};
   const auto [left_sql, right_sql] = write_operands(context, left, right, query.columns);
+  const auto is_streamed = [](const Subquery& operand) {
+    return operand.order == OrderState::kStreamed || operand.has_at_most_one_row;
+  };
+  if (context.restores_row_order() && is_union && keeps_duplicates && is_streamed(left) && is_streamed(right)) {
+    query.sql = write_ordered_union(context, left_sql, right_sql);
+    query.order = OrderState::kStreamed;
+    return query;
+  }
   if (is_union || !needs_grouping_keys(query.columns)) {
     query.sql = fmt::format("{} {}{} {}", left_sql, keyword, is_union || keeps_duplicates ? " ALL" : "", right_sql);
     if (is_union && right.may_contain_union) query.sql += write_unordered_branch(context, query.columns);

@@ -5,16 +5,13 @@
 namespace sidedb {
 namespace {
 
-// DuckDB streams these rows, whereas a routine builds a list of them. nullopt for any other call.
-std::optional<std::string> write_integer_series(ExpressionWriter& writer, const Expression& call) {
-  if (call.function->name != "generate_series" || !is_integer_type(call.type.id)) return std::nullopt;
-  if (call.arguments.size() == 3) {
-    const Value& step = call.arguments[2]->constant;
-    if (step.is_null() || step.get_integer() == 0) return std::nullopt;
-  }
-  return fmt::format("SELECT {} FROM generate_series({}) AS series(value)",
-                     write_native_cast("value", {call.type.id}).sql,
-                     join_fragments(writer.write_arguments(call.arguments)));
+// The constant step of a series of integers, and 0 for any other call. DuckDB streams the rows of such a series, whereas
+// a routine builds a list of them.
+int64_t get_series_step(const Expression& call) {
+  if (call.function->name != "generate_series" || !is_integer_type(call.type.id)) return 0;
+  if (call.arguments.size() < 3) return 1;
+  const Value& step = call.arguments[2]->constant;
+  return step.is_null() ? 0 : step.get_integer();
 }
 
 }  // namespace
@@ -39,12 +36,21 @@ Relation ExpressionTranslator::translate_function(const FunctionSource& source, 
   ++context_.counts.partial_operations;  // such as jsonb_each() of an array
   Subquery query{.order = OrderState::kStreamed};
   for (const ExpressionPointer& column : columns) query.columns.push_back({"value", column->type, {column->type.id}});
-  const std::optional<std::string> series = source.ordinality_slot ? std::nullopt : write_integer_series(writer, *call);
-  query.sql =
-      series ? *series
-             : fmt::format("SELECT fields.*{} FROM (SELECT {} AS fields)",
-                           source.ordinality_slot ? "" : " EXCLUDE (ordinality)", writer.write_generated_rows(*call));
-  return context_.make_relation(query);
+  const int64_t step = source.ordinality_slot ? 0 : get_series_step(*call);
+  std::optional<SortKeyText> position;
+  if (context_.restores_row_order())
+    position = {context_.generate_name("position"), step < 0 ? " DESC NULLS LAST" : " ASC NULLS LAST"};
+  const std::string position_target =
+      position ? fmt::format(", {} AS {}", step != 0 ? "value" : "fields.ordinality", position->sql) : "";
+  query.sql = step != 0 ? fmt::format("SELECT {}{} FROM generate_series({}) AS series(value)",
+                                      write_native_cast("value", {call->type.id}).sql, position_target,
+                                      join_fragments(writer.write_arguments(call->arguments)))
+                        : fmt::format("SELECT fields.*{}{} FROM (SELECT {} AS fields)",
+                                      source.ordinality_slot ? "" : " EXCLUDE (ordinality)", position_target,
+                                      writer.write_generated_rows(*call));
+  Relation relation = context_.make_relation(query);
+  relation.position = std::move(position);
+  return relation;
 }
 
 }  // namespace sidedb

@@ -25,6 +25,14 @@ struct Subquery {
   bool has_at_most_one_row = false;
   // Of a sorted, correlated query with one column: a query whose rows are STRUCTs of the value and its sort key.
   std::string keyed_rows_sql;
+  // Of a sorted, correlated query under RowOrderMode::kRestored: sql with a further column, by which it is sorted.
+  std::string positioned_rows_sql;
+  std::string position_column;
+};
+
+struct SortKeyText {
+  std::string sql;
+  std::string direction;  // from write_sort_direction()
 };
 
 // An item of a FROM clause, or several.
@@ -38,11 +46,8 @@ struct Relation {
   bool is_lateral = false;     // it reads an earlier item of its FROM clause
   OrderState order = OrderState::kNone;
   std::vector<std::vector<size_t>> unique_keys;  // the slots of each, if the relation is one table
-};
-
-struct SortKeyText {
-  std::string sql;
-  std::string direction;  // from write_sort_direction()
+  // Under RowOrderMode::kRestored: a column of sql that gives the order of the rows for one outer row.
+  std::optional<SortKeyText> position;
 };
 
 // The counts of the constructs that have been translated. The difference of two tells what a part of a query contains.
@@ -52,12 +57,16 @@ struct ConstructCounts {
   size_t fallible_operations = 0;  // see is_fallible_operation()
   size_t correlated_queries = 0;   // subqueries and lateral items
   size_t with_clauses = 0;
+  size_t buffering_blocks = 0;   // those that group or sort their rows
+  size_t grouping_set_keys = 0;  // the distinct keys of each grouping with several sets
 };
 
 struct TranslationContext {
   // Both must outlive it. bind_context has bound the statement.
-  TranslationContext(const QueryRequest& query_request, BindContext& bind_context)
-      : request(query_request), binding(bind_context), writer(request) {}
+  TranslationContext(const QueryRequest& query_request, BindContext& bind_context, RowOrderMode mode)
+      : request(query_request), binding(bind_context), writer(request), row_order_mode(mode) {}
+
+  bool restores_row_order() const { return row_order_mode == RowOrderMode::kRestored; }
 
   // Makes the binder's slots in bound_columns stand for the first columns of relation.
   void define_columns(const ExpressionList& bound_columns, const Relation& relation);
@@ -96,6 +105,7 @@ struct TranslationContext {
   const QueryRequest& request;
   BindContext& binding;
   ExpressionWriter writer;
+  const RowOrderMode row_order_mode;
 
   // The keys of these four are the binder's slots.
   std::map<size_t, ExpressionPointer> columns_by_slot;
@@ -114,6 +124,7 @@ struct TranslationContext {
   size_t name_count = 0;
   ConstructCounts counts;
   bool has_fallible_subquery = false;  // see QueryDescription
+  bool lacks_row_order = false;        // LIMIT, OFFSET or DISTINCT ON reads rows with OrderState::kUnavailable
   std::string refused_shape;
 };
 
