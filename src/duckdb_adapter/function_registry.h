@@ -34,5 +34,6 @@ void register_dense_join_rule(duckdb::ExtensionLoader& loader);
 void register_join_key_filter_rule(duckdb::ExtensionLoader& loader);
 void register_decimal_arithmetic_rule(duckdb::ExtensionLoader& loader);
 void register_partial_aggregation_rule(duckdb::ExtensionLoader& loader);
+void register_sorted_aggregation_rule(duckdb::ExtensionLoader& loader);
 
 }  // namespace sidedb

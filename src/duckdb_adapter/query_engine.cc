@@ -56,6 +56,7 @@ void prepare_database(duckdb::DuckDB& database) {
   register_join_key_filter_rule(loader);
   register_decimal_arithmetic_rule(loader);
   register_partial_aggregation_rule(loader);
+  register_sorted_aggregation_rule(loader);
   register_table_scan(loader);
   const auto result =
       duckdb::Connection(database).Query("SET enable_external_access = false; SET lock_configuration = true");

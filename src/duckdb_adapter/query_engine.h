@@ -42,6 +42,8 @@ struct QueryRequest {
   std::shared_ptr<const StageDispatcher> dispatcher;  // null: the query runs on this worker alone
   // The table scan sidedb_scan(table, n) reads only the keys of element n, whose ranges are disjoint.
   std::vector<std::vector<KeyRange>> scan_ranges;
+  // Selects slower plans for string_agg, percentiles and the like, which sort their inputs. It excludes a dispatcher.
+  bool spills_aggregate_inputs = false;
   // The engine sets these two: see nan_handling.h.
   bool reads_exact_numerics = false;
   std::function<void(std::shared_ptr<DecimalScan>)> add_decimal_scan;
@@ -54,6 +56,7 @@ struct QueryDescription {
   // A subquery in an expression or a lateral item has an operation that can fail. DuckDB runs those for all rows.
   bool has_fallible_subquery = false;
   bool has_row_order = false;  // PostgreSQL returns the rows in one order, whatever its plan
+  bool has_collecting_aggregate = false;  // QueryRequest::spills_aggregate_inputs has an effect
 };
 
 struct EncodedRows {

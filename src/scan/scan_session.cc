@@ -41,6 +41,7 @@ struct ScanStatement : SqlStatement {
   size_t table_reference_count = 0;
   bool has_fallible_subquery = false;
   bool has_row_order = false;
+  bool has_collecting_aggregate = false;
   uint64_t schema_version = 0;  // of the last catalog under which the query had `columns`
 };
 
@@ -235,6 +236,7 @@ class ScanSession final : public BaseSession {
     statement->table_reference_count = description.table_reference_count;
     statement->has_fallible_subquery = description.has_fallible_subquery;
     statement->has_row_order = description.has_row_order;
+    statement->has_collecting_aggregate = description.has_collecting_aggregate;
     statement->returns_rows = true;
     statement->schema_version = snapshot->get_catalog().schema_version;
     co_return statement;
@@ -543,6 +545,7 @@ class ScanSession final : public BaseSession {
       if (description.columns != statement.columns) co_return make_changed_result_error();
       statement.has_fallible_subquery = description.has_fallible_subquery;
       statement.has_row_order = description.has_row_order;
+      statement.has_collecting_aggregate = description.has_collecting_aggregate;
       statement.schema_version = catalog.schema_version;
       statement.search_path_hash = search_path_hash;
     }
@@ -551,15 +554,24 @@ class ScanSession final : public BaseSession {
       dispatcher = create_stage_dispatcher(services_.fragments, snapshot, get_distribution_mode());
     // Only the order of joins and the distribution depend on the estimates.
     if (statement.table_reference_count > 1 || dispatcher) co_await services_.snapshots.refresh_row_counts(catalog);
-    std::unique_ptr<RunningQuery> query =
-        create_query(statement, snapshot, std::move(dispatcher), std::move(setting_names));
-    SIDEDB_CO_TRY(co_await run_query_call(
-        *query, [&](Query& running) { return running.start(statement.parameter_types, parameters); }));
+    QueryRequest request = create_request(statement, snapshot, std::move(setting_names));
+    request.dispatcher = std::move(dispatcher);
+    const auto start = [&](Query& running) { return running.start(statement.parameter_types, parameters); };
+    std::unique_ptr<RunningQuery> query = create_query(request);
+    Status status = co_await run_query_call(*query, start);
+    if (status.has_error(ErrorCode::kOutOfMemory) && statement.has_collecting_aggregate) {
+      request.dispatcher = nullptr;
+      request.spills_aggregate_inputs = true;
+      query = create_query(std::move(request));
+      const Status retry_status = co_await run_query_call(*query, start);
+      if (!retry_status.has_error(ErrorCode::kFeatureNotSupported)) status = retry_status;
+    }
+    SIDEDB_CO_TRY(status);
     co_return query;
   }
 
   Task<Result<QueryDescription>> describe_query(const ScanStatement& statement, SnapshotPointer snapshot) {
-    const std::unique_ptr<RunningQuery> query = create_query(statement, std::move(snapshot));
+    const std::unique_ptr<RunningQuery> query = create_query(create_request(statement, std::move(snapshot)));
     co_return co_await run_query_call(*query,
                                       [&](Query& running) { return running.describe(statement.parameter_types); });
   }
@@ -569,9 +581,8 @@ class ScanSession final : public BaseSession {
     return static_cast<DistributionMode>(std::ranges::find(kDistributionModes, name) - kDistributionModes);
   }
 
-  std::unique_ptr<RunningQuery> create_query(const ScanStatement& statement, SnapshotPointer snapshot,
-                                             std::shared_ptr<const StageDispatcher> dispatcher = nullptr,
-                                             std::shared_ptr<SettingNames> setting_names = nullptr) {
+  QueryRequest create_request(const ScanStatement& statement, SnapshotPointer snapshot,
+                              std::shared_ptr<SettingNames> setting_names = nullptr) {
     QueryRequest request{statement.tree, snapshot, get_connection().get_settings().get_text_options(),
                          list_session_functions(*snapshot)};
     request.get_setting = [this](std::string_view name) { return create_cursor_context().get_setting_value(name); };
@@ -580,9 +591,13 @@ class ScanSession final : public BaseSession {
         names->emplace(name);
       };
     request.literal_time_zone = statement.time_zone;
-    request.dispatcher = dispatcher;
     request.check_privileges = std::bind_front(&SessionAuthorization::check_requirements, &get_authorization());
     request.search_path = get_connection().get_settings().get_search_path();
+    return request;
+  }
+
+  std::unique_ptr<RunningQuery> create_query(QueryRequest request) {
+    std::shared_ptr<const StageDispatcher> dispatcher = request.dispatcher;
     return std::make_unique<RunningQuery>(services_.engine.create_query(std::move(request)), services_.query_pool,
                                           services_.metrics, std::move(dispatcher));
   }

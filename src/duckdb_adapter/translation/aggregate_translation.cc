@@ -1,4 +1,6 @@
 // The methods of ExpressionTranslator for aggregates.
+#include <absl/strings/str_join.h>
+
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/translation/expression_translator.h"
@@ -41,6 +43,7 @@ ExpressionPointer ExpressionTranslator::translate_aggregate(const AggregateCall&
   const Function& function = *call.call->function;
   ExpressionList arguments = translate_expressions(call.operands.arguments);
   CallClauses clauses = translate_call_clauses(call, arguments);
+  context_.has_collecting_aggregate |= function.aggregate->collect != nullptr;
   if (function.aggregate->is_ordered_set) return make_ordered_set_aggregate(call, arguments, std::move(clauses));
   if (clauses.ordering.empty() && !clauses.is_distinct && block_->rows.order != OrderState::kNone &&
       is_collecting_aggregate(*function.aggregate))
@@ -205,36 +208,67 @@ ExpressionPointer ExpressionTranslator::make_conditional_sum(const ExpressionPoi
                                   make_aggregate("max", {make_expression(std::move(scales))}, clauses)});
 }
 
-// DuckDB's own round differently and break ties arbitrarily, so these index the sorted list of the values.
+std::string ExpressionTranslator::add_group_window(std::string_view call_sql, std::string_view further_key,
+                                                   std::string_view order_sql) {
+  std::vector<std::string> keys;
+  for (const SortKey& key : block_->query.group_keys)
+    keys.push_back(write_partition_key(context_.writer.write_expression(*translate_key(key))));
+  if (!further_key.empty()) keys.emplace_back(further_key);
+  return block_->aggregate_rows.add_window_column(
+      fmt::format("{} OVER ({}{}{} ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)", call_sql,
+                  keys.empty() ? "" : "PARTITION BY ", absl::StrJoin(keys, ", "), order_sql));
+}
+
+// DuckDB's own round differently and break ties arbitrarily, so these index the sorted list of the values. A list cannot
+// spill, so under QueryRequest::spills_aggregate_inputs, window functions number the values instead.
 ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const AggregateCall& call,
                                                                    const ExpressionList& arguments,
                                                                    CallClauses clauses) {
   const std::string_view name = call.call->function->name;
   const SqlType type{arguments[0]->type.id};
-  const Fragment value = clauses.builder.add_argument(arguments[0]);
+  const bool uses_windows = context_.request.spills_aggregate_inputs && block_->query.grouping_sets.empty();
+  const ExpressionPointer filter = uses_windows ? translate_expression(call.operands.filter) : nullptr;
+  const Fragment value = uses_windows ? context_.writer.write_expression(*(filter ? make_conditional_value(arguments[0], filter) : arguments[0]))
+                                      : clauses.builder.add_argument(arguments[0]);
   if (is_json_type(type.id) || is_array_type(type.id) || type.id == kRecord || type.id == kChar ||
-      (name == "mode" && needs_grouping_key(value.type)) ||
-      (name == "percentile_cont" && type.id == kInterval)) {
+      (name == "mode" && needs_grouping_key(value.type)) || (name == "percentile_cont" && type.id == kInterval)) {
     throw_unsupported_error(fmt::format("{} of type {}", name, format_type_name(type.id)));
   }
-  const std::string list = fmt::format("list_sort(list({}){}, '{}', 'NULLS LAST')", value.sql, clauses.sql,
-                                       call.order[0].is_descending ? "DESC" : "ASC");
-  const std::string count = fmt::format("count({}){}", value.sql, clauses.sql);
-  // DuckDB's mode counts each NaN as another value.
-  std::string sql = name == "mode" && is_float_type(type.id)
-                        ? context_.writer.write_collection(*call.call->function, arguments, list, false).sql
-                        : fmt::format("list_aggregate({}, 'mode')", list);
-  if (name != "mode") {
-    get_or_throw(check_percentile(evaluate_constant(*arguments[1], "a percentile").value_or(Value())));
-    const std::string position = fmt::format("({} * ({} - {}))", clauses.builder.add_argument(arguments[1]).sql, count,
-                                             name == "percentile_cont" ? 1 : 0);
-    sql = name == "percentile_disc"
-              ? fmt::format("{0}[CASE WHEN {1} = 0 THEN 1 ELSE CAST(ceil({1}) AS BIGINT) END]", list, position)
-              : fmt::format("CASE WHEN floor({2}) = {2} THEN {0} ELSE {0} + ({2} - floor({2})) * ({1} - {0}) END",
-                            fmt::format("{}[CAST(floor({}) AS BIGINT) + 1]", list, position),
-                            fmt::format("{}[CAST(ceil({}) AS BIGINT) + 1]", list, position), position);
+  const auto make_result = [&](std::string sql) {
+    return clauses.builder.add_slot({SlotKind::kAggregate, {std::move(sql), value.type}}, type);
+  };
+  const std::string_view direction = call.order[0].is_descending ? "DESC" : "ASC";
+  const std::string list = fmt::format("list_sort(list({}){}, '{}', 'NULLS LAST')", value.sql, clauses.sql, direction);
+  const std::string count = fmt::format("count({}){}", value.sql, uses_windows ? "" : clauses.sql);
+  if (name == "mode" && uses_windows) {
+    const SortKeyText keys[] = {{add_group_window(count, write_partition_key(value), ""), " DESC NULLS LAST"},
+                                {value.sql, fmt::format(" {} NULLS LAST", direction)}};
+    return make_result(
+        write_native_cast(fmt::format("arg_min({}, {})", value.sql, write_binary_sort_key(keys)), value.type).sql);
   }
-  return clauses.builder.add_slot({SlotKind::kAggregate, {sql, value.type}}, type);
+  if (name == "mode") {
+    // DuckDB's mode counts each NaN as another value.
+    return make_result(is_float_type(type.id) ? context_.writer.write_collection(*call.call->function, arguments, list, false).sql
+                                              : fmt::format("list_aggregate({}, 'mode')", list));
+  }
+  get_or_throw(check_percentile(evaluate_constant(*arguments[1], "a percentile").value_or(Value())));
+  const std::string fraction = clauses.builder.add_argument(arguments[1]).sql;
+  const auto write_position = [&](std::string_view count_sql) {
+    return fmt::format("({} * ({} - {}))", fraction, count_sql, name == "percentile_cont" ? 1 : 0);
+  };
+  const std::string order = fmt::format(" ORDER BY {} {} NULLS LAST", write_sort_key(value), direction);
+  const std::string row_number = uses_windows ? add_group_window("row_number()", "", order) : "";
+  const std::string position = write_position(uses_windows ? add_group_window(count, "", order) : count);
+  const auto write_item = [&](std::string_view index) {
+    return uses_windows ? fmt::format("any_value(CASE WHEN {} = {} THEN {} END)", row_number, index, value.sql)
+                        : fmt::format("{}[{}]", list, index);
+  };
+  if (name == "percentile_disc")
+    return make_result(write_item(fmt::format("CASE WHEN {0} = 0 THEN 1 ELSE CAST(ceil({0}) AS BIGINT) END", position)));
+  return make_result(fmt::format("CASE WHEN floor({2}) = {2} THEN {0} ELSE {0} + ({2} - floor({2})) * ({1} - {0}) END",
+                                 write_item(fmt::format("CAST(floor({}) AS BIGINT) + 1", position)),
+                                 write_item(fmt::format("CAST(ceil({}) AS BIGINT) + 1", position)),
+                                 write_position(count)));
 }
 
 }  // namespace sidedb

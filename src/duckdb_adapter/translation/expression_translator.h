@@ -63,6 +63,8 @@ class ExpressionTranslator {
   ExpressionPointer make_conditional_sum(const ExpressionPointer& argument, const CallClauses& clauses);
   ExpressionPointer make_ordered_set_aggregate(const AggregateCall& call, const ExpressionList& arguments,
                                                CallClauses clauses);
+  // Adds a window column to the block's rows, in partitions of their group and of further_key, unless that is empty.
+  std::string add_group_window(std::string_view call_sql, std::string_view further_key, std::string_view order_sql);
 
   ExpressionPointer translate_window_call(const Window& window, const WindowCall& call);
   std::string write_window(const Window& window, WindowCall call, CallClauses& clauses);

@@ -128,7 +128,10 @@ void Grouping::add_dependent_column(size_t slot) {
   context_.refuse_shape("a subquery that reads a computed group key");
 }
 
-bool Grouping::has_many_sets() const { return sets_.size() > kMaximumNativeSetCount; }
+bool Grouping::has_many_sets() const {
+  // sorted_aggregation.cc handles only one set.
+  return sets_.size() > (context_.request.spills_aggregate_inputs ? 1 : kMaximumNativeSetCount);
+}
 
 Fragment Grouping::write_grouping_function(const ExpressionList& arguments) const {
   std::vector<std::string> keys;

@@ -282,6 +282,8 @@ class QueryBlockTranslator {
   Subquery write_groups(const ExpressionPointer& predicate, ExpressionPointer having_predicate) {
     const std::string rows = aggregate_input_.write_rows(write_input(predicate), get_input_order());
     context_.check_no_recursion(recursion_count_, "a grouped query");
+    if (aggregate_input_.has_window_columns() && correlation_.is_correlated())
+      context_.refuse_shape("a spilling percentile in a correlated subquery");
     for (Target& target : targets_) target.expression = grouping_.substitute_keys(target.expression);
     having_predicate = grouping_.substitute_keys(having_predicate);
     return context_.project_targets(

@@ -84,7 +84,7 @@ StatementTranslation translate_statement(const QueryRequest& request, std::span<
                         {},
                         context.table_reference_count,
                         context.has_fallible_subquery,
-                        query.order != OrderState::kNone};
+                        query.order != OrderState::kNone, context.has_collecting_aggregate};
   for (const OutputColumn& column : query.columns) {
     result.description.columns.push_back({column.name, column.type});
     result.column_types.push_back(column.vector_type.get_logical_type());

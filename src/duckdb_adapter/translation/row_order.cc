@@ -12,7 +12,19 @@ const std::string& RowNumbering::use_column() {
   return column_name_;
 }
 
+std::string RowNumbering::add_window_column(std::string_view call_sql) {
+  std::string name = context_.generate_name("window");
+  window_columns_ += fmt::format(", {} AS {}", call_sql, name);
+  return name;
+}
+
 std::string RowNumbering::write_rows(std::string rows, OrderState order) const {
+  rows = write_numbered_rows(std::move(rows), order);
+  if (window_columns_.empty()) return rows;
+  return fmt::format("(SELECT *{} FROM {}) AS {}", window_columns_, rows, context_.generate_name("t"));
+}
+
+std::string RowNumbering::write_numbered_rows(std::string rows, OrderState order) const {
   if (column_name_.empty()) return rows;
   if (order == OrderState::kUnavailable)
     context_.refuse_shape("an aggregate or window function that depends on this row order");

@@ -36,15 +36,21 @@ class RowNumbering {
 
   // The name of the column with the numbers.
   const std::string& use_column();
-  // The FROM item that adds the column to rows, which are a FROM clause with the given order; rows if it is not used.
+  // The name of a further column, with the result of a window function.
+  std::string add_window_column(std::string_view call_sql);
+  bool has_window_columns() const { return !window_columns_.empty(); }
+  // The FROM item that adds the columns to rows, which are a FROM clause with the given order; rows if there are none.
   std::string write_rows(std::string rows, OrderState order) const;
   // Whether the rows may come from the branches of a union, which run at once.
   bool has_parallel_input() const;
 
  private:
+  std::string write_numbered_rows(std::string rows, OrderState order) const;
+
   TranslationContext& context_;
   const size_t earlier_union_count_;
   std::string column_name_;
+  std::string window_columns_;  // items of a select list, each after a comma
 };
 
 // The items of a WITH clause that compute query once, and let readers of name see its rows in their order.
