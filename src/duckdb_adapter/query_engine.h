@@ -22,6 +22,9 @@ namespace sidedb {
 Status check_is_query(const ParseNode& statement);
 Error make_read_only_error(std::string_view operation);
 
+// For QueryRequest::add_setting_dependency: the result depends on the offsets of the time zone, but not on its name.
+constexpr std::string_view kTimeZoneRules = "the rules of TimeZone";
+
 struct DecimalScan;
 class MemoryPool;
 
@@ -55,7 +58,7 @@ struct QueryDescription {
   size_t table_reference_count = 0;
   // A subquery in an expression or a lateral item has an operation that can fail. DuckDB runs those for all rows.
   bool has_fallible_subquery = false;
-  bool has_row_order = false;  // PostgreSQL returns the rows in one order, whatever its plan
+  bool has_row_order = false;             // PostgreSQL returns the rows in one order, whatever its plan
   bool has_collecting_aggregate = false;  // QueryRequest::spills_aggregate_inputs has an effect
 };
 

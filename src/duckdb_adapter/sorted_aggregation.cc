@@ -1,6 +1,6 @@
-// An optimizer rule for QueryRequest::spills_aggregate_inputs. DuckDB cannot spill the states of aggregates that collect
-// their inputs. So a GROUP BY with one sorts its rows by the hash of their keys, which spills, and then aggregates a few
-// groups at a time.
+// An optimizer rule for QueryRequest::spills_aggregate_inputs. DuckDB cannot spill the states of aggregates that
+// collect their inputs. So a GROUP BY with one sorts its rows by the hash of their keys, which spills, and then
+// aggregates a few groups at a time.
 #include <duckdb/execution/aggregate_hashtable.hpp>
 #include <duckdb/execution/operator/aggregate/physical_hash_aggregate.hpp>
 #include <duckdb/execution/operator/order/physical_order.hpp>
@@ -108,7 +108,8 @@ class GroupTable {
     const idx_t new_count = known_keys.FindOrCreateGroups(keys, addresses, new_rows);
     idx_t selected_count = 0;
     for (idx_t i = 0; i < new_count; ++i) {
-      const duckdb::Value is_selected = call.filter ? keys.data.back().GetValue(new_rows[i]) : duckdb::Value::BOOLEAN(true);
+      const duckdb::Value is_selected =
+          call.filter ? keys.data.back().GetValue(new_rows[i]) : duckdb::Value::BOOLEAN(true);
       if (!is_selected.IsNull() && is_selected.GetValue<bool>()) new_rows.set_index(selected_count++, new_rows[i]);
     }
     DataChunk selected_rows;

@@ -15,7 +15,24 @@ bool calls_set_config(const ParseNode& query) {
   return has_call;
 }
 
+// Whether other equals zone at the start of time, and after each transition of zone.
+bool matches_at_transitions(TimeZone zone, TimeZone other) {
+  // Before all transitions. The result for InfinitePast() has no offset.
+  absl::Time time = absl::FromCivil(absl::CivilYear(1), absl::UTCTimeZone());
+  for (TimeZone::CivilTransition transition;; time = zone.At(transition.to).trans) {
+    const TimeZone::CivilInfo expected = zone.At(time);
+    const TimeZone::CivilInfo actual = other.At(time);
+    if (actual.offset != expected.offset || std::string_view(actual.zone_abbr) != expected.zone_abbr) return false;
+    if (!zone.NextTransition(time, &transition)) return true;
+    if (zone.At(transition.to).trans <= time) return false;
+  }
+}
+
 }  // namespace
+
+bool are_time_zones_equivalent(TimeZone left, TimeZone right) {
+  return left == right || (matches_at_transitions(left, right) && matches_at_transitions(right, left));
+}
 
 void CursorContext::detach_settings() {
   copy_ = std::make_shared<SessionCopy>(get_computation_control().get_memory(), session_transaction_);

@@ -45,6 +45,9 @@ class CursorContext final : public SessionContext {
   std::shared_ptr<SessionCopy> copy_;  // null if the context uses the session's settings
 };
 
+// Whether the zones always have the same offset and abbreviation, as UTC and Etc/UTC.
+bool are_time_zones_equivalent(TimeZone left, TimeZone right);
+
 // Whether query, or one of the views of its plan, may call set_config().
 bool may_change_settings(const ParseNode& query, const Plan& plan);
 

@@ -143,7 +143,13 @@ struct ScanPortal : PortalState {
   // kFeatureNotSupported if the query depends on a parameter that has changed since it started.
   Status check_settings() const {
     if (!fallback) return Ok{};
-    for (const std::string& name : *setting_names) {
+    for (std::string_view name : *setting_names) {
+      if (name == kTimeZoneRules) {
+        if (are_time_zones_equivalent(fallback->initial_context.get_settings().get_time_zone(),
+                                      fallback->context.get_settings().get_time_zone()))
+          continue;
+        name = "TimeZone";
+      }
       const Result<std::string> initial_value = fallback->initial_context.get_setting_value(name);
       const Result<std::string> value = fallback->context.get_setting_value(name);
       if (initial_value.is_ok() == value.is_ok() && (!value || *initial_value == *value)) continue;

@@ -140,6 +140,44 @@ def test_unordered_cursor_fails_only_after_a_change_of_its_own_settings(scan):
         scan.execute("SET app.tenant = 'second'; FETCH 1 report")
 
 
+@pytest.mark.parametrize(
+    ("first_zone", "second_zone", "expression", "sqlstate"),
+    [
+        ("UTC", "Etc/UTC", "to_timestamp(id)::text", None),
+        ("America/New_York", "US/Eastern", "to_timestamp(id)::text", None),
+        ("America/New_York", "America/Detroit", "to_timestamp(id)::text", "0A000"),
+        ("UTC", "Etc/UTC", "current_setting('TimeZone')", "0A000"),
+    ],
+)
+def test_unordered_cursor_continues_in_an_equivalent_time_zone(scan, first_zone, second_zone, expression, sqlstate):
+    scan.execute(f"""BEGIN; SET TIME ZONE '{first_zone}';
+        DECLARE report CURSOR FOR SELECT {expression} FROM events, generate_series(1, 2);
+        MOVE 150000 report; SET TIME ZONE '{second_zone}'""")
+    assert run_simple_query(scan, "FETCH 1 report").sqlstate == sqlstate
+
+
+@pytest.mark.xfail(strict=True, raises=errors.FeatureNotSupported, reason="the executors return other first rows")
+def test_unordered_cursor_follows_a_changed_setting(scan):
+    scan.execute("""BEGIN; SET app.tenant = 'first';
+        DECLARE report CURSOR FOR SELECT tenant FROM tenant_events, generate_series(1, 2);
+        MOVE 150000 report; SET app.tenant = 'second'""")
+    assert scan.execute("FETCH 1 report").fetchone() == ("second",)
+
+
+@pytest.mark.xfail(strict=True, raises=errors.DivisionByZero, reason="DuckDB computes rows ahead of the fetches")
+def test_unordered_cursor_returns_all_rows_before_a_failing_row(scan):
+    scan.execute("""BEGIN; DECLARE shares CURSOR FOR
+        SELECT 100 / (1000000 - n) FROM (SELECT n + 0 AS n FROM generate_series(1, 1000000) n UNION ALL SELECT id FROM events WHERE id < 0) s""")
+    assert scan.execute("MOVE 999999 shares").rowcount == 999_999
+
+
+def test_held_cursor_fails_at_the_fetch_of_its_failing_row(scan):
+    scan.execute("BEGIN; DECLARE shares CURSOR WITH HOLD FOR SELECT 100 / (3 - id) FROM events ORDER BY id; COMMIT")
+    assert scan.execute("FETCH 2 shares").fetchall() == [(50,), (100,)]
+    with pytest.raises(errors.DivisionByZero):
+        scan.execute("FETCH 1 shares")
+
+
 def test_portal_does_not_resolve_its_names_under_a_later_search_path(cluster):
     with cluster.connect_primary() as primary:
         primary.execute("CREATE SCHEMA archive; CREATE TABLE archive.events AS SELECT -1 AS id")

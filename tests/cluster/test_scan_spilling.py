@@ -1,7 +1,6 @@
 """Groupings are right when only some of their inputs spill."""
 
 import pytest
-from psycopg import errors
 from support.cluster import run_cluster
 
 LARGE_INPUT = "SELECT i FROM generate_series(1, 4000000) i"
@@ -68,8 +67,30 @@ def test_limit_over_ordered_rows_lets_a_grouping_spill(small_scan):
     assert small_scan.execute(query).fetchall() == [(1,), (0,), (1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="DuckDB cannot evict the states of list()")
-def test_grouped_string_agg_spills(create_cluster):
+def test_grouped_string_agg_spills(small_scan):
     groups = "SELECT string_agg(lpad(i::text, 200), '' ORDER BY i) AS s FROM generate_series(1, 1000000) i"
-    with create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={128 << 20}"]).connect_scan() as scan:
-        assert scan.execute(f"SELECT max(length(s)) FROM ({groups} GROUP BY i % 100000) g").fetchone() == (2000,)
+    assert small_scan.execute(f"SELECT max(length(s)) FROM ({groups} GROUP BY i % 100000) g").fetchone() == (2000,)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param(
+            """SELECT count(*), sum(length(a)), sum(length(b[2])), sum(c), sum(d) FROM (
+                SELECT string_agg(v, '') AS a, array_agg(v ORDER BY i) FILTER (WHERE i % 2 = 0) AS b,
+                    count(DISTINCT i % 4) FILTER (WHERE i % 3 = 0) AS c, percentile_disc(0.5) WITHIN GROUP (ORDER BY i) AS d
+                FROM input GROUP BY GROUPING SETS (nullif(i % 40001, 7), (i / 5000)::numeric / 2)) g""",
+            id="lists",
+        ),
+        pytest.param(
+            """SELECT md5(percentile_disc(0.3) WITHIN GROUP (ORDER BY v COLLATE "C" DESC)),
+                percentile_cont(0.37) WITHIN GROUP (ORDER BY nullif(i % 1001, 5)) FILTER (WHERE i > 10),
+                mode() WITHIN GROUP (ORDER BY (i % 7)::smallint DESC) FROM input""",
+            id="percentiles",
+        ),
+    ],
+)
+def test_collecting_aggregates_spill(small_scan, postgres, query):
+    query = f"WITH input AS (SELECT i, lpad(i::text, 400 + i % 5) AS v FROM generate_series(1, 400000) i) {query}"
+    with postgres.connect() as reference:
+        assert small_scan.execute(query).fetchall() == reference.execute(query).fetchall()

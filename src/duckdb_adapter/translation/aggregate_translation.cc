@@ -219,8 +219,8 @@ std::string ExpressionTranslator::add_group_window(std::string_view call_sql, st
                   keys.empty() ? "" : "PARTITION BY ", absl::StrJoin(keys, ", "), order_sql));
 }
 
-// DuckDB's own round differently and break ties arbitrarily, so these index the sorted list of the values. A list cannot
-// spill, so under QueryRequest::spills_aggregate_inputs, window functions number the values instead.
+// DuckDB's own round differently and break ties arbitrarily, so these index the sorted list of the values. A list
+// cannot spill, so under QueryRequest::spills_aggregate_inputs, window functions number the values instead.
 ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const AggregateCall& call,
                                                                    const ExpressionList& arguments,
                                                                    CallClauses clauses) {
@@ -228,8 +228,10 @@ ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const Aggrega
   const SqlType type{arguments[0]->type.id};
   const bool uses_windows = context_.request.spills_aggregate_inputs && block_->query.grouping_sets.empty();
   const ExpressionPointer filter = uses_windows ? translate_expression(call.operands.filter) : nullptr;
-  const Fragment value = uses_windows ? context_.writer.write_expression(*(filter ? make_conditional_value(arguments[0], filter) : arguments[0]))
-                                      : clauses.builder.add_argument(arguments[0]);
+  const Fragment value =
+      uses_windows
+          ? context_.writer.write_expression(*(filter ? make_conditional_value(arguments[0], filter) : arguments[0]))
+          : clauses.builder.add_argument(arguments[0]);
   if (is_json_type(type.id) || is_array_type(type.id) || type.id == kRecord || type.id == kChar ||
       (name == "mode" && needs_grouping_key(value.type)) || (name == "percentile_cont" && type.id == kInterval)) {
     throw_unsupported_error(fmt::format("{} of type {}", name, format_type_name(type.id)));
@@ -248,8 +250,9 @@ ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const Aggrega
   }
   if (name == "mode") {
     // DuckDB's mode counts each NaN as another value.
-    return make_result(is_float_type(type.id) ? context_.writer.write_collection(*call.call->function, arguments, list, false).sql
-                                              : fmt::format("list_aggregate({}, 'mode')", list));
+    return make_result(is_float_type(type.id)
+                           ? context_.writer.write_collection(*call.call->function, arguments, list, false).sql
+                           : fmt::format("list_aggregate({}, 'mode')", list));
   }
   get_or_throw(check_percentile(evaluate_constant(*arguments[1], "a percentile").value_or(Value())));
   const std::string fraction = clauses.builder.add_argument(arguments[1]).sql;
@@ -264,7 +267,8 @@ ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const Aggrega
                         : fmt::format("{}[{}]", list, index);
   };
   if (name == "percentile_disc")
-    return make_result(write_item(fmt::format("CASE WHEN {0} = 0 THEN 1 ELSE CAST(ceil({0}) AS BIGINT) END", position)));
+    return make_result(
+        write_item(fmt::format("CASE WHEN {0} = 0 THEN 1 ELSE CAST(ceil({0}) AS BIGINT) END", position)));
   return make_result(fmt::format("CASE WHEN floor({2}) = {2} THEN {0} ELSE {0} + ({2} - floor({2})) * ({1} - {0}) END",
                                  write_item(fmt::format("CAST(floor({}) AS BIGINT) + 1", position)),
                                  write_item(fmt::format("CAST(ceil({}) AS BIGINT) + 1", position)),

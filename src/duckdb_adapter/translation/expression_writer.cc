@@ -133,7 +133,7 @@ size_t ExpressionWriter::add_slot(SlotDefinition definition) {
 }
 
 bool ExpressionWriter::is_in_utc() const {
-  request_.add_setting_dependency("TimeZone");
+  request_.add_setting_dependency(kTimeZoneRules);
   return request_.text_options.time_zone == absl::UTCTimeZone();
 }
 
@@ -144,10 +144,10 @@ void ExpressionWriter::add_setting_dependencies(const Expression& node) const {
     return is_array_type(type.id) ? get_element_type(type.id) : type.id;
   };
   if (!node.arguments.empty() && get_scalar_type(node.type) == kTimestampTz)
-    request_.add_setting_dependency("TimeZone");
+    request_.add_setting_dependency(kTimeZoneRules);
   for (const ExpressionPointer& argument : node.arguments) {
     const TypeId type = get_scalar_type(argument->type);
-    if (type == kTimestampTz) request_.add_setting_dependency("TimeZone");
+    if (type == kTimestampTz) request_.add_setting_dependency(kTimeZoneRules);
     if (is_float_type(type)) request_.add_setting_dependency("extra_float_digits");
   }
 }

@@ -122,9 +122,9 @@ class QueryBlockTranslator {
     const bool has_reordering_target = has_target_slot(SlotKind::kWindow) || has_target_slot(SlotKind::kSubquery);
     if (is_grouped || query_.distinct_keys || !ordering_.empty() || !query_.windows.empty())
       ++context_.counts.buffering_blocks;
-    const bool needs_input_order =
-        query_.distinct_keys ? !distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size()
-                             : ordering_.empty() && !(limit + offset).empty() && !has_free_join_order();
+    const bool needs_input_order = query_.distinct_keys
+                                       ? !distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size()
+                                       : ordering_.empty() && !(limit + offset).empty() && !has_free_join_order();
     if (needs_input_order && order == OrderState::kUnavailable) {
       if (input_.position) add_sort_column(*input_.position);
       context_.lacks_row_order |= !input_.position;
@@ -132,10 +132,11 @@ class QueryBlockTranslator {
     if (query_.distinct_keys) order = OrderState::kNone;
     // The rows of a set-returning function keep their order if its input has any.
     const bool needs_any_order = context_.restores_row_order() && has_set_call && order == OrderState::kNone &&
-                                 ordering_.empty() && !query_.distinct_keys && !is_total &&
-                                 input_.sql != kSingleRow && !correlation_.is_correlated();
+                                 ordering_.empty() && !query_.distinct_keys && !is_total && input_.sql != kSingleRow &&
+                                 !correlation_.is_correlated();
     if (needs_any_order) order = OrderState::kStreamed;
-    const bool must_sort = has_reordering_target || (needs_any_order && (is_grouped || window_input_.has_parallel_input()));
+    const bool must_sort =
+        has_reordering_target || (needs_any_order && (is_grouped || window_input_.has_parallel_input()));
     if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && must_sort))
       add_sort_column({window_input_.use_column(), " ASC NULLS LAST"});
     // DuckDB numbers rows on one thread, which is cheaper than a sort. It would remove a number that nothing reads.
@@ -147,9 +148,10 @@ class QueryBlockTranslator {
     const std::vector<Target> postponed_targets = has_set_call && can_postpone_set_calls()
                                                       ? postpone_set_calls(context_, targets_, output_count_)
                                                       : std::vector<Target>();
-    Subquery query = is_grouped ? write_groups(predicate, having_predicate)
-                                : context_.project_targets(
-                                      targets_, window_input_.write_rows(write_input(predicate), get_input_order()) + serial_filter);
+    Subquery query =
+        is_grouped ? write_groups(predicate, having_predicate)
+                   : context_.project_targets(
+                         targets_, window_input_.write_rows(write_input(predicate), get_input_order()) + serial_filter);
     if (is_plain_distinct()) query = remove_duplicates(context_, query);
     if (!ordering_.empty() || !distinct_targets_.empty() || !limit.empty() || !offset.empty())
       query = write_ordering(query, postponed_targets, limit + offset);

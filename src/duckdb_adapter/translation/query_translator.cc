@@ -84,7 +84,8 @@ StatementTranslation translate_statement(const QueryRequest& request, std::span<
                         {},
                         context.table_reference_count,
                         context.has_fallible_subquery,
-                        query.order != OrderState::kNone, context.has_collecting_aggregate};
+                        query.order != OrderState::kNone,
+                        context.has_collecting_aggregate};
   for (const OutputColumn& column : query.columns) {
     result.description.columns.push_back({column.name, column.type});
     result.column_types.push_back(column.vector_type.get_logical_type());
@@ -114,17 +115,21 @@ Status check_is_query(const ParseNode& statement) {
 
 TranslatedQuery translate_query(const QueryRequest& request, std::span<const TypeId> parameter_types,
                                 std::optional<std::span<const Value>> parameter_values) {
-  StatementTranslation translation = translate_statement(request, parameter_types, parameter_values, RowOrderMode::kLost);
+  StatementTranslation translation =
+      translate_statement(request, parameter_types, parameter_values, RowOrderMode::kLost);
   // As constants, equal parameters make one key of two, which changes the rows of grouping sets.
   if (const size_t key_count = translation.counts.grouping_set_keys;
       key_count > 0 && parameter_values && !parameter_values->empty() &&
-      translate_statement(request, parameter_types, std::nullopt, RowOrderMode::kLost).counts.grouping_set_keys != key_count)
+      translate_statement(request, parameter_types, std::nullopt, RowOrderMode::kLost).counts.grouping_set_keys !=
+          key_count)
     throw_unsupported_error("keys of grouping sets that differ only in parameters with equal values");
   // The row executor cannot spill. But unlike the further sorts, it stops after the last needed row of a plain query.
-  const bool may_spill = translation.counts.buffering_blocks > 0 || translation.query.description.table_reference_count > 1;
+  const bool may_spill =
+      translation.counts.buffering_blocks > 0 || translation.query.description.table_reference_count > 1;
   if (translation.lacks_row_order && may_spill)
     translation = translate_statement(request, parameter_types, parameter_values, RowOrderMode::kRestored);
-  if (translation.lacks_row_order) throw_unsupported_error("LIMIT, OFFSET or DISTINCT ON that depends on this row order");
+  if (translation.lacks_row_order)
+    throw_unsupported_error("LIMIT, OFFSET or DISTINCT ON that depends on this row order");
   return std::move(translation.query);
 }
 

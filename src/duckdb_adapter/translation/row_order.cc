@@ -30,8 +30,8 @@ std::string RowNumbering::write_numbered_rows(std::string rows, OrderState order
     context_.refuse_shape("an aggregate or window function that depends on this row order");
   // DuckDB's streaming counter is not thread-safe. A key stops streaming.
   const bool needs_key = order == OrderState::kNone && has_parallel_input();
-  return fmt::format("(SELECT *, row_number() OVER ({}) AS {} FROM {}) AS {}",
-                     needs_key ? "PARTITION BY true" : "", column_name_, rows, context_.generate_name("t"));
+  return fmt::format("(SELECT *, row_number() OVER ({}) AS {} FROM {}) AS {}", needs_key ? "PARTITION BY true" : "",
+                     column_name_, rows, context_.generate_name("t"));
 }
 
 bool RowNumbering::has_parallel_input() const { return context_.union_count != earlier_union_count_; }

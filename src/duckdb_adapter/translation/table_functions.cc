@@ -5,8 +5,8 @@
 namespace sidedb {
 namespace {
 
-// The constant step of a series of integers, and 0 for any other call. DuckDB streams the rows of such a series, whereas
-// a routine builds a list of them.
+// The constant step of a series of integers, and 0 for any other call. DuckDB streams the rows of such a series,
+// whereas a routine builds a list of them.
 int64_t get_series_step(const Expression& call) {
   if (call.function->name != "generate_series" || !is_integer_type(call.type.id)) return 0;
   if (call.arguments.size() < 3) return 1;

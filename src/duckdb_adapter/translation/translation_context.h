@@ -123,9 +123,9 @@ struct TranslationContext {
   size_t recursive_reference_count = 0;  // to the recursive queries that are being translated
   size_t name_count = 0;
   ConstructCounts counts;
-  bool has_fallible_subquery = false;  // see QueryDescription
+  bool has_fallible_subquery = false;     // see QueryDescription
   bool has_collecting_aggregate = false;  // too
-  bool lacks_row_order = false;        // LIMIT, OFFSET or DISTINCT ON reads rows with OrderState::kUnavailable
+  bool lacks_row_order = false;           // LIMIT, OFFSET or DISTINCT ON reads rows with OrderState::kUnavailable
   std::string refused_shape;
 };
 
