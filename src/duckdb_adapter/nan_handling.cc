@@ -28,6 +28,12 @@ class NanAwareQuery final : public Query {
   NanAwareQuery(QueryRequest request, QueryFactory create_query)
       : request_(std::move(request)), create_query_(std::move(create_query)) {
     request_.add_decimal_scan = [this](std::shared_ptr<DecimalScan> scan) { scans_.push_back(std::move(scan)); };
+    // The first fetch of a cursor may start the query again after the session's settings have changed.
+    request_.get_setting = [this, get_setting = std::move(request_.get_setting)](std::string_view name) {
+      auto entry = setting_values_.find(name);
+      if (entry == setting_values_.end()) entry = setting_values_.emplace(name, get_setting(name)).first;
+      return entry->second;
+    };
     query_ = create_query_(request_);
   }
 
@@ -75,6 +81,7 @@ class NanAwareQuery final : public Query {
   Status start_with_exact_numerics() {
     can_start_again_ = false;
     request_.reads_exact_numerics = true;
+    request_.check_privileges = nullptr;  // the first start has passed it, with the role of that time
     std::unique_ptr<Query> other_query = create_query_(request_);
     {
       const std::scoped_lock lock(mutex_);
@@ -120,6 +127,7 @@ class NanAwareQuery final : public Query {
   std::vector<TypeId> parameter_types_;
   std::vector<Value> parameters_;
   std::vector<std::shared_ptr<DecimalScan>> scans_;
+  std::map<std::string, Result<std::string>, std::less<>> setting_values_;
   bool can_start_again_ = true;
 
   std::mutex mutex_;  // for interruption_, and for replacing query_

@@ -139,3 +139,10 @@ void restrict_optimizer(duckdb::DBConfig& config) {
 }
 
 }  // namespace sidedb
+
+// It replaces the library's method, as in duckdb_library.cc. The original moves a filter on coalesce() of the two keys
+// of a full join to both inputs. That loses rows if a key, such as coalesce(x, 0), is not NULL for a missing row.
+duckdb::unique_ptr<duckdb::LogicalOperator> duckdb::FilterPushdown::PushdownOuterJoin(
+    unique_ptr<LogicalOperator> op, unordered_set<idx_t>& /*left_bindings*/, unordered_set<idx_t>& /*right_bindings*/) {
+  return FinishPushdown(std::move(op));
+}

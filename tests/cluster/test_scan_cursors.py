@@ -80,6 +80,16 @@ def test_held_cursor_keeps_the_settings_of_its_transaction(scan, expression):
     assert scan.execute("SELECT current_user, current_setting('app.tenant')").fetchone() == ("bob", "second")
 
 
+def test_held_cursor_keeps_its_settings_after_a_nan(cluster, scan):
+    with cluster.connect_primary() as primary:
+        primary.execute("""CREATE TABLE prices AS SELECT n, repeat('x', 50) AS note,
+            (CASE WHEN n = 90000 THEN 'NaN' ELSE 1.5 END)::numeric(10, 2) AS price FROM generate_series(1, 90000) n""")
+    scan.execute("""BEGIN; SET LOCAL app.tenant = 'first';
+        DECLARE report CURSOR WITH HOLD FOR SELECT current_setting('app.tenant'), price, note FROM prices; COMMIT""")
+    scan.execute("SET app.tenant = 'second'; SET ROLE bob")
+    assert [row[0] for row in scan.execute("FETCH ALL report")] == ["first"] * 90_000
+
+
 def test_held_cursor_changes_settings_in_its_transaction(scan):
     scan.execute("DECLARE assignment CURSOR WITH HOLD FOR SELECT set_config('app.tenant', 'first', false)")
     assert scan.execute("SHOW app.tenant").fetchone() == ("first",)

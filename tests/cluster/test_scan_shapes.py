@@ -50,6 +50,11 @@ DUCKDB_QUERIES = [
     "SELECT * FROM (SELECT unnest(array_agg(-id ORDER BY id)) FROM serials WHERE bucket = 1 GROUP BY bucket) s LIMIT 3",
     "SELECT * FROM (SELECT generate_series(capacity, 9000) FROM crates JOIN docks USING (id)) s LIMIT 2 OFFSET 5000",
     "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1 OFFSET 1) FROM crates ORDER BY id",
+    # Filters above full joins
+    "SELECT c.id, d.id FROM crates c FULL JOIN docks d ON c.dock = coalesce(d.capacity, 0)"
+    " WHERE coalesce(c.dock, d.capacity, 0) < 2",
+    "SELECT * FROM (SELECT id, slot > 0 AS is_used FROM crates) c FULL JOIN docks d ON c.id = d.id AND is_used"
+    " WHERE NOT coalesce(is_used, d.id IS NOT NULL)",
     # Window frames
     "SELECT id, sum(weight) OVER (ORDER BY dock RANGE BETWEEN 1 PRECEDING AND 0 PRECEDING) FROM crates",
     "SELECT id, sum(weight) OVER (ORDER BY dock::numeric(3,1) RANGE BETWEEN 0.0 FOLLOWING AND 2 FOLLOWING) FROM crates",
