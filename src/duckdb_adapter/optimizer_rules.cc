@@ -115,6 +115,15 @@ std::set<const duckdb::DynamicTableFilterSet*> remove_join_filters_below_limits(
   return limited_sets;
 }
 
+// In a recursive query, a scan below a grouping or a sort may start before the join has cleared the range of the
+// previous iteration.
+void remove_join_filters_in_recursions(LogicalOperator& plan, bool is_in_recursion) {
+  is_in_recursion |= plan.type == LogicalOperatorType::LOGICAL_RECURSIVE_CTE;
+  for (const PlanPointer& child : plan.children) remove_join_filters_in_recursions(*child, is_in_recursion);
+  if (!is_in_recursion || plan.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return;
+  if (const auto& pushdown = plan.Cast<duckdb::LogicalComparisonJoin>().filter_pushdown) pushdown->probe_info.clear();
+}
+
 // A join and the scans that it filters share an object, so they are connected only once the plan has been split.
 void run_last_passes(duckdb::OptimizerExtensionInput& input, PlanPointer& plan) {
   if (QueryState::has_state(input.context)) {
@@ -123,6 +132,7 @@ void run_last_passes(duckdb::OptimizerExtensionInput& input, PlanPointer& plan) 
   }
   duckdb::JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);
   remove_join_filters_below_limits(*plan);
+  remove_join_filters_in_recursions(*plan, /*is_in_recursion=*/false);
 }
 
 }  // namespace

@@ -106,13 +106,14 @@ def test_many_drops_undo_no_revocation(administrator, analyst, revokes_all):
 @pytest.mark.parametrize(
     ("grant", "revocation"),
     [
-        ("ALTER TABLE rates OWNER TO {}", "REASSIGN OWNED BY {} TO sidedb"),
+        ("DROP TABLE rates CASCADE; SET LOCAL ROLE {}; CREATE TABLE rates (id int)", "REASSIGN OWNED BY {} TO sidedb"),
         ("GRANT SELECT ON rates TO {}", "DROP OWNED BY {}"),
     ],
 )
 def test_role_loses_its_dropped_tables(administrator, analyst, grant, revocation, has_other_revocation, precedes_drop):
     role = analyst.info.user
-    administrator.execute(grant.format(role))
+    administrator.execute(f"GRANT CREATE ON SCHEMA {role} TO {role}; {grant.format(role)}")
+    administrator.execute(f"GRANT SELECT ON rates TO {role}_readers")
     analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE rates")
     if has_other_revocation:
         administrator.execute(f"REVOKE SELECT ON rates FROM {role}_readers")

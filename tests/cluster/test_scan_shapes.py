@@ -50,6 +50,11 @@ DUCKDB_QUERIES = [
     "SELECT * FROM (SELECT unnest(array_agg(-id ORDER BY id)) FROM serials WHERE bucket = 1 GROUP BY bucket) s LIMIT 3",
     "SELECT * FROM (SELECT generate_series(capacity, 9000) FROM crates JOIN docks USING (id)) s LIMIT 2 OFFSET 5000",
     "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1 OFFSET 1) FROM crates ORDER BY id",
+    "WITH RECURSIVE r (n) AS (VALUES (7), (1) UNION ALL SELECT n + 1 FROM r WHERE n < 99) TABLE r LIMIT 5 OFFSET 4",
+    "SELECT * FROM (SELECT * FROM (VALUES (3), (1)) v (id) JOIN (TABLE docks ORDER BY id) d USING (id)) s LIMIT 9",
+    # Each iteration has other join keys
+    "WITH RECURSIVE r (n, total) AS (SELECT 0, 0::bigint UNION ALL SELECT n + 1, s.total FROM r LEFT JOIN"
+    " (SELECT bucket, sum(id) AS total FROM serials WHERE id < 999 GROUP BY 1) s ON bucket = n WHERE n < 99) TABLE r",
     # Filters above full joins
     "SELECT c.id, d.id FROM crates c FULL JOIN docks d ON c.dock = coalesce(d.capacity, 0)"
     " WHERE coalesce(c.dock, d.capacity, 0) < 2",

@@ -54,6 +54,7 @@ ExpressionList ExpressionTranslator::translate_expressions(std::span<const Expre
 ExpressionPointer ExpressionTranslator::translate_operation(const ExpressionPointer& bound) {
   if (bound->kind == ExpressionKind::kLet) throw_unsupported_error("a volatile operand of CASE or NULLIF in a scan");
   if (bound->function != nullptr) check_function(*bound);
+  context_.needs_duckdb |= bound->function != nullptr && bound->function->name == "sidedb_snapshot_lsn";
   ExpressionPointer expression = replace_arguments(bound, translate_expressions(bound->arguments));
   count_operation(*expression, context_.counts);
   return expression;

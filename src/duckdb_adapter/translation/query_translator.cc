@@ -49,7 +49,9 @@ void check_constants(const QueryBlock& query) {
 struct StatementTranslation {
   TranslatedQuery query;
   ConstructCounts counts;
-  bool lacks_row_order = false;  // see TranslationContext
+  // See TranslationContext.
+  bool lacks_row_order = false;
+  bool needs_duckdb = false;
 };
 
 StatementTranslation translate_statement(const QueryRequest& request, std::span<const TypeId> parameter_types,
@@ -92,7 +94,7 @@ StatementTranslation translate_statement(const QueryRequest& request, std::span<
   }
   result.sql = std::move(query.sql);
   result.routines = context.writer.take_routines();
-  return {std::move(result), context.counts, context.lacks_row_order};
+  return {std::move(result), context.counts, context.lacks_row_order, context.needs_duckdb};
 }
 
 }  // namespace
@@ -126,7 +128,7 @@ TranslatedQuery translate_query(const QueryRequest& request, std::span<const Typ
   // The row executor cannot spill. But unlike the further sorts, it stops after the last needed row of a plain query.
   const bool may_spill =
       translation.counts.buffering_blocks > 0 || translation.query.description.table_reference_count > 1;
-  if (translation.lacks_row_order && may_spill)
+  if (translation.lacks_row_order && (may_spill || translation.needs_duckdb))
     translation = translate_statement(request, parameter_types, parameter_values, RowOrderMode::kRestored);
   if (translation.lacks_row_order)
     throw_unsupported_error("LIMIT, OFFSET or DISTINCT ON that depends on this row order");

@@ -1,6 +1,8 @@
 // Translates the constructs that combine queries: UNION, INTERSECT, EXCEPT, VALUES and WITH.
 #include <absl/strings/str_join.h>
 
+#include <duckdb/common/vector_size.hpp>
+
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/planning_guard.h"
 #include "duckdb_adapter/translation/correlation_check.h"
@@ -173,7 +175,13 @@ Subquery translate_recursive_union(TranslationContext& context, const SetOperati
   const auto [left_sql, right_sql] = write_operands(context, left, right, recursion.columns);
   recursion.sql = fmt::format("WITH RECURSIVE {0} AS ({1} UNION{2} {3}) FROM {0}", recursion.sql, left_sql,
                               keeps_duplicates ? " ALL" : "", right_sql);
-  recursion.order = OrderState::kUnavailable;
+  // DuckDB returns one iteration after the other, but its threads may reorder the vectors of one iteration.
+  const auto* values = source.left->source ? std::get_if<ValuesSource>(&source.left->source->definition) : nullptr;
+  const bool starts_with_one_vector =
+      left.has_at_most_one_row || (values != nullptr && values->rows.size() <= STANDARD_VECTOR_SIZE);
+  const bool is_streamed = context.restores_row_order() && right.order == OrderState::kNone &&
+                           (left.order == OrderState::kNone || starts_with_one_vector);
+  recursion.order = is_streamed ? OrderState::kStreamed : OrderState::kUnavailable;
   return recursion;
 }
 

@@ -126,6 +126,7 @@ struct TranslationContext {
   bool has_fallible_subquery = false;     // see QueryDescription
   bool has_collecting_aggregate = false;  // too
   bool lacks_row_order = false;           // LIMIT, OFFSET or DISTINCT ON reads rows with OrderState::kUnavailable
+  bool needs_duckdb = false;              // the row executor lacks one of the functions
   std::string refused_shape;
 };
 
