@@ -8,6 +8,7 @@
 | A subquery's aggregate reduced the outer query to one row, or gave XX000 | Its translation named only outer columns: the inner one was in a dropped `ORDER BY` or beside a NULL, or it was the `first()` of an outer group key |
 | `ROLLUP (a / $1, a / $2)` had one key if the values were equal | Parameters become constants before the keys are compared |
 
-**Fix.** These queries run on the row executor, which is slower.
+**Fix.** The primary's function computes `mode()` of floats from DuckDB's sorted list. The other queries run on the row executor, which is
+slower and does not spill. Grouping sets move there only for an execution whose parameter values merge keys.
 
-**Test.** `ROW_EXECUTOR_QUERIES` and `test_equal_parameter_values_do_not_merge_grouping_keys` in `tests/cluster/test_scan_shapes.py`.
+**Test.** `DUCKDB_QUERIES`, `ROW_EXECUTOR_QUERIES` and `test_equal_parameter_values_do_not_merge_grouping_keys` in `tests/cluster/test_scan_shapes.py`.

@@ -16,3 +16,16 @@ settings and continues with the new ones. If it begins with other rows, the fetc
 lose its threads and its spilling.
 
 **Test.** `test_cursors_follow_changed_settings_as_in_postgres` and the two tests after it in `tests/cluster/test_scan_cursors.py`.
+
+## An equivalent time zone failed a cursor
+
+**Found by** a model tester of that fix. `SET TIME ZONE 'Etc/UTC'` after `'UTC'` gave 0A000. The zones are now compared by their offsets and
+abbreviations at all transitions, unless the query reads the name. The test is
+`test_unordered_cursor_continues_in_an_equivalent_time_zone`.
+
+**Left,** with tests that are expected to fail: a real change gives 0A000, and a later row's error can come early, if the executors begin
+with other rows. The row executor could skip the sent rows wherever they come, but a row has no identity once its values depend on
+the changed setting, and a wrong guess would lose or repeat rows silently.
+
+**Not changed.** `COMMIT` does not compute a cursor `WITH HOLD`, so a row's error fails its `FETCH`. The documents promise that such a
+cursor streams at any size. `test_held_cursor_fails_at_the_fetch_of_its_failing_row` shows it.

@@ -14,3 +14,9 @@ rows. A first version copied only the settings that the query named, at `DECLARE
 
 **Test.** `test_held_cursor_keeps_the_settings_of_its_transaction` and the three tests after it in
 `tests/cluster/test_scan_cursors.py`.
+
+## The restart after a NaN did so too
+
+**Found by** a model tester of analytic SQL. If the first `FETCH` met a NaN in a `numeric(p, s)` column, the query was translated again with
+the session's settings and role of that moment, and returned another tenant's rows. The restart now uses the values of the first start, and
+checks no privileges again. The test is `test_held_cursor_keeps_its_settings_after_a_nan`.

@@ -10,3 +10,6 @@ in the simple protocol and between the Parse and the Execute of one transaction.
 **Cost.** One more request for each lock, which the transaction then already holds.
 
 **Test.** `test_parse_locks_the_relations_of_its_result_columns`.
+
+**Scans** take no locks. If the columns have changed, and the session has sent and executed nothing since the Parse, the statement reads the
+position at which it was described. The test is `test_unprepared_query_survives_a_new_column` in `tests/cluster/test_scan_cursors.py`.

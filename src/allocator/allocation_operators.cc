@@ -33,6 +33,7 @@ void free_cached_blocks() {
     while (list.first != nullptr) free_heap_block(std::exchange(list.first, list.first->next));
     list.size_bytes = 0;
   }
+  release_thread_pages();
 }
 
 const bool kHasRegisteredCache = (release_thread_cache = free_cached_blocks) != nullptr;

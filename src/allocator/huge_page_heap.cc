@@ -121,6 +121,8 @@ void free_heap_block(void* block) {
   mi_free(block);
 }
 
+void release_thread_pages() { mi_collect(/*force=*/false); }
+
 void release_free_heap_pages() {
   mi_collect(/*force=*/true);
   buffer_pool.release_free_pages();

@@ -9,6 +9,8 @@ void* allocate_heap_block(size_t size);
 void* allocate_aligned_heap_block(size_t size, size_t alignment);
 // block may be null.
 void free_heap_block(void* block);
+// Lets other threads reuse the calling thread's pages that have no block in use.
+void release_thread_pages();
 // Returns free pages to the operating system. Blocks. For one thread at a time.
 void release_free_heap_pages();
 

@@ -6,6 +6,8 @@
 #include <atomic>
 #include <bit>
 #include <duckdb/common/radix_partitioning.hpp>
+#include <duckdb/common/sorting/sorted_run.hpp>
+#include <duckdb/common/sorting/sorted_run_merger.hpp>
 #include <duckdb/common/types/row/tuple_data_iterator.hpp>
 #include <duckdb/execution/aggregate_hashtable.hpp>
 #include <duckdb/execution/executor.hpp>
@@ -182,6 +184,22 @@ void partition_unpinned_rows(duckdb::ClientContext& context, duckdb::unique_ptr<
       rows->GetLayout().ColumnCount() - 1);
   rows->Repartition(context, *destination);
   rows = std::move(destination);
+}
+
+using SortedRuns = duckdb::vector<duckdb::unique_ptr<duckdb::SortedRun>>;
+
+uint64_t sum_over_runs(const SortedRuns& runs, duckdb::idx_t (duckdb::SortedRun::*get_value)() const) {
+  uint64_t sum = 0;
+  for (const auto& run : runs) sum += (*run.*get_value)();
+  return sum;
+}
+
+// The number of rows, in whole vectors, that take a quarter of a thread's memory. runs has rows.
+uint64_t compute_merge_row_limit(const SortedRuns& runs) {
+  const uint64_t row_bytes =
+      1 + sum_over_runs(runs, &duckdb::SortedRun::SizeInBytes) / sum_over_runs(runs, &duckdb::SortedRun::Count);
+  const uint64_t vector_count = get_memory_per_thread(runs[0]->context) / 4 / row_bytes / STANDARD_VECTOR_SIZE;
+  return std::max<uint64_t>(vector_count, 1) * STANDARD_VECTOR_SIZE;
 }
 
 }  // namespace
@@ -429,3 +447,19 @@ bool duckdb::TopN::CanOptimize(LogicalOperator& op, optional_ptr<ClientContext> 
   return !context ||
          limit.limit_val.GetConstantValue() + offset <= sidedb::get_memory_per_thread(*context) / kEstimatedRowBytes;
 }
+
+// Each thread of a sort that has spilled pins a partition of the result. The original has 122,880 rows of any width.
+duckdb::SortedRunMerger::SortedRunMerger(const Expression& decode_sort_key, shared_ptr<TupleDataLayout> key_layout,
+                                         vector<unique_ptr<SortedRun>>&& sorted_runs,
+                                         const vector<SortProjectionColumn>& output_projection_columns,
+                                         idx_t partition_size, bool external, bool is_index_sort)
+    : decode_sort_key(decode_sort_key),
+      key_layout(std::move(key_layout)),
+      sorted_runs(std::move(sorted_runs)),
+      output_projection_columns(output_projection_columns),
+      total_count(sidedb::sum_over_runs(this->sorted_runs, &SortedRun::Count)),
+      partition_size(external && total_count > 0
+                         ? std::min(partition_size, sidedb::compute_merge_row_limit(this->sorted_runs))
+                         : partition_size),
+      external(external),
+      is_index_sort(is_index_sort) {}

@@ -15,6 +15,7 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/inline_numeric.h"
 #include "duckdb_adapter/routine.h"
 #include "sql/functions/function.h"
 #include "storage/vectorization.h"
@@ -81,15 +82,14 @@ struct [[gnu::packed, gnu::aligned(8)]] WideSum {
   }
 };
 
-// The sum of values of any size. The Numeric needs 16-byte alignment, so it is allocated.
+// The sum of values of any size.
 struct NumericSum {
-  std::unique_ptr<Numeric> sum = std::make_unique<Numeric>();
+  InlineNumeric sum;
   int64_t row_count = 0;
 
-  void add_value(const Numeric& value) const { *sum = get_or_throw(add_numerics(*sum, value)); }
-  void add_value(const duckdb::string_t& value) const { add_value(decode_exact_numeric(get_view(value))); }
-  void add_state(const NumericSum& other) const { add_value(*other.sum); }
-  Numeric get_sum(int32_t /*scale*/) const { return *sum; }
+  void add_value(const duckdb::string_t& value) { sum.add_value(decode_exact_numeric(get_view(value))); }
+  void add_state(const NumericSum& other) { sum.add_value(other.sum.get_value()); }
+  Numeric get_sum(int32_t /*scale*/) const { return sum.get_value(); }
 };
 
 struct InputScale : duckdb::FunctionData {
@@ -165,8 +165,8 @@ void update_total(Vector inputs[], AggregateInputData& /*data*/, idx_t /*input_c
   if constexpr (std::is_same_v<State, IntegerSum>) {
     if (try_add_vector<Input>(inputs[0], row_count, *reinterpret_cast<State*>(state))) return;
   }
-  State total = std::move(*reinterpret_cast<State*>(state));  // a local variable stays in registers
-  const absl::Cleanup store_total = [&] { *reinterpret_cast<State*>(state) = std::move(total); };
+  State total = *reinterpret_cast<State*>(state);  // a local variable stays in registers
+  const absl::Cleanup store_total = [&] { *reinterpret_cast<State*>(state) = total; };
   add_rows<Input>(inputs[0], row_count, [&](idx_t) -> State& { return total; });
 }
 
@@ -205,10 +205,9 @@ void finalize_states(Vector& states, AggregateInputData& data, Vector& result, i
   if (is_constant) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
 }
 
-template <typename State>
-void destroy_states(Vector& states, AggregateInputData& /*data*/, idx_t state_count) {
-  auto* const* pointers = reinterpret_cast<State* const*>(states.GetData());
-  for (idx_t i = 0; i < state_count; ++i) std::destroy_at(pointers[i]);
+void destroy_numeric_sums(Vector& states, AggregateInputData& /*data*/, idx_t state_count) {
+  auto* const* pointers = reinterpret_cast<NumericSum* const*>(states.GetData());
+  for (idx_t i = 0; i < state_count; ++i) pointers[i]->sum.destroy_value();
 }
 
 template <SumResult Kind, typename State, typename Input>
@@ -220,7 +219,8 @@ duckdb::AggregateFunction make_overload(const LogicalType& input_type) {
       [](const duckdb::AggregateFunction&, duckdb::data_ptr_t state) { new (state) State(); },
       update_groups<State, Input>, combine_states<State>, finalize_states<State, Kind>,
       duckdb::FunctionNullHandling::DEFAULT_NULL_HANDLING, update_total<State, Input>);
-  if (!std::is_trivially_destructible_v<State>) function.destructor = destroy_states<State>;
+  static_assert(std::is_trivially_copyable_v<State>);
+  if (std::is_same_v<State, NumericSum>) function.destructor = destroy_numeric_sums;
   function.order_dependent = duckdb::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
   return function;
 }

@@ -18,7 +18,7 @@
 
 namespace sidedb {
 
-// Called by a loop's thread before it exits. The allocator sets it, to free the thread's cached blocks.
+// Called by a thread before it exits or idles. The allocator sets it, to free the thread's cached blocks and pages.
 inline constinit void (*release_thread_cache)() = nullptr;
 
 // Exactly one thread at a time owns the loop, and only the owner uses the loop's state. Thread-safe.

@@ -218,6 +218,12 @@ bool is_redefined(const CatalogPointer& earlier, const CatalogPointer& newest, O
   return !newest_table || !std::ranges::includes(newest_table->columns, table->columns, {}, &Column::id, &Column::id);
 }
 
+// The statement that was prepared last, if nothing has been executed or sent since. So it began before the snapshot.
+struct Preparation {
+  std::weak_ptr<const WireStatement> statement;
+  SnapshotPointer snapshot;
+};
+
 class ScanSession final : public BaseSession {
  public:
   ScanSession(const ScanServices& services, SessionContext& connection) : BaseSession(connection), services_(services) {
@@ -245,7 +251,13 @@ class ScanSession final : public BaseSession {
     statement->has_collecting_aggregate = description.has_collecting_aggregate;
     statement->returns_rows = true;
     statement->schema_version = snapshot->get_catalog().schema_version;
+    if (reads_latest_position()) preparation_ = {statement, snapshot};
     co_return statement;
+  }
+
+  Task<Status> wait_before_write() override {
+    preparation_ = {};
+    co_return Ok{};
   }
 
   void interrupt(const Error& error) override {
@@ -258,13 +270,35 @@ class ScanSession final : public BaseSession {
 
  private:
   Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) override {
+    Preparation preparation = std::exchange(preparation_, {});
     const ParseNode& node = get_parsed_statement(portal).get_node();
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return execute_load(*node.copy_stmt, writer);
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock(*node.lock_stmt);
     if (auto* result = dynamic_cast<PendingResult*>(portal.state.get())) return result->write_rows(writer);
     if (dynamic_cast<RowExecutorPortal*>(portal.state.get()) != nullptr) return run_row_executor(portal, writer);
     if (dynamic_cast<ScanPortal*>(portal.state.get()) != nullptr) return resume_cursor(portal, writer);
-    return choose_and_run_executor(portal, writer);
+    const bool is_just_prepared = preparation.statement.lock() == portal.statement && reads_latest_position();
+    return run_new_portal(portal, writer, is_just_prepared ? std::move(preparation.snapshot) : nullptr);
+  }
+
+  // If DDL has changed the result's columns since prepared_snapshot, which may be null, the statement reads that one.
+  Task<Result<ExecutionResult>> run_new_portal(Portal& portal, ResultWriter& writer,
+                                               SnapshotPointer prepared_snapshot) {
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+    if (const auto* unstarted = static_cast<const UnstartedPortal*>(portal.state.get()))
+      SIDEDB_CO_TRY(
+          unstarted->check_search_path(get_connection().get_settings().get_search_path(), snapshot->get_catalog()));
+    if (!prepared_snapshot ||
+        prepared_snapshot->get_catalog().schema_version == snapshot->get_catalog().schema_version) {
+      prepared_snapshot.reset();
+      co_return co_await choose_and_run_executor(portal, writer, snapshot);
+    }
+    auto parameters = portal.parameters;
+    const Result<ExecutionResult> result = co_await choose_and_run_executor(portal, writer, snapshot);
+    if (result || result.get_error().message != make_changed_result_error().message) co_return result;
+    portal.parameters = std::move(parameters);
+    SIDEDB_CO_TRY(co_await update_access_for_position(*prepared_snapshot, /*is_latest=*/false));
+    co_return co_await choose_and_run_executor(portal, writer, prepared_snapshot);
   }
 
   Task<Status> start_portal(Portal& portal) override {
@@ -276,12 +310,9 @@ class ScanSession final : public BaseSession {
   // DuckDB's refusal may depend on parameters, on the rows, or on a view that was replaced after the statement was
   // prepared. So the row executor takes over whenever it comes before the first row. It also decides whether the error
   // of a subquery or a cursor is real, because it computes only the rows that are needed.
-  Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer) {
+  Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer,
+                                                        SnapshotPointer snapshot) {
     auto& statement = static_cast<ScanStatement&>(*portal.statement);
-    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
-    if (const auto* unstarted = static_cast<const UnstartedPortal*>(portal.state.get()))
-      SIDEDB_CO_TRY(
-          unstarted->check_search_path(get_connection().get_settings().get_search_path(), snapshot->get_catalog()));
     if (portal.is_scrollable && !statement.plan) {
       // DuckDB cannot compute a row again. Without subqueries, such a plan buffers no rows.
       const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
@@ -662,24 +693,32 @@ class ScanSession final : public BaseSession {
     co_return snapshot;
   }
 
-  // The session gets the newest grants, because an older position must not restore a revoked privilege.
+  bool reads_latest_position() const {
+    return !transaction_snapshot_ && get_connection().get_settings().get_setting(kSnapshotSetting)->value == "0";
+  }
+
   Task<Result<SnapshotPointer>> pin_position_and_update_access() {
-    const bool is_latest =
-        !transaction_snapshot_ && get_connection().get_settings().get_setting(kSnapshotSetting)->value == "0";
+    const bool is_latest = reads_latest_position();
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position());
+    SIDEDB_CO_TRY(co_await update_access_for_position(*snapshot, is_latest));
+    co_return snapshot;
+  }
+
+  // The session gets the newest grants, because an older position must not restore a revoked privilege.
+  Task<Status> update_access_for_position(const TableSource& snapshot, bool is_latest) {
     if (is_latest || get_authorization().is_administrator()) {
-      update_access(snapshot->get_catalog().access);
-      co_return snapshot;
+      update_access(snapshot.get_catalog().access);
+      co_return Ok{};
     }
     SIDEDB_CO_ASSIGN(const CatalogPointer newest,
                      co_await run_interruptibly(services_.load_driver.read_latest_catalog()));
-    update_access(restore_dropped_access(newest->access, *snapshot->get_catalog().access, snapshot->get_lsn()));
-    if (newest->schema_version != snapshot->get_catalog().schema_version) {
+    update_access(restore_dropped_access(newest->access, *snapshot.get_catalog().access, snapshot.get_lsn()));
+    if (newest->schema_version != snapshot.get_catalog().schema_version) {
       // A copy, which does not keep the position pinned.
-      const auto earlier = std::make_shared<const Catalog>(snapshot->get_catalog());
+      const auto earlier = std::make_shared<const Catalog>(snapshot.get_catalog());
       get_authorization().set_earlier_position({{earlier->access, std::bind_front(is_redefined, earlier, newest)}});
     }
-    co_return snapshot;
+    co_return Ok{};
   }
 
   // The position of the next statement: the one that the session set, the transaction's, or the latest.
@@ -759,7 +798,8 @@ class ScanSession final : public BaseSession {
   ScanServices services_;
   SuspendedQueries suspended_queries_{services_.session_memory, services_.settings.memory_bytes};
   SnapshotPointer transaction_snapshot_;  // if has_transaction_snapshot(), after the first query
-  AccessPointer access_;                  // what the last snapshot's statement is checked against
+  Preparation preparation_;
+  AccessPointer access_;  // what the last snapshot's statement is checked against
   std::optional<Error> interruption_;
   std::atomic<bool> is_load_canceled_ = false;
   std::function<void(const Error&)> wake_waiter_;  // ends the pending wait, if there is one

@@ -2,15 +2,23 @@
 
 import contextlib
 import itertools
+import os
 import random
 import re
 import select
+import time
 from pathlib import Path
 
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster, wait_until
-from support.protocol import build_execute_message, build_portal_messages, exchange_messages, list_integers
+from support.protocol import (
+    build_execute_message,
+    build_portal_messages,
+    encode_messages,
+    exchange_messages,
+    list_integers,
+)
 from support.sanitizers import requires_own_allocator
 from support.sql_results import run_simple_query
 
@@ -176,8 +184,8 @@ def test_unordered_cursor_follows_a_changed_setting(scan):
 
 @pytest.mark.xfail(strict=True, raises=errors.DivisionByZero, reason="DuckDB computes rows ahead of the fetches")
 def test_unordered_cursor_returns_all_rows_before_a_failing_row(scan):
-    scan.execute("""BEGIN; DECLARE shares CURSOR FOR
-        SELECT 100 / (1000000 - n) FROM (SELECT n + 0 AS n FROM generate_series(1, 1000000) n UNION ALL SELECT id FROM events WHERE id < 0) s""")
+    rows = "SELECT n FROM generate_series(1, 1000000) n UNION ALL SELECT 0 FROM events"
+    scan.execute(f"BEGIN; DECLARE shares CURSOR FOR SELECT 100 / (1000000 - n) FROM ({rows}) s")
     assert scan.execute("MOVE 999999 shares").rowcount == 999_999
 
 
@@ -200,6 +208,18 @@ def test_portal_does_not_resolve_its_names_under_a_later_search_path(cluster):
         scan.execute("SET search_path = archive")
         ((_, error_fields),) = exchange_messages(scan, build_execute_message("second"))
         assert b"C0A000" in error_fields
+
+
+@pytest.mark.parametrize("join", ["", "WHERE EXISTS (TABLE pg_class)"], ids=["DuckDB", "row executor"])
+def test_unprepared_query_survives_a_new_column(cluster, join):
+    with cluster.connect_primary() as primary, contextlib.closing(cluster.connect_scan(sslmode="disable")) as scan:
+        primary.execute("DROP TABLE IF EXISTS counters; CREATE TABLE counters AS SELECT 7 AS n")
+        parse_message, bind_message = build_portal_messages("", f"SELECT * FROM counters {join}")
+        os.write(scan.fileno(), encode_messages(parse_message))
+        time.sleep(0.5)  # Parse has no reply before Flush or Sync
+        primary.execute("ALTER TABLE counters ADD note text")
+        replies = exchange_messages(scan, bind_message, build_execute_message(""))
+    assert [kind for kind, _ in replies] == [b"1", b"2", b"D", b"C"]
 
 
 def test_held_cursor_with_a_computed_setting_name_streams(scan):

@@ -85,3 +85,15 @@ def test_aggregate_that_cannot_spill_fails_alone(create_cluster):
             while not result.done():
                 assert scan.execute(small_query).fetchall() == [(2500,)] * 2
             assert isinstance(result.exception(), errors.OutOfMemory)
+
+
+@requires_own_allocator
+def test_sums_of_unconstrained_numerics_spill(create_cluster):
+    settings = ["scan_worker.thread_count=2", f"scan_worker.memory_bytes={128 << 20}"]
+    cluster = create_cluster("--scan-workers=1", settings=settings)
+    sums = [f"sum(v) FILTER (WHERE n > {index})" for index in range(4)]
+    rows = "SELECT n, n / 3.0 AS v FROM generate_series(1, 1500000) n"
+    with cluster.connect_scan() as scan:
+        query = f"SELECT count(*) FROM (SELECT FROM ({rows}) s GROUP BY n HAVING least({', '.join(sums)}) > 1) g"
+        assert scan.execute(query).fetchone() == (1_499_997,)
+    assert read_peak_mebibytes(cluster) <= 128 + 64 + 100

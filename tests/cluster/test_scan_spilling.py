@@ -1,6 +1,7 @@
 """Groupings are right when only some of their inputs spill."""
 
 import pytest
+from psycopg import errors
 from support.cluster import run_cluster
 
 LARGE_INPUT = "SELECT i FROM generate_series(1, 4000000) i"
@@ -67,6 +68,13 @@ def test_limit_over_ordered_rows_lets_a_grouping_spill(small_scan):
     assert small_scan.execute(query).fetchall() == [(1,), (0,), (1,)]
 
 
+@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="only the row executor keeps this order")
+def test_limit_over_a_lateral_select_list_lets_a_grouping_spill(small_scan):
+    groups = "SELECT ARRAY[count(*), 0] AS counts FROM generate_series(1, 1000000) i GROUP BY i"
+    query = f"SELECT n FROM ({groups}) g, LATERAL (SELECT unnest(counts) AS n) s LIMIT 3"
+    assert small_scan.execute(query).fetchall() == [(1,), (0,), (1,)]
+
+
 def test_grouped_string_agg_spills(small_scan):
     groups = "SELECT string_agg(lpad(i::text, 200), '' ORDER BY i) AS s FROM generate_series(1, 1000000) i"
     assert small_scan.execute(f"SELECT max(length(s)) FROM ({groups} GROUP BY i % 100000) g").fetchone() == (2000,)
@@ -78,7 +86,8 @@ def test_grouped_string_agg_spills(small_scan):
         pytest.param(
             """SELECT count(*), sum(length(a)), sum(length(b[2])), sum(c), sum(d) FROM (
                 SELECT string_agg(v, '') AS a, array_agg(v ORDER BY i) FILTER (WHERE i % 2 = 0) AS b,
-                    count(DISTINCT i % 4) FILTER (WHERE i % 3 = 0) AS c, percentile_disc(0.5) WITHIN GROUP (ORDER BY i) AS d
+                    count(DISTINCT i % 4) FILTER (WHERE i % 3 = 0) AS c,
+                    percentile_disc(0.5) WITHIN GROUP (ORDER BY i) AS d
                 FROM input GROUP BY GROUPING SETS (nullif(i % 40001, 7), (i / 5000)::numeric / 2)) g""",
             id="lists",
         ),
@@ -94,3 +103,10 @@ def test_collecting_aggregates_spill(small_scan, postgres, query):
     query = f"WITH input AS (SELECT i, lpad(i::text, 400 + i % 5) AS v FROM generate_series(1, 400000) i) {query}"
     with postgres.connect() as reference:
         assert small_scan.execute(query).fetchall() == reference.execute(query).fetchall()
+
+
+def test_sort_of_wide_rows_spills(small_scan):
+    rows = "SELECT i, lpad(i::text, 1000) AS v FROM generate_series(1, 200000) i ORDER BY i % 1001, i"
+    steps = f"SELECT v::int - lag(i) OVER () AS step FROM ({rows}) s"
+    query = f"SELECT count(*) FROM ({steps}) w WHERE step = 1001"
+    assert small_scan.execute(query).fetchone() == (200_000 - 1001,)

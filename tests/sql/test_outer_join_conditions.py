@@ -17,3 +17,12 @@ def test_outer_join_with_one_sided_condition_is_hashed(cluster, postgres, kind, 
         for mode in ("off", "always"):
             scan.execute(f"SET sidedb.distribution = {mode}")
             assert scan.execute(query).fetchall() == reference.execute(query).fetchall()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB hashes an outer join only on comparisons")
+def test_outer_join_with_two_sided_condition_is_hashed(cluster):
+    condition = "p.id = c.parent_id AND (c.status = 's1' OR p.status = 's2')"
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        primary.execute(SETUP)
+        plan = scan.execute(f"EXPLAIN SELECT * FROM tree_nodes c LEFT JOIN tree_nodes p ON {condition}").fetchall()
+    assert "HASH_JOIN" in str(plan)

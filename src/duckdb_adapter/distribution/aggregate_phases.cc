@@ -14,6 +14,7 @@
 #include "duckdb_adapter/distribution/exchange_operators.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/inline_numeric.h"
 
 namespace sidedb {
 namespace {
@@ -156,25 +157,24 @@ void convert_to_state_merge(BoundAggregateExpression& call, duckdb::ColumnBindin
   function.finalize = finalize_original_states;
 }
 
-// The state of sidedb_merge_average(sum, count). A Numeric needs 16-byte alignment, so it is allocated.
+// The state of sidedb_merge_average(sum, count).
 struct AverageParts {
-  Numeric* sum;
-  int64_t row_count;
+  InlineNumeric sum;
+  int64_t row_count = 0;
 };
 
 struct AverageMerge {
   static void add_part(AverageParts& state, const Numeric& sum, int64_t row_count) {
-    if (state.sum == nullptr) state.sum = new Numeric();
-    *state.sum = get_or_throw(add_numerics(*state.sum, sum));
+    state.sum.add_value(sum);
     state.row_count += row_count;
   }
 
   // NOLINTBEGIN(readability-identifier-naming): DuckDB's templates call these.
   static bool IgnoreNull() { return true; }
-  static void Initialize(AverageParts& state) { state = {}; }
+  static void Initialize(AverageParts& state) { std::construct_at(&state); }
   template <typename State>
   static void Destroy(State& state, AggregateInputData& /*data*/) {
-    delete state.sum;
+    state.sum.destroy_value();
   }
   template <typename Sum, typename Count, typename State, typename Self>
   static void Operation(State& state, const Sum& sum, const Count& row_count, duckdb::AggregateBinaryInput& /*input*/) {
@@ -182,15 +182,15 @@ struct AverageMerge {
   }
   template <typename State, typename Self>
   static void Combine(const State& source, State& target, AggregateInputData& /*data*/) {
-    if (source.sum != nullptr) add_part(target, *source.sum, source.row_count);
+    add_part(target, source.sum.get_value(), source.row_count);
   }
   template <typename Output, typename State>
   static void Finalize(State& state, Output& /*output*/, duckdb::AggregateFinalizeData& data) {
-    if (state.sum == nullptr) return data.ReturnNull();
+    if (state.row_count == 0) return data.ReturnNull();
     const duckdb::VectorType vector_type = data.result.GetVectorType();
     data.result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);
     write_value(data.result, data.result_idx,
-                Value::make_numeric(get_or_throw(divide_numerics(*state.sum, Numeric(state.row_count)))));
+                Value::make_numeric(get_or_throw(divide_numerics(state.sum.get_value(), Numeric(state.row_count)))));
     data.result.SetVectorType(vector_type);
   }
   // NOLINTEND(readability-identifier-naming)

@@ -42,11 +42,14 @@ bool remove_grants(Grants& grants, std::span<const RoleId> roles) {
 
 Status change_owner(const DdlContext& context, std::vector<ObjectId> objects, RoleId new_owner,
                     const std::vector<RoleId>& revoked_roles = {}) {
-  return context.change_access([objects = std::move(objects), new_owner, revoked_roles](const AccessControl& access) {
+  const SchemaLockUse lock_use = objects.empty() ? SchemaLockUse::kNone : SchemaLockUse::kHeld;
+  const auto edit = [objects = std::move(objects), new_owner, revoked_roles](const AccessControl& access) {
     ChangeAccess change{.revoked_roles = revoked_roles};
+    std::erase(change.revoked_roles, new_owner);
     for (const ObjectId id : objects) change.objects[id] = transfer_ownership(get_object_access(access, id), new_owner);
     return change;
-  });
+  };
+  return context.change_access(edit, lock_use);
 }
 
 }  // namespace
