@@ -74,7 +74,7 @@ def get_load_state(cluster, label):
 
 def has_pending_publish(cluster, label):
     log = (cluster.directory / "logs/primary-1.log").read_text()
-    return log.count(f'trying to publish load "{label}"') > log.count(f'publish of load "{label}"')
+    return log.count(f'trying to publish load "{label}"') > log.count(f'publish of load "{label}" took')
 
 
 def sum_loader_metric(cluster, name):
