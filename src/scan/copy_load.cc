@@ -1,6 +1,6 @@
 #include "scan/copy_load.h"
 
-#include "bulk_load/input/row_layout.h"
+#include "bulk_load/input/default_evaluator.h"
 #include "catalog/relation_privileges.h"
 #include "common/error_reason.h"
 #include "records/copy_text.h"
@@ -57,11 +57,12 @@ Status check_default_privileges(const SessionAuthorization& authorization, const
                                 const LoadOptions& options) {
   if (!takes_defaults(options.mode, options.policy)) return Ok{};
   for (const Column& column : table.columns) {
-    if (column.default_value.kind != DefaultKind::kSequence || column.identity != IdentityKind::kNone ||
+    const std::optional<SequenceId> id = find_default_sequence(catalog, column);
+    if (!id || column.identity != IdentityKind::kNone ||
         std::ranges::count(options.read_options.columns, column.name) > 0) {
       continue;
     }
-    const CatalogRelation sequence = find_relation(catalog, ObjectId(column.default_value.sequence.value));
+    const CatalogRelation sequence = find_relation(catalog, ObjectId(id->value));
     if (sequence && !authorization.has_any_privilege(ObjectKind::kSequence, sequence.get_object_id(),
                                                      kUsagePrivilege | kUpdatePrivilege)) {
       return make_permission_error(describe_object(sequence));

@@ -202,6 +202,12 @@ def test_orphans_of_a_constraint_that_is_not_valid_do_not_fail_a_load_of_other_r
     assert_contains(schema.run_failing_load(notes=["id,parent_id", (3, 99)]), "(parent_id)=(99)")
 
 
+def test_an_update_of_any_column_must_satisfy_a_check_that_is_not_valid(schema):
+    schema.execute("ALTER TABLE parents ADD CHECK (code > 10) NOT VALID")
+    schema.run_load("--mode update", parents=["id,note", (2, "a"), (99, "a")])
+    assert_contains(schema.run_failing_load("--mode update", parents=["id,note", (1, "a")]), "check constraint")
+
+
 def test_one_violation_is_found_among_many_partitions_and_batches(schema):
     row_count = 300_000
     parents = [(i, 100 + i * 7919 % row_count, "a") for i in range(10, row_count)]

@@ -84,7 +84,9 @@ class LoadConstraints::Builder {
     for (const CheckConstraint& check : table->checks) {
       const bool is_checked_by_record =
           std::ranges::all_of(check.columns, [&](ColumnId column) { return is_in_input(*table, column); });
-      if (is_checked_by_record || !writes_any_column(*table, check.columns)) continue;
+      // As for an UPDATE, a row that violates a NOT VALID check cannot be updated in any column.
+      const bool may_be_violated = !check.is_validated && is_loaded(*table) && load_.mode == LoadMode::kUpdate;
+      if (is_checked_by_record || !(may_be_violated || writes_any_column(*table, check.columns))) continue;
       add_columns(table, check.columns).checks.push_back(check);
     }
   }

@@ -5,6 +5,7 @@
 #include "bulk_load/driver/decoding_stage.h"
 #include "bulk_load/driver/load_identity.h"
 #include "bulk_load/input/check_evaluator.h"
+#include "bulk_load/input/default_evaluator.h"
 #include "bulk_load/input/input_errors.h"
 #include "bulk_load/input/key_sampler.h"
 #include "catalog/name_resolution.h"
@@ -69,8 +70,14 @@ class FileSource final : public InputSource {
     std::map<MapId, BindingOptions> binding_options;
     for (const ListedFile& listed : files_) {
       SIDEDB_ASSIGN(const std::shared_ptr<const Table> table, find_table(context, catalog, listed.table));
-      binding_options.try_emplace(table->id, options.read_options, options.mode, options.policy)
-          .first->second.add_file(*listed.file);
+      const auto [entry, is_new] =
+          binding_options.try_emplace(table->id, options.read_options, options.mode, options.policy);
+      entry->second.add_file(*listed.file);
+      if (!is_new) continue;
+      for (const Column& column : table->columns) {
+        if (const auto sequence = find_default_sequence(catalog, column))
+          entry->second.default_sequences[column.id] = *sequence;
+      }
     }
     Tables tables;
     bindings_.clear();

@@ -70,4 +70,19 @@ Result<std::unique_ptr<DefaultEvaluator>> DefaultEvaluator::create(const Column&
   return evaluator;
 }
 
+std::optional<SequenceId> find_default_sequence(const Catalog& catalog, const Column& column) {
+  if (column.default_value.kind == DefaultKind::kSequence) return column.default_value.sequence;
+  // Only integer columns have that kind. For these types too, the cast of an integer equals the input of its digits.
+  if (column.type.id != TypeId::kNumeric && !is_string_type(column.type.id)) return std::nullopt;
+  Plan plan;
+  BindContext binder(catalog, {}, plan);
+  const Result<ExpressionPointer> value = bind_column_default(binder, column);
+  if (!value || (*value)->kind != ExpressionKind::kCast) return std::nullopt;
+  const Expression& call = *(*value)->arguments[0];
+  if (call.kind != ExpressionKind::kCall || call.function->name != "nextval") return std::nullopt;
+  const Expression& argument = *call.arguments[0];
+  if (argument.kind != ExpressionKind::kConstant || argument.constant.is_null()) return std::nullopt;
+  return SequenceId(static_cast<uint32_t>(argument.constant.get_integer()));
+}
+
 }  // namespace sidedb

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bulk_load/input/row_layout.h"
+#include "catalog/catalog.h"
 #include "types/cell.h"
 
 namespace sidedb {
@@ -17,5 +18,8 @@ class DefaultEvaluator {
   // The cell views arena.
   virtual Result<Cell> evaluate_default(uint64_t record_index, CellArena& arena) = 0;
 };
+
+// The sequence whose next value is the whole default of column, or nullopt.
+std::optional<SequenceId> find_default_sequence(const Catalog& catalog, const Column& column);
 
 }  // namespace sidedb

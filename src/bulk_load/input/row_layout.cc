@@ -182,6 +182,8 @@ Result<ColumnSource> bind_missing_column(const Column& column, const BindingOpti
     case DefaultKind::kSequence:
       return ColumnSource{.sequence_values = SequenceValues{default_value.sequence}};
     default:
+      if (options.default_sequences.contains(column.id))
+        return ColumnSource{.sequence_values = SequenceValues{options.default_sequences.at(column.id)}};
       const auto evaluator = DefaultEvaluator::create(column, {}, {});
       if (evaluator) return ColumnSource{.evaluates_default = true};
       return make_error(ErrorCode::kFeatureNotSupported, "{}, and evaluating its default {} in a load is not supported",

@@ -53,6 +53,7 @@ struct BindingOptions {
   ReadOptions read_options;
   LoadMode mode = LoadMode::kUpsert;
   ConflictPolicy policy = ConflictPolicy::kFail;
+  std::map<ColumnId, SequenceId> default_sequences;  // see find_default_sequence()
   std::set<std::string> json_keys;  // the headers of all JSON Lines files of the table, which select the same columns
   // The names of the table's files that stand beside an ignored name, and are therefore no other spelling of it.
   std::set<std::string> distinct_names;
