@@ -262,8 +262,8 @@ class RoutingPageClient final : public PageClient {
     }
   };
 
-  // Takes whether a server has answered a probe.
-  using ProbeHandler = std::function<void(bool)>;
+  // Takes the failure of a server that has not answered a probe.
+  using ProbeHandler = std::function<void(Status)>;
 
   // Probes server until it misses a probe or handler is destroyed. The first probe ends by about deadline.
   Task<> watch_server(const NodeConfig& server, std::optional<TimePoint> deadline,
@@ -279,7 +279,13 @@ class RoutingPageClient final : public PageClient {
           start_task(foreground_.channels.get_channel(server.get_rpc_address()).call(probe, kProbeInterval));
       const auto response = co_await call.wait_for(timeout);
       has_answered = response && (*response || !is_server_failure(response->get_error()));
-      if (const auto function = handler.lock()) (*function)(has_answered);
+      Status status = Ok{};
+      if (!has_answered) {
+        status = response && !response->has_error(ErrorCode::kTimeout)
+                     ? response->get_error()
+                     : make_error(ErrorCode::kTimeout, "page server {} does not respond", server.name);
+      }
+      if (const auto function = handler.lock()) (*function)(std::move(status));
     }
   }
 
@@ -297,13 +303,13 @@ class RoutingPageClient final : public PageClient {
       std::shared_ptr<ProbeHandler> probe_handler;
       const std::optional<TimePoint> deadline = attempts->times.deadline;
       if (&request_class != &foreground_ || deadline) {
-        probe_handler = std::make_shared<ProbeHandler>([&](bool has_answered) {
-          if (has_answered) {
+        probe_handler = std::make_shared<ProbeHandler>([&](const Status& status) {
+          if (status) {
             attempts->times.progress_time = get_monotonic_time();
             return;
           }
           has_ended = true;
-          attempts->end_attempt(make_error(ErrorCode::kTimeout, "page server {} does not respond", server));
+          attempts->end_attempt(status.get_error());
         });
         spawn(watch_server(*node->second, deadline, probe_handler));
       }

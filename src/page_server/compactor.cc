@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kRefusalLifetime = 3s;
 constexpr size_t kReplicasPerSearch = 1024;
 constexpr Duration kApplyTimeout = 3s;
 // Two replicas that offer each other a merge at the same moment both refuse, and try again after a random delay.
@@ -43,6 +44,15 @@ Task<> Compactor::run_worker(CompactionClass compaction_class, Executor& pool) {
     previous_shard = compaction->claim->shard;
     const Status status = co_await (compaction->is_large ? run_large_compaction(*compaction, pool)
                                                          : run_local_compaction(*compaction, pool));
+    if (status.has_error(ErrorCode::kDiskFull) && !compaction->inputs.runs.front()->is_deferred()) {
+      const Result<uint64_t> free_bytes = co_await run_blocking(
+          pool, [&] { return directory_.get_file_system().get_free_bytes(store_.get_config().data_directory); });
+      const uint64_t reserved_bytes = store_.get_config().settings.memory_bytes;
+      refused_merge_bytes_ = estimate_view_size(compaction->inputs).size_bytes;
+      if (free_bytes)
+        refused_merge_bytes_ = std::min(refused_merge_bytes_, std::max(*free_bytes, reserved_bytes) - reserved_bytes);
+      refusal_expiry_time_ = get_monotonic_time() + kRefusalLifetime;
+    }
     compaction.reset();
     if (!status) {
       spdlog::warn("compaction of shard {} failed: {}", previous_shard, store_.report_read_error(status.get_error()));
@@ -76,6 +86,10 @@ std::optional<Compactor::Compaction> Compactor::pick_next_compaction(std::vector
     const std::vector<MergeClaims::ClaimPointer> claims = claims_.list_claims(replica->shard);
     if (!replica->can_compact() || (!is_urgent && !claims.empty())) continue;
     std::vector<RunPointer> runs = is_urgent ? policy.pick_urgent_runs(*replica) : policy.pick_bulk_runs(*replica);
+    if (!is_urgent && now < refusal_expiry_time_ && !runs.empty() && !runs.front()->is_deferred() &&
+        estimate_view_size({replica->contents.range, {}, runs}).size_bytes >= refused_merge_bytes_) {
+      runs = policy.pick_smaller_runs(*replica, refused_merge_bytes_);
+    }
     if (runs.empty()) continue;
     const bool is_large = !is_urgent && !runs.front()->is_deferred() && policy.is_large_merge(*replica, runs);
     const auto retry = peer_retries_.find(replica->shard);

@@ -78,6 +78,9 @@ class Compactor {
   MergeChannels channels_;
   std::map<CompactionClass, Search> searches_;
   std::map<ShardId, PeerRetry> peer_retries_;
+  // For a while after a merge has found no disk space, only smaller ones are picked.
+  uint64_t refused_merge_bytes_ = 0;
+  TimePoint refusal_expiry_time_;
   uint64_t finished_count_ = 0;
 };
 

@@ -4,13 +4,17 @@
 
 #include <ranges>
 
+#include "page_server/load_preview.h"
 #include "page_server/row_growth.h"
+#include "runtime/node.h"
 #include "storage/deferred_runs.h"
 
 namespace sidedb {
 namespace {
 
 constexpr Duration kApplyTimeout = 5s;
+// Less than half of the time for which the driver waits for a PrepareLoad.
+constexpr Duration kPeerStatusTimeout = 4s;
 constexpr Duration kCollectionInterval = 200ms;
 // How long RowRead::staged_load keeps working after the publish.
 constexpr Duration kPublishedRetention = 5s;
@@ -75,6 +79,45 @@ Status check_deferred_run_count(DataDirectory& directory, const ServerView& view
                       replica->shard, run_count);
   }
   return Ok{};
+}
+
+// No replaced row of a shard is collected until its deferred runs are rewritten, so transactions would fill the disk.
+// Fails with kDiskFull if such a run of prepared would not fit. Blocks.
+Status check_space_for_deferred_runs(DataDirectory& directory, const ServerView& view, const PreparedLoad& prepared,
+                                     const Settings& settings) {
+  const OpenLoad* open = view.catalog->find_open_load(prepared.manifest.load);
+  if (open == nullptr || open->begin.mode == LoadMode::kUpsert) return Ok{};
+  uint64_t required_bytes = 0;
+  for (const ReplicaPointer& replica : view.replicas) {
+    const ShardMap* map = view.catalog->find_map(replica->map);
+    if (!replica->can_compact() || map == nullptr || std::ranges::count(open->begin.tables, map->table) == 0) continue;
+    // A replica that has been added since the objects were fetched may lack some.
+    const Result<SortedRun> staged = prepared.make_run(replica->map, replica->contents.range, {Lsn(1), Lsn(1)});
+    if (!staged) continue;
+    for (const SortedRun& run : list_published_runs(*open, replica->map, *staged, view.catalog->lsn)) {
+      if (!run.is_deferred()) continue;
+      const ShardView contents{replica->contents.range, {}, replica->contents.runs};
+      required_bytes = std::max(required_bytes, estimate_materialized_bytes(contents, run));
+    }
+  }
+  return directory.check_free_space(required_bytes + std::min(settings.memory_bytes, settings.reserved_disk_bytes));
+}
+
+// The other page servers that respond to a status request. A fetch from a silent one would take its whole timeout.
+Task<std::vector<const NodeConfig*>> list_responsive_peers(const ClusterConfig& cluster, const NodeName& own_name) {
+  std::vector<const NodeConfig*> peers = cluster.list_nodes(Role::kPageServer);
+  std::erase_if(peers, [&](const NodeConfig* peer) { return peer->name == own_name; });
+  RpcChannelPool channels;
+  std::vector<Task<Result<NodeStatus>>> calls;
+  calls.reserve(peers.size());
+  for (const NodeConfig* peer : peers)
+    calls.push_back(channels.get_channel(peer->get_rpc_address()).call(GetNodeStatus{}, kPeerStatusTimeout));
+  const std::vector<Result<NodeStatus>> responses = co_await wait_for_all(std::move(calls));
+  std::vector<const NodeConfig*> responsive_peers;
+  for (size_t i = 0; i < peers.size(); ++i) {
+    if (responses[i]) responsive_peers.push_back(peers[i]);
+  }
+  co_return responsive_peers;
 }
 
 }  // namespace
@@ -179,8 +222,12 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
   Semaphore::Permit update_permit;
   // A confirmation after the seal must not fail for these reasons, which would cause another seal.
   if (!staged->file_names.contains(file_name)) {
-    SIDEDB_CO_TRY(
-        co_await run_blocking(pool_, [&] { return check_deferred_run_count(directory_, *store_.get_view(), load); }));
+    const PreparedLoadPointer prepared = make_prepared_load(*staged, request.manifest);
+    SIDEDB_CO_TRY(co_await run_blocking(pool_, [&]() -> Status {
+      const ServerViewPointer view = store_.get_view();
+      SIDEDB_TRY(check_deferred_run_count(directory_, *view, load));
+      return check_space_for_deferred_runs(directory_, *view, *prepared, store_.get_config().settings);
+    }));
     if (is_open_update_load(*store_.get_view()->catalog, load)) {
       update_permit = co_await update_mutex_.acquire();
       SIDEDB_CO_TRY(co_await check_updated_rows(request.manifest, *staged));
@@ -267,10 +314,12 @@ Task<Status> LoadStaging::fetch_missing_objects(StagedLoad& staged, LoadId load,
   });
   const auto damaged_files = co_await run_on_loop(
       apply_loop_, [&]() -> Task<std::set<std::string>> { co_return store_.get_damaged_staged_files(); });
+  std::optional<std::vector<const NodeConfig*>> peers;
   for (const LoadObject* object : objects) {
     const std::string file_name = make_object_file_name(load, object->name);
     if (!staged.segments.contains(file_name) || damaged_files.contains(file_name)) {
-      SIDEDB_CO_TRY(co_await fetch_object(staged, load, *object));
+      if (!peers) peers = co_await list_responsive_peers(cluster_, store_.get_config().name);
+      SIDEDB_CO_TRY(co_await fetch_object(staged, load, *object, *peers));
       apply_loop_.post([this, file_name] { store_.get_damaged_staged_files().erase(file_name); });
     }
     SIDEDB_CO_TRY(check_object_summary(*staged.segments.at(file_name), *object));
@@ -278,10 +327,10 @@ Task<Status> LoadStaging::fetch_missing_objects(StagedLoad& staged, LoadId load,
   co_return Ok{};
 }
 
-Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object) {
+Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object,
+                                       std::vector<const NodeConfig*>& responsive_peers) {
   const NodeConfig& config = store_.get_config();
-  std::vector<const NodeConfig*> peers = cluster_.list_nodes(Role::kPageServer);
-  std::erase_if(peers, [&](const NodeConfig* peer) { return peer->name == config.name; });
+  std::vector<const NodeConfig*> peers = responsive_peers;
   std::ranges::stable_partition(
       peers, [&](const NodeConfig* peer) { return std::ranges::count(object.holders, peer->name) > 0; });
   const std::string file_name = make_object_file_name(load, object.name);
@@ -292,6 +341,7 @@ Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const Lo
     const Result<SegmentPointer> segment = co_await transfer_.fetch_segment(*peer, fetch);
     if (segment.has_error(ErrorCode::kDiskFull)) co_return segment.get_error();
     if (segment.has_error(ErrorCode::kIoError)) co_return Error{ErrorCode::kUnavailable, segment.get_error().message};
+    if (segment.has_error(ErrorCode::kTimeout)) std::erase(responsive_peers, peer);
     if (!segment) continue;
     add_segment(staged, *segment);
     co_return Ok{};
@@ -310,10 +360,15 @@ std::vector<SegmentPointer> LoadStaging::list_segments() const {
 
 Task<> LoadStaging::collect_closed_loads() {
   for (;;) {
+    const bool is_caught_up =
+        co_await run_on_loop(apply_loop_, [&]() -> Task<bool> { co_return checkpointer_.is_caught_up(); });
     const Lsn applied_lsn = store_.get_applied_lsn();
     const CatalogPointer catalog = store_.get_view()->catalog;
     std::erase_if(loads_, [&](const auto& entry) {
-      if (entry.second.use_count() > 1 || !is_load_closed(*catalog, applied_lsn, entry.first)) return false;
+      // Its files were stored after its begin record had been applied, so `log accept-data-loss` has given that up.
+      const bool is_lost = is_caught_up && Lsn(entry.first.value) > applied_lsn;
+      if (entry.second.use_count() > 1 || !(is_lost || is_load_closed(*catalog, applied_lsn, entry.first)))
+        return false;
       spawn(collect_load(entry.first, entry.second));
       return true;
     });
@@ -350,7 +405,13 @@ Task<> LoadStaging::collect_load(LoadId load, StagedLoadPointer staged) {
 }
 
 Task<Result<LoadStaging::StagedLoadPointer>> LoadStaging::get_open_load(LoadId load, Lsn minimum_lsn) {
-  SIDEDB_CO_TRY(co_await store_.wait_until_applied(std::max(minimum_lsn, Lsn(load.value)), kApplyTimeout));
+  const Status status = co_await store_.wait_until_applied(std::max(minimum_lsn, Lsn(load.value)), kApplyTimeout);
+  if (!status) {
+    // A server that cannot flush stops applying the log, and the load would wait for it without end.
+    const uint64_t reserved_bytes = store_.get_config().settings.reserved_disk_bytes;
+    const Status space = co_await run_blocking(pool_, [&] { return directory_.check_free_space(reserved_bytes); });
+    co_return space.has_error(ErrorCode::kDiskFull) ? space.get_error() : status.get_error();
+  }
   if (!store_.get_view()->catalog->find_open_load(load)) {
     co_return make_error(ErrorCode::kLoadAborted, "load {} is not open", load);
   }

@@ -65,7 +65,9 @@ class LoadStaging {
   Result<std::vector<const LoadObject*>> list_required_objects(const LoadManifest& manifest) const;
   // Fetches the objects whose files this server has not received, has lost or knows to be damaged.
   Task<Status> fetch_missing_objects(StagedLoad& staged, LoadId load, std::span<const LoadObject* const> objects);
-  Task<Status> fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object);
+  // Removes a peer that times out from responsive_peers.
+  Task<Status> fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object,
+                            std::vector<const NodeConfig*>& responsive_peers);
   Task<Status> check_updated_rows(const LoadManifest& manifest, const StagedLoad& staged);
   Task<> collect_load(LoadId load, StagedLoadPointer staged);
 

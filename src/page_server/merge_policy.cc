@@ -283,6 +283,19 @@ std::vector<RunPointer> MergePolicy::pick_bulk_runs(const Replica& replica) {
   return runs;
 }
 
+std::vector<RunPointer> MergePolicy::pick_smaller_runs(const Replica& replica, uint64_t limit_bytes) const {
+  RetentionHorizons horizons = compute_horizons(replica);
+  ShardView candidates = list_candidates(replica, horizons).view;
+  const auto estimate_bytes = [&](const RunPointer& run) {
+    return estimate_run_size(*run, candidates.range).size_bytes;
+  };
+  while (!candidates.runs.empty() && estimate_run_bytes(candidates) >= limit_bytes)
+    candidates.runs.erase(std::ranges::max_element(candidates.runs, {}, estimate_bytes));
+  // The merge keeps the tombstones that may hide a row of the other runs.
+  horizons.tombstone = Lsn();
+  return select_runs(candidates, pick_compaction(candidates, horizons));
+}
+
 std::vector<RunPointer> MergePolicy::pick_urgent_runs(const Replica& replica) const {
   constexpr size_t kRunLimit = CompactionPolicy{}.maximum_run_count;
   if (replica.contents.runs.size() <= kRunLimit) return {};

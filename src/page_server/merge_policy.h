@@ -32,6 +32,8 @@ class MergePolicy {
   // The oldest deferred run, if its publish has been applied. Null otherwise.
   RunPointer pick_deferred_run(const Replica& replica) const;
   std::vector<RunPointer> pick_bulk_runs(const Replica& replica);
+  // For a disk without room for the merge of pick_bulk_runs(): one whose inputs have less than limit_bytes.
+  std::vector<RunPointer> pick_smaller_runs(const Replica& replica, uint64_t limit_bytes) const;
   // Only bounds the run count. It picks no claimed run.
   std::vector<RunPointer> pick_urgent_runs(const Replica& replica) const;
   // True if runs are large, and hold nearly all of the replica.

@@ -12,6 +12,15 @@ constexpr uint64_t kRowBytesPerBatchByte = 8;
 constexpr uint64_t kMaximumKeysPerBatch = 262'144;
 // A lookup costs about as much as passing this many keys of a stripe.
 constexpr uint64_t kStreamedKeysPerLookup = 1024;
+// The rows that a deferred run changes may be larger than the average.
+constexpr uint64_t kEstimateMargin = 4;
+
+uint64_t estimate_tombstone_bytes(const SortedRun& run, const KeyRange& range) {
+  size_t key_bytes = 0;
+  for (const SegmentPointer& segment : run.find_segments(range))
+    key_bytes = std::max(key_bytes, segment->get_summary().range.end.size());
+  return key_bytes;
+}
 
 // Appends the resolved versions with stamp that win a read at its publish.
 Status append_resolved_versions(const ShardView& view, CursorOptions options, VersionStamp stamp,
@@ -107,7 +116,18 @@ Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuil
 
 uint64_t estimate_materialized_bytes(const ShardView& view, const SortedRun& run) {
   const bool is_deletion = !run.segments.empty() && run.segments.front()->get_metadata().tombstone_count > 0;
-  return (is_deletion ? estimate_run_size(run, view.range) : estimate_view_size(view)).size_bytes;
+  const SizeEstimate own_size = estimate_run_size(run, view.range);
+  if (is_deletion) return own_size.size_bytes;
+  uint64_t size_bytes = estimate_view_size({view.range, view.memtables}).size_bytes;
+  for (const RunPointer& other : view.runs) {
+    const SizeEstimate size = estimate_run_size(*other, view.range);
+    if (size.row_count == 0) continue;
+    const uint64_t expected_bytes = run.kind == RunKind::kDeleteAll
+                                        ? size.row_count * estimate_tombstone_bytes(*other, view.range)
+                                        : own_size.row_count * (size.size_bytes / size.row_count + 1);
+    size_bytes += std::min(size.size_bytes, kEstimateMargin * expected_bytes);
+  }
+  return size_bytes;
 }
 
 }  // namespace sidedb

@@ -20,7 +20,7 @@ Result<ScanResponse> scan_row_blocks(const ShardView& view, const ScanRequest& r
 // view must hold everything that is visible at the run's publish. Blocks, and bypasses the cache.
 Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuilder& output);
 
-// An upper estimate of the output of materialize_run(). It reads no page.
+// A generous estimate of the output of materialize_run(), from the average sizes of rows and keys. It reads no page.
 uint64_t estimate_materialized_bytes(const ShardView& view, const SortedRun& run);
 
 }  // namespace sidedb

@@ -170,16 +170,30 @@ def test_uploads_that_all_replicas_lose_while_the_publish_waits_are_built_again(
     assert_rows(cluster, NEW_ROWS)
 
 
-def test_uploads_that_are_lost_beside_a_paused_replica_while_the_publish_waits_delay_it(create_cluster):
+def test_uploads_that_are_lost_beside_a_paused_replica_while_the_publish_waits_abort_it(create_cluster):
     cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["publish_timeout_ms=1000"])
     old_files = list_load_files(cluster)
     with start_sealed_load(cluster) as (load, _):
-        os.set_blocking(load.stderr.fileno(), False)
-        wait_until(lambda: "blocked" in load.stderr.readline(), "the publish is blocked")
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
         with pause_node(cluster, "page-2"):
             for path in list_new_segments(cluster, old_files, "page-1"):
                 path.unlink()
-            wait_until(lambda: "page-1 does not hold" in load.stderr.readline(), "the load waits for its files")
+            assert "were lost" in wait_for_load(load, expected_exit_code=75)
+    assert_rows(cluster, OLD_ROWS)
+
+
+def test_a_paused_holder_does_not_delay_the_copy_of_each_upload(create_cluster):
+    cluster = create_cluster("--loaders=1", "--scan-workers=1", settings=["page_server_timeout_ms=1000"])
+    path = write_csv(cluster.import_directory / "a.csv", [[1]], ["id"])
+    with cluster.connect_primary() as connection:
+        connection.execute(";".join(f"CREATE TABLE t{index} (id int PRIMARY KEY)" for index in range(32)))
+        connection.execute("BEGIN; LOCK TABLE t0 IN SHARE MODE")
+        with start_load(cluster, "--label=new", *(f"--input=t{index}={path}" for index in range(32))) as load:
+            wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+            with pause_node(cluster, "page-1"):
+                wait_until(lambda: cluster.get_node("page-1")["replicas"] == 0, "its replicas are replaced")
+                connection.execute("COMMIT")
+                assert load.wait(timeout=60) == 0
 
 
 def wait_for_message(load, text):
@@ -240,3 +254,23 @@ def test_sequence_values_of_a_load_are_not_repeated_after_a_restart(create_clust
     with cluster.connect_primary() as connection:
         (last_loaded_id,) = connection.execute("SELECT max(id) FROM events").fetchone()
         assert connection.execute("SELECT nextval('events_id_seq')").fetchone()[0] > last_loaded_id >= 50_000
+
+
+def test_the_files_of_a_load_whose_begin_is_given_up_are_deleted(create_cluster):
+    cluster = start_loaded_cluster(
+        create_cluster, "--page-servers=2", "--standbys=0", settings=["flush_interval_ms=3600000"]
+    )
+    wait_until(lambda: cluster.get_status()["staged_bytes"] == 0, "the first load is collected")
+    cluster.kill_node("log-3")
+    run_psql(cluster.primary_url, "-c", "UPDATE items SET counter = 1")
+    with start_sealed_load(cluster) as (load, _):
+        load.kill()
+        cluster.stop()
+    shutil.rmtree(get_data_directory(cluster, "log-1"))
+    for name in ("log-1", "log-3", "page-1", "page-2", "primary-1"):
+        cluster.start_node(name)
+    assert "is lost" in cluster.run_command("log accept-data-loss").stdout
+    cluster.start()
+    wait_for_recovery(cluster)
+    wait_until(lambda: cluster.get_status()["staged_bytes"] == 0, "the files are deleted", timeout=30)
+    assert_rows(cluster, OLD_ROWS)

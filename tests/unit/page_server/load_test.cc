@@ -195,7 +195,7 @@ TEST_F(PageServerLoadTest, RepeatedPreparationNeedsNoDiskSpace) {
   EXPECT_TRUE(prepare_load(kServerA, load));
 }
 
-TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardTakesDeleteLoadsAndRefusesUpdateLoads) {
+TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardRefusesOnlyLoadsThatRewriteMuchOfIt) {
   value_bytes = 2000;
   const TestLoad base = begin_load(0, 8000);
   stage_load(base);
@@ -213,7 +213,42 @@ TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardTakesDeleteLoadsAndRefusesUpd
     return Ok{};
   };
   EXPECT_TRUE(run_loads(LoadMode::kDelete));
-  EXPECT_TRUE(run_loads(LoadMode::kUpdate).has_error(ErrorCode::kDiskFull));
+  EXPECT_TRUE(run_loads(LoadMode::kUpdate));
+  value_bytes = 1;
+  const TestLoad large = begin_load(0, 8000, ConflictPolicy::kReplace, LoadMode::kUpdate);
+  ASSERT_TRUE(upload_objects(kServerA, large));
+  EXPECT_TRUE(prepare_load(kServerA, large).has_error(ErrorCode::kDiskFull));
+  append_change(AbortLoad{large.manifest.load});
+  EXPECT_TRUE(run_loads(LoadMode::kReplaceTable));
+}
+
+TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardCollectsTheVersionsOfSmallerRuns) {
+  value_bytes = 2000;
+  const TestLoad base = begin_load(0, 2000);
+  stage_load(base);
+  publish_load(base);
+  get_machine(kServerB).kill();
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  const uint64_t base_bytes = disk.get_used_bytes();
+  disk.set_capacity(base_bytes * 2);
+  value_bytes = 20'000;
+  for (uint64_t round = 0; round < 40; ++round) {
+    write_rows(0, 20);
+    simulation.run_for(3s);
+    ASSERT_EQ(get_metric(kServerA, "applied_lsn"), log.get_end_lsn().value) << round;
+  }
+  const Lsn lsn = log.get_end_lsn();
+  EXPECT_EQ(read_row(kServerA, 0, lsn)->version.row, get_expected_version(kTable, make_key(0), lsn).row);
+}
+
+TEST_F(PageServerLoadTest, FullDiskThatBlocksTheLogRefusesALoad) {
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  write_rows(0, 1);
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  disk.set_capacity(disk.get_used_bytes());
+  for (uint64_t round = 0; round < 50; ++round) write_rows(round * 100, 100);
+  simulation.run_for(5s);
+  EXPECT_TRUE(prepare_load(kServerA, begin_load(0, 10)).has_error(ErrorCode::kDiskFull));
 }
 
 TEST_F(PageServerLoadTest, UploadWaitsForTheBeginRecord) {

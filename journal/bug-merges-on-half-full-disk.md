@@ -1,0 +1,18 @@
+# Transactions filled a disk that had no room for a whole shard
+
+**Found by.** A model tester of the operator's tools.
+
+**Symptom.** With less free space than a shard's size, no replaced row of that shard was collected again. Updates of a few rows filled the
+disk, and statements failed.
+
+**Cause.** The rewrite of a deferred run required room for the whole shard, even for one row, and history is kept until that rewrite.
+Without such a run, the compactor kept choosing the merge of the whole shard.
+
+**Fix.** The size of a rewrite is estimated from the number of its rows or keys, and a load whose rewrite would not fit exits with 75. After a
+merge has found no room, the compactor leaves out the largest runs for 3 s.
+
+**Costs and limits.** The estimate is four times the average size of a row, so an `update` of only the largest rows can exceed it. Such a rewrite
+fails, removes its files and is repeated. The replaced rows in a run that does not fit stay until there is room.
+
+**Tests.** The `DiskWithoutRoomForAShard` tests in `tests/unit/page_server/load_test.cc`. One of them had required the refusal of two-row `update`
+loads; it now requires that they pass, and that one of all rows is refused.
