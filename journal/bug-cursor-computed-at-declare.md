@@ -11,8 +11,8 @@ transaction.
 
 **Refetched rows** still kept their values, which a model tester of the fix found. PostgreSQL runs a plan on one relation backward,
 and so computes its select list again; it stores the rows of joins, groups and sorts. Such a cursor now keeps the inputs of its
-stable expressions, and evaluates them at each refetch and at the commit of a cursor `WITH HOLD`. On the scan endpoint it runs on the
-row executor for that. Running the whole query again was rejected: it would repeat the errors and side effects of other rows.
+stable expressions, and evaluates them at each refetch and at the commit of a cursor `WITH HOLD`.
+Running the whole query again was rejected: it would repeat the errors and side effects of other rows.
 
 **Cursors on the catalogs** were computed at `DECLARE`, so that they would not see later DDL. They now keep that catalog instead.
 
@@ -21,7 +21,8 @@ SideDB. A cancel request still ends the commit.
 
 **Left.** A refetch does not evaluate `WHERE`, volatile functions or subqueries again, and keeps the values of a union, a `WITH` query
 or a sorted subquery. It also keeps those of the rows beyond 32 MiB of inputs, so that no large cursor newly fails.
-On the scan endpoint, a query with a subquery stays on DuckDB and keeps its values, because the row executor does not spill.
-`test_refetch_evaluates_the_predicate_with_the_current_settings` is expected to fail.
+The rows of DuckDB keep their values too. A first fix moved such scan cursors to the row executor, and was undone: a model tester
+measured 6 s instead of 0.06 s for 4 million rows with a cast to `date`, without any `SET`.
+`test_refetch_evaluates_the_predicate_with_the_current_settings` and `test_refetched_row_of_a_scan_follows_a_set` are expected to fail.
 
 **Test.** `tests/sql/cursor_evaluation.sql` and `tests/sql/sessions/session_commands.sql`.

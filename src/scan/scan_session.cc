@@ -313,13 +313,6 @@ class ScanSession final : public BaseSession {
   Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer,
                                                         SnapshotPointer snapshot) {
     auto& statement = static_cast<ScanStatement&>(*portal.statement);
-    if (portal.is_scrollable && !statement.plan) {
-      // DuckDB cannot compute a row again. Without subqueries, such a plan buffers no rows.
-      const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
-      if (plan && !(*plan)->refetched_projections.empty() && (*plan)->subqueries.empty() &&
-          (*plan)->columns == statement.columns)
-        statement.plan = *plan;
-    }
     if (statement.plan) {
       portal.state = create_row_executor(
           {portal.statement, std::move(portal.parameters), nullptr, /*is_holdable=*/false, portal.is_scrollable},

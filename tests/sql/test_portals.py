@@ -113,3 +113,12 @@ def test_portal_with_an_oversized_new_plan_keeps_its_table_in_use(connect):
     connection.execute("BEGIN")
     exchange_messages(connection, (b"B", b"p\0small" + bytes(7)), build_execute_message("p", 1))
     assert connection.pgconn.exec_(b"TRUNCATE cells").error_field(ord("C")) == b"55006"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB cannot compute a row again")
+def test_refetched_row_of_a_scan_follows_a_set(cluster):
+    with cluster.connect_scan() as scan:
+        scan.execute("""BEGIN; SET app.step = 'first';
+            DECLARE c SCROLL CURSOR FOR SELECT current_setting('app.step') FROM generate_series(1, 2);
+            FETCH ALL c; SET app.step = 'second'""")
+        assert scan.execute("FETCH FIRST c").fetchall() == [("second",)]

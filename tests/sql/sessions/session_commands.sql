@@ -94,27 +94,11 @@ PREPARE relation_name (text) AS SELECT $1; EXECUTE relation_name ('ordinals'::re
 SELECT 1; DISCARD ALL -- error 25001
 SELECT 1; DECLARE deletion CURSOR FOR WITH d AS (DELETE FROM ordinals RETURNING id) SELECT * FROM d -- error 0A000
 
--- A SCROLL cursor on one relation computes the select list again when it returns to a row.
-BEGIN; SET LOCAL app.step = 'first'
-DECLARE s SCROLL CURSOR FOR SELECT id, name || current_setting('app.step'), to_timestamp(id)::text FROM ordinals WHERE id < 4
-DECLARE v SCROLL CURSOR WITH HOLD FOR SELECT upper(step) FROM (SELECT id || current_setting('app.step') AS step FROM ordinals WHERE id < 4) o
-DECLARE sorted SCROLL CURSOR FOR SELECT id, current_setting('app.step') FROM ordinals ORDER BY name DESC
-DECLARE grouped SCROLL CURSOR FOR SELECT count(*), current_setting('app.step') FROM ordinals
-FETCH ALL s
-FETCH v; FETCH sorted; FETCH grouped; SET LOCAL app.step = 'second'; SET LOCAL TIME ZONE 'Asia/Tokyo'
-FETCH BACKWARD 2 s
-FETCH FIRST v
-FETCH FIRST sorted
-FETCH FIRST grouped
-SET LOCAL app.step = 'commit'; COMMIT; SET app.step = 'later'
-FETCH FIRST v
-FETCH ALL v
-CLOSE v
-
 -- A cursor on the catalogs computes its rows as they are fetched.
 BEGIN; SET LOCAL app.step = 'first'
-DECLARE c CURSOR FOR SELECT current_setting('app.step'), attrelid::regclass FROM pg_attribute WHERE attrelid = 'public.ordinals'::regclass AND attnum > 0
+DECLARE c SCROLL CURSOR FOR SELECT current_setting('app.step'), attrelid::regclass FROM pg_attribute WHERE attrelid = 'public.ordinals'::regclass AND attnum > 0
 FETCH c
 SET LOCAL app.step = 'second'; SET LOCAL search_path = ''
-FETCH c
+FETCH ALL c
+FETCH FIRST c
 COMMIT
