@@ -8,5 +8,6 @@
 one Execute; the next Bind then fails.
 
 **Left.** The scan endpoint learns the catalog only when an execution pins its position, so it still fails at Execute.
+`test_bind_of_a_scan_reports_changed_result_columns` is expected to fail.
 
 **Test.** `test_bind_reports_changed_result_columns`.

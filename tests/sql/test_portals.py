@@ -122,3 +122,13 @@ def test_refetched_row_of_a_scan_follows_a_set(cluster):
             DECLARE c SCROLL CURSOR FOR SELECT current_setting('app.step') FROM generate_series(1, 2);
             FETCH ALL c; SET app.step = 'second'""")
         assert scan.execute("FETCH FIRST c").fetchall() == [("second",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan learns the catalog at Execute")
+def test_bind_of_a_scan_reports_changed_result_columns(cluster):
+    with cluster.connect_primary() as primary, cluster.connect_scan(sslmode="disable") as scan:
+        primary.execute("CREATE TABLE widened (id int)")
+        parse_message, bind_message = build_portal_messages("", "TABLE widened")
+        exchange_messages(scan, parse_message)
+        primary.execute("ALTER TABLE widened ADD note text")
+        assert b"C0A000" in exchange_messages(scan, bind_message)[0][1]
