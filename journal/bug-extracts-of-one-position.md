@@ -9,8 +9,11 @@ published last, and won. So did a slow pipe without `--since` over a load that h
 
 **Fix.** An LSN is a byte offset, and a record has at least 18 bytes. So 17 precedences compare with every commit as that position does.
 The begin record now has the extract's time, and the catalog gives the load the middle one of those between the earlier and the later
-extracts of its tables. If none is free, it shares that of an earlier extract that is already published. Otherwise it is
-refused, or waits if the earlier load is open. Loads without `--since` that start within 10 s share one instead, since many may start together.
+extracts of its tables. If none is free, it shares one. It then waits until no such load is open, and after its seal the page servers
+check that it has no key of a later extract with that precedence. Loads without `--since` that start within 10 s skip both, since many may start together.
+
+**Failed attempt.** The first fix refused every load that found no free precedence, and did not record extracts that are given as an LSN. A model tester
+of the fix showed that loads of different keys then failed, and that an LSN lost to an earlier timestamp.
 
 | Rejected, by reasoning | Why |
 | --- | --- |
@@ -19,7 +22,7 @@ refused, or waits if the earlier load is open. Loads without `--since` that star
 | Refusing every earlier extract | Parallel loads of different keys would fail |
 
 **Costs and limits.** Any order of four extracts of one table and position works, and any number in ascending order, one after the other. Beyond
-that, a load may be refused. The catalog keeps the last 1,024 published extracts, one for each table of a load. `BeginLoad` and the
+that, a load with common keys may be refused. So may a timestamp after an LSN of its position, because an LSN may be inside a record and is therefore not raised. The catalog keeps the last 1,024 published extracts, one for each table of a load. `BeginLoad` and the
 catalog have new trailing fields, and older records keep their effect.
 
-**Tests.** The `without_a_commit_between_them` tests in `tests/cluster/test_load_modes.py`, and `ExtractsOfOnePositionAreOrderedByTimeOrRefused`.
+**Tests.** The `without_a_commit_between_them` tests in `tests/cluster/test_load_modes.py`, the two after them, and `ExtractsOfOnePositionAreOrderedByTimeOrChecked`.

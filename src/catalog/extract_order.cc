@@ -8,7 +8,7 @@ namespace {
 // The log is replayed with these values, so they are a stored format. The smallest record has 18 bytes.
 constexpr int64_t kOffsetCount = 17;
 constexpr size_t kMaximumPublishedExtracts = 1024;
-// Any number of loads without --since may start together. Within this time they share a precedence instead of failing.
+// Any number of loads without --since may start together. Within this time they may share a precedence without a check.
 constexpr int64_t kSimultaneousStartMicroseconds = 10'000'000;
 
 struct OtherExtract {
@@ -25,12 +25,16 @@ std::vector<Extract> list_extracts(const OpenLoad& load) {
   return extracts;
 }
 
-// Those with the position of begin and one of its tables.
-std::vector<OtherExtract> list_other_extracts(const Catalog& catalog, const BeginLoad& begin) {
+__int128 get_time_tolerance(const BeginLoad& begin) {
+  return begin.has_explicit_time ? 0 : kSimultaneousStartMicroseconds;
+}
+
+// Those with the position lsn and one of tables.
+std::vector<OtherExtract> list_other_extracts(const Catalog& catalog, std::span<const MapId> tables, Lsn lsn) {
   std::vector<OtherExtract> others;
   const auto add_extracts = [&](std::span<const Extract> extracts, bool is_open) {
     for (const Extract& extract : extracts) {
-      if (extract.lsn != begin.since_lsn || std::ranges::count(begin.tables, extract.table) == 0) continue;
+      if (extract.lsn != lsn || std::ranges::count(tables, extract.table) == 0) continue;
       others.push_back(
           {extract.unix_microseconds, static_cast<int64_t>(extract.precedence.value - extract.lsn.value), is_open});
     }
@@ -43,10 +47,12 @@ std::vector<OtherExtract> list_other_extracts(const Catalog& catalog, const Begi
 }  // namespace
 
 Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& begin) {
-  const std::vector<OtherExtract> others = list_other_extracts(catalog, begin);
-  // An extract that is given as an LSN counts as the latest one there. Of equal precedences, the last publish wins.
-  const int64_t time = begin.since_unix_microseconds.value_or(INT64_MAX);
-  bool has_equal_time = !begin.since_unix_microseconds;
+  if (!begin.since_unix_microseconds) return begin.since_lsn;
+  const std::vector<OtherExtract> others = list_other_extracts(catalog, begin.tables, begin.since_lsn);
+  const int64_t time = *begin.since_unix_microseconds;
+  // An LSN of the user may be inside a record, unless a time has the same position.
+  if (time == kTimeOfLsnExtract && others.empty()) return begin.since_lsn;
+  bool has_equal_time = false;
   int64_t lower_offset = -1;
   int64_t upper_offset = kOffsetCount;
   for (const OtherExtract& other : others) {
@@ -56,27 +62,31 @@ Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& b
   }
   const int64_t offset = has_equal_time || lower_offset + 1 >= upper_offset ? std::max<int64_t>(lower_offset, 0)
                                                                             : (lower_offset + upper_offset) / 2;
-  const Lsn precedence(begin.since_lsn.value + offset);
-  if (!begin.since_unix_microseconds) return precedence;
-  const __int128 tolerance = begin.has_explicit_time ? 0 : kSimultaneousStartMicroseconds;
-  const auto could_be_overwritten = [&](const OtherExtract& other) {
-    return other.offset <= offset && other.unix_microseconds > time + tolerance;
+  const __int128 tolerance = get_time_tolerance(begin);
+  // Of equal precedences, the last publish wins.
+  const auto is_unordered = [&](const OtherExtract& other) {
+    const bool is_earlier = other.unix_microseconds < time - tolerance;
+    const bool is_later = other.unix_microseconds > time + tolerance;
+    return other.is_open && ((is_earlier && other.offset >= offset) || (is_later && other.offset <= offset));
   };
-  if (std::ranges::any_of(others, could_be_overwritten)) {
-    Error error = make_error(ErrorCode::kInvalidParameterValue,
-                             "too many extracts of the table have the log position {}, so this one cannot "
-                             "be ordered before the later ones",
-                             begin.since_lsn);
-    error.hint = fmt::format("Load this extract and then the later ones again, each with --since {}.", begin.since_lsn);
-    return error;
+  if (std::ranges::none_of(others, is_unordered)) return Lsn(begin.since_lsn.value + offset);
+  return add_reason(
+      make_error(ErrorCode::kInsufficientResources,
+                 "the open load of another extract with the log position {} must end first", begin.since_lsn),
+      kExtractIsUnordered);
+}
+
+std::optional<Lsn> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load, MapId table) {
+  std::optional<Lsn> least_precedence;
+  if (!load.begin.since_unix_microseconds) return least_precedence;
+  for (const OtherExtract& other : list_other_extracts(catalog, {&table, 1}, load.extract_lsn)) {
+    const Lsn precedence(load.extract_lsn.value + other.offset);
+    if (other.unix_microseconds > *load.begin.since_unix_microseconds + get_time_tolerance(load.begin) &&
+        precedence <= least_precedence.value_or(load.begin.since_lsn)) {
+      least_precedence = precedence;
+    }
   }
-  const auto could_overwrite = [&](const OtherExtract& other) {
-    return other.is_open && other.offset == offset && other.unix_microseconds < time - tolerance;
-  };
-  if (std::ranges::none_of(others, could_overwrite)) return precedence;
-  return make_error(ErrorCode::kInsufficientResources,
-                    "the open load of an earlier extract with the log position {} must be published first",
-                    begin.since_lsn);
+  return least_precedence;
 }
 
 void record_published_extract(Catalog& catalog, const OpenLoad& load) {

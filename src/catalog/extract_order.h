@@ -3,13 +3,22 @@
 #pragma once
 
 #include "catalog/catalog.h"
+#include "common/error_reason.h"
 
 namespace sidedb {
 
+// BeginLoad::since_unix_microseconds of an extract that is given as an LSN: it counts as the latest of its position.
+constexpr int64_t kTimeOfLsnExtract = INT64_MAX;
+// With kInsufficientResources: the begin succeeds once another open load has ended.
+constexpr ErrorReason kExtractIsUnordered{"choose_extract_precedence"};
+
 // The precedence of a keep-newer load that begins in catalog. It is at or after begin.since_lsn, and before the next
-// record. If no position is left, the error is kInvalidParameterValue, or
-// kInsufficientResources if the publish of an open load will make one usable.
+// record. If no position is left, it shares one, but not with an open load: that is kExtractIsUnordered.
 Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& begin);
+
+// The least precedence of the later extracts whose rows in table load would overwrite, or nullopt if there is no such
+// extract.
+std::optional<Lsn> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load, MapId table);
 
 // Adds the extract of load, which is being published, to the bounded Catalog::published_extracts.
 void record_published_extract(Catalog& catalog, const OpenLoad& load);

@@ -263,6 +263,7 @@ struct FindLoadConflict {
   MapId map;
   KeyRange range;
   Lsn lsn;
+  std::optional<std::pair<Lsn, Lsn>> precedences;  // see find_first_common_key()
 };
 
 }  // namespace sidedb

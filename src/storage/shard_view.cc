@@ -253,7 +253,8 @@ Result<PagePointer> read_uncached_page(const Segment& segment, size_t index) {
 }
 
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
-                                                          const KeyRange& range, Lsn lsn) {
+                                                          const KeyRange& range, Lsn lsn,
+                                                          std::optional<std::pair<Lsn, Lsn>> precedences) {
   const ReadaheadPageLoader load_page;
   // A load of new keys mostly lies outside the keys of the view, where it need not be read.
   const std::optional<KeyRange> occupied_range = find_occupied_range(view, intersect_ranges(range, view.range));
@@ -265,7 +266,10 @@ Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view,
     SIDEDB_TRY(cursor->read_next_key());
     KeyLookup lookup(cursor->get_key(), lsn, load_page);
     SIDEDB_TRY(lookup.search_view(view));
-    if (lookup.get_winner().header.kind == VersionKind::kRow) {
+    const auto [kind, stamp] = lookup.get_winner().header;
+    if (precedences ? stamp.precedence < stamp.visibility && stamp.precedence >= precedences->first &&
+                          stamp.precedence <= precedences->second
+                    : kind == VersionKind::kRow) {
       SIDEDB_ASSIGN(RowVersion version, cursor->get_versions().front().read_version());
       return KeyedVersion{cursor->get_key(), std::move(version)};
     }

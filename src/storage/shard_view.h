@@ -104,9 +104,11 @@ Result<PagePointer> read_uncached_page(const Segment& segment, size_t index);
 Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request,
                                 std::span<const PrefetchedColumn> prefetched_columns = {});
 
-// Returns the row of `load` with the least key in range that also exists in the view at lsn.
+// Returns the row of `load` with the least key in range that also exists in the view at lsn. With
+// precedences, a key exists if its winning row or tombstone is of a keep-newer load, and inside that closed range.
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
-                                                          const KeyRange& range, Lsn lsn);
+                                                          const KeyRange& range, Lsn lsn,
+                                                          std::optional<std::pair<Lsn, Lsn>> precedences = {});
 
 // ---- Estimates from metadata: these never block ----
 

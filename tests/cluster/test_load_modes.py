@@ -174,6 +174,31 @@ def test_extracts_without_a_commit_between_them_are_ordered_by_time(cluster, pri
             assert [row[1] for row in read_rows(connection, f"{table} WHERE id < 4")] == [12, 11, 10, 9]
 
 
+def test_extracts_that_cannot_be_ordered_are_refused_only_for_common_keys(cluster, primary, table, tmp_path):
+    def list_arguments(index, ids, *options):
+        path = write_csv(tmp_path / "a.csv", generate_items(ids, 10 + index))
+        return [cluster, "--table", table, "--on-conflict=keep-newer", "--since", times[index], *options, path]
+
+    primary.execute(f"UPDATE {table} SET generation = 9 WHERE id < 10")
+    times = [primary.execute("SELECT clock_timestamp()::text").fetchone()[0] for _ in range(7)]
+    for index in (6, 5, 4, 3, 2):
+        run_load(*list_arguments(index, [index]))
+    run_load(*list_arguments(1, [1], "--mode=delete"))
+    for common_id in (1, 2):
+        assert "cannot be ordered" in run_failing_load(*list_arguments(0, [0, common_id]))
+    run_load(*list_arguments(0, [0, 6]))
+    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 8")] == [10, 12, 13, 14, 15, 16, 9]
+
+
+def test_an_earlier_timestamp_does_not_overwrite_an_lsn_of_its_position(cluster, primary, table, tmp_path):
+    extract_time, lsn = primary.execute("SELECT clock_timestamp()::text, sidedb_current_lsn()").fetchone()
+    arguments = [cluster, "--table", table, "--on-conflict=keep-newer", "--since"]
+    run_load(*arguments, str(lsn), write_csv(tmp_path / "a.csv", generate_items([0], 2)))
+    assert "cannot be ordered" in run_failing_load(
+        *arguments, extract_time, write_csv(tmp_path / "b.csv", generate_items([0], 1))
+    )
+
+
 def test_a_stream_does_not_overwrite_a_later_extract_without_a_commit_between_them(cluster, primary, table, tmp_path):
     os.mkfifo(tmp_path / "pipe")
     options = ["--table", table, "--on-conflict=keep-newer"]

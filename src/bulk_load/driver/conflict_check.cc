@@ -1,6 +1,7 @@
 #include "bulk_load/driver/conflict_check.h"
 
 #include "bulk_load/input/record_encoder.h"
+#include "catalog/extract_order.h"
 #include "page_client/read_lease.h"
 
 namespace sidedb {
@@ -11,11 +12,20 @@ constexpr Duration kLeaseRenewalInterval = 1s;
 constexpr Duration kLeaseRenewalTimeout = 500ms;
 
 Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> concurrency, const Table& table,
-                         FindLoadConflict request) {
+                         Lsn extract_lsn, FindLoadConflict request) {
   const Semaphore::Permit permit = co_await concurrency->acquire();
-  const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(std::move(request));
+  const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
   SIDEDB_CO_TRY(conflict);
   if (!*conflict) co_return Ok{};
+  if (request.precedences) {
+    Error error = make_error(ErrorCode::kInvalidParameterValue,
+                             "a later extract of table \"{}\" has the same log position {} and some of the same keys, "
+                             "and this one cannot be ordered before it",
+                             table.name, extract_lsn);
+    error.hint = fmt::format(
+        "Nothing was loaded. Load the extracts from this one on in their order, each with --since {}.", extract_lsn);
+    co_return error;
+  }
   co_return add_policy_explanation(make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"",
                                               format_primary_key(table, (*conflict)->version.row), table.name));
 }
@@ -34,19 +44,26 @@ Task<Status> combine_checks(std::vector<Task<Status>> checks) {
 
 Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, const LoadManifest& manifest,
                                  Lsn seal_lsn) {
+  const OpenLoad& load = *catalog.find_open_load(context.load);
   PageClient& page_client = context.resources.clients.get_page_client();
   const auto concurrency = std::make_shared<Semaphore>(kConcurrentCheckCount);
   std::vector<Task<Status>> checks;
   for (const PlannedTable& planned : context.plan.tables) {
     const Table& table = *planned.table;
+    std::optional<std::pair<Lsn, Lsn>> precedences;
+    if (const std::optional<Lsn> lsn = find_unordered_precedence(catalog, load, table.id))
+      precedences.emplace(*lsn, load.begin.since_lsn);
+    if (load.begin.policy != ConflictPolicy::kFail && !precedences) continue;
     const auto objects = std::ranges::equal_range(manifest.objects, table.id, {}, &LoadObject::map);
     for (const Shard& shard : catalog.find_map(table.id)->shards) {
       if (std::ranges::none_of(objects, [&](const LoadObject& object) { return object.range.overlaps(shard.range); })) {
         continue;
       }
-      checks.push_back(check_range(page_client, concurrency, table, {context.load, table.id, shard.range, seal_lsn}));
+      checks.push_back(check_range(page_client, concurrency, table, load.extract_lsn,
+                                   {context.load, table.id, shard.range, seal_lsn, precedences}));
     }
   }
+  if (checks.empty()) co_return Ok{};
   co_return co_await run_check_at_seal(context, seal_lsn, combine_checks(std::move(checks)));
 }
 

@@ -1,4 +1,5 @@
 // The check of ConflictPolicy::kFail: no key of the load may exist at the seal. The primary checks later writes.
+// A keep-newer load that shares its precedence with a later extract must have none of its keys; see extract_order.h.
 #pragma once
 
 #include "bulk_load/driver/load_context.h"

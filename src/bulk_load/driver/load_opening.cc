@@ -1,6 +1,7 @@
 #include "bulk_load/driver/load_opening.h"
 
 #include "bulk_load/driver/input_source.h"
+#include "catalog/extract_order.h"
 #include "protocol/controller_messages.h"
 #include "types/datetime.h"
 
@@ -79,7 +80,8 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, Term label_chec
                   .time_zone = options.read_options.value_format.time_zone,
                   .since_unix_microseconds = options.since_unix_microseconds ? options.since_unix_microseconds
                                                                              : context.default_since_unix_microseconds,
-                  .has_explicit_time = options.since_unix_microseconds.has_value()};
+                  .has_explicit_time = !context.default_since_lsn};
+  if (options.since_lsn && !begin.since_unix_microseconds) begin.since_unix_microseconds = kTimeOfLsnExtract;
   SIDEDB_CO_ASSIGN(begin.since_lsn, co_await find_since_lsn(context));
   co_return co_await context.resources.clients.propose_change(std::move(begin));
 }
@@ -157,7 +159,8 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       co_return context.make_aborted_error();
     }
     const Result<ProposalResult> result = co_await propose_begin(context, labels.term);
-    if (result.has_error(ErrorCode::kInsufficientResources) && get_monotonic_time() < admission_deadline) {
+    if (result.has_error(ErrorCode::kInsufficientResources) &&
+        (get_monotonic_time() < admission_deadline || has_reason(result.get_error(), kExtractIsUnordered))) {
       context.progress.delay_reason = result.get_error().message;
       co_await sleep_for(kLabelPollInterval);
       continue;

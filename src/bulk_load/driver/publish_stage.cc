@@ -126,9 +126,7 @@ class PublishStage {
       // A server that has lost its disk since it was prepared reports the missing load only from the seal on, so it
       // may have been taken for a complete copy.
       SIDEDB_CO_TRY(co_await prepare_replicas(*catalog));
-      if (context_.options.policy == ConflictPolicy::kFail) {
-        SIDEDB_CO_TRY(co_await check_for_conflicts(context_, *catalog, manifest_, sealed.lsn));
-      }
+      SIDEDB_CO_TRY(co_await check_for_conflicts(context_, *catalog, manifest_, sealed.lsn));
       SIDEDB_CO_TRY(co_await check_constraints(context_, sealed.lsn));
       checked_seal_lsn_ = sealed.lsn;
     }

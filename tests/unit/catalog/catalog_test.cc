@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "catalog/extract_order.h"
 #include "catalog/log_record.h"
 #include "common/election_number.h"
 #include "common/serialization.h"
@@ -55,7 +56,7 @@ TEST_F(CatalogTest, APublishAppliesOnceAndKeepsItsLabel) {
   EXPECT_TRUE(apply(BeginLoad{"night", {kTable}}).has_error(ErrorCode::kDuplicateObject));
 }
 
-TEST_F(CatalogTest, ExtractsOfOnePositionAreOrderedByTimeOrRefused) {
+TEST_F(CatalogTest, ExtractsOfOnePositionAreOrderedByTimeOrChecked) {
   const Lsn position = catalog_->lsn;
   ASSERT_TRUE(apply(RecordTime{1}));
   const CatalogPointer initial_catalog = catalog_;
@@ -72,12 +73,14 @@ TEST_F(CatalogTest, ExtractsOfOnePositionAreOrderedByTimeOrRefused) {
                                             .since_lsn = position,
                                             .since_unix_microseconds = time,
                                             .has_explicit_time = true});
-      if (!status) {
+      ASSERT_TRUE(status);
+      const OpenLoad load = *catalog_->find_open_load(std::to_string(time));
+      if (find_unordered_precedence(*catalog_, load, kTable)) {
         ASSERT_GE(stamps.size(), 4U);
         ASSERT_LT(time, stamps.rbegin()->first);
+        ASSERT_TRUE(apply(AbortLoad{load.id}));
         continue;
       }
-      const OpenLoad load = *catalog_->find_open_load(std::to_string(time));
       ASSERT_TRUE(apply(seal_load(load.id)));
       stamps[time] = load.get_stamp(kTable, catalog_->lsn);
     }
