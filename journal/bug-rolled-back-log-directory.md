@@ -18,6 +18,11 @@ while another log node was gone, and a write that vanishes just before a power l
 another restarted, a deposed primary restarted itself before it had reported, and could then not learn its term from a majority. It now
 keeps reporting, without a lease, until a majority is active (`DeposedPrimaryReportsToARestartedNodeBeforeItsOwnRestart`).
 
+**Third attempt.** A model tester of that fix restarted the second log node during an election. No candidate was then proposing, and only a
+proposer reported the end of its log. A candidate now keeps reporting the end of the last term that it has won
+(`CandidatesProveANodeThatRestartsDuringAnElection`). The log still waits if that term's last entries were sent but reached neither
+remaining node: the absent node and the restarted one may have committed them.
+
 **Rejected.** A peer that has kept running proves nothing: it may have been cut off while the others committed. The
 primary alone proves nothing either: a standby may have been elected and have died without its knowledge. Page servers
 trail the acknowledgments.

@@ -56,7 +56,7 @@ Task<ElectionResult> Candidate::win_votes() {
     const Duration timeout = lease_duration_ / kPreVoteTimeoutDivisor;
     std::optional<VoteCount> pre_votes;
     RequestVote pre_vote;
-    if (highest_term_) pre_vote.report = {name_, start_tokens_, *highest_term_};
+    if (highest_term_) pre_vote.report = {name_, start_tokens_, *highest_term_, term_end_};
     if (co_await learn_cluster_id(channels_, timeout)) pre_votes = co_await collect_votes(pre_vote, timeout);
     if (pre_votes) {
       if (std::exchange(defers_to_primary_, false)) {
@@ -82,7 +82,7 @@ Task<ElectionResult> Candidate::win_votes() {
 
 Task<> Candidate::report_until_majority_is_active() {
   for (;; co_await sleep_for(lease_duration_ / kPollIntervalDivisor)) {
-    const RequestVote pre_vote{.report = CandidateReport{name_, start_tokens_, *highest_term_}};
+    const RequestVote pre_vote{.report = CandidateReport{name_, start_tokens_, *highest_term_, term_end_}};
     ConcurrentCalls<LogVote> calls(channels_, pre_vote, lease_duration_ / kPreVoteTimeoutDivisor);
     LogNodeStates states(channels_.size());
     while (const auto response = co_await calls.wait_for_response()) {

@@ -20,6 +20,8 @@ class Candidate {
   // Waits until a majority grants a pre-vote, which changes nothing on the log nodes, and then its votes.
   Task<ElectionResult> win_votes();
 
+  // After the replication of a term has stopped: the end of its entries, for later CandidateReports.
+  void record_term_end(LogPosition end) { term_end_ = end; }
   // For a deposed primary. Sends its CandidateReport to the log nodes until a majority of them is active. A later
   // process could not make that report, without which a restarted log node may be unable to complete the majority.
   Task<> report_until_majority_is_active();
@@ -47,6 +49,7 @@ class Candidate {
   std::vector<uint64_t> start_tokens_;  // by log node
   // See CandidateReport. Unknown until a majority has answered, which covers the elections of earlier processes.
   std::optional<Term> highest_term_;
+  LogPosition term_end_;
   bool defers_to_primary_;  // a standby that has seen no primary yet
 };
 

@@ -30,6 +30,7 @@ class ElectedLogWriter : public LogWriter {
       if (status) break;
       spdlog::warn("abandoning term {}: {}", election.term, status.get_error());
       proposer_->stop_replication();
+      candidate_.record_term_end(proposer_->get_sent_end());
     }
     proposer_->set_deposition_handler([this](Term term) { spawn(restart_as_standby(term)); });
     spdlog::info("{} is the primary of term {} from LSN {}", config_.name, catalog_->term, catalog_->lsn);
@@ -52,6 +53,7 @@ class ElectedLogWriter : public LogWriter {
 
  private:
   Task<> restart_as_standby(Term later_term) {
+    candidate_.record_term_end(proposer_->get_sent_end());
     co_await candidate_.report_until_majority_is_active();
     get_environment().restart_node(
         fmt::format("term {} supersedes this primary's term {}", later_term, catalog_->term));

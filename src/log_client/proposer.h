@@ -16,6 +16,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   // Ends the lease and all replication. It also happens when a log node reports a higher term.
   void stop_replication();
   bool is_stopped() const { return is_stopped_; }
+  // The end of the entries that log nodes may have received. It is final once the replication has stopped.
+  LogPosition get_sent_end() const { return {election_.term, retained_end_lsn_}; }
   // handler receives the later term that stops the replication.
   void set_deposition_handler(std::function<void(Term)> handler) { deposition_handler_ = std::move(handler); }
 

@@ -57,7 +57,7 @@ struct CandidateReport {
   NodeName name;
   std::vector<uint64_t> start_tokens;  // of log node processes that started before the report was made
   Term highest_term;                   // no process of this candidate has won a later one, or awaits votes for it
-  LogPosition end;                     // of the candidate's log while it proposes; otherwise zero
+  LogPosition end;                     // of the entries of the last term that this process has won, or zero
 };
 
 // The records after the previous interval and up to lsn were written between two times, in microseconds since 1970.

@@ -197,6 +197,31 @@ TEST(LogProofTest, DeposedPrimaryReportsToARestartedNodeBeforeItsOwnRestart) {
   }
 }
 
+TEST(LogProofTest, CandidatesProveANodeThatRestartsDuringAnElection) {
+  // The node stops at its vote, or while the winner waits for the page server before its first record.
+  for (const bool is_election_won : {false, true}) {
+    LogCluster cluster(1);
+    cluster.run_for(2s);
+    cluster.get_log_node(2).kill();
+    cluster.workload.is_appending = false;
+    cluster.run_for(300ms);
+    const Term term = cluster.get_state(0)->term;
+    SimulatedMachine& primary = cluster.simulation.get_machine("primary");
+    primary.pause();
+    cluster.simulation.get_machine("page-server").pause();
+    while (cluster.get_state(1)->term == term) {
+    }
+    if (is_election_won) cluster.run_for(100ms);
+    cluster.get_log_node(1).kill();
+    primary.resume();
+    cluster.run_for(5s);
+    cluster.get_log_node(1).start();
+    cluster.workload.is_appending = true;
+    EXPECT_TRUE(cluster.wait_for_commit(10s)) << is_election_won;
+    cluster.heal_and_verify();
+  }
+}
+
 TEST(LogProofTest, RunningPrimaryProvesANodeWhoseLastWriteIsUncertain) {
   LogCluster cluster(1);
   cluster.run_for(2s);
