@@ -12,7 +12,9 @@ an empty record, which reports on the last commits.
 **Rejected.** An empty record after every pause, which would double the syncs of a quiet log. Keeping the times of advances in the primary's
 memory, which a failover loses.
 
-**Costs.** Log records have format version 3, with 16 more bytes. A log node's index of times takes up to 13 MB more.
+**Costs.** Log records have format version 3, with 16 more bytes. A log node's index of times takes up to 13 MB more, and its checkpoint 3 MB more.
+A model tester of the fix found that such a checkpoint no longer fitted into the fixed reserve of a full log disk, so the reserve now grows with
+the index, as it does with the catalog (`LogSpaceTest`).
 
 **Limits.** If the commit position advanced several times between two records, only the last advance is known. A commit that was
 acknowledged in between counts as later until then, so its row is kept. Nothing follows the last records of a primary that has failed, so

@@ -58,7 +58,7 @@ Task<Status> CatalogFollower::apply_next_records() {
     record_times_.restore_intervals(*checkpoint.record_times, checkpoint.abandoned_times);
     spans_.discard_open_transactions();
     publish_catalog(checkpoint.catalog, checkpoint.position.lsn);
-    reserve_checkpoint_space();
+    measure_catalog();
   }
   CatalogPointer catalog = catalog_;
   const auto apply_record = [&](Lsn lsn, std::string_view catalog_changes) -> Status {
@@ -85,16 +85,21 @@ Task<Status> CatalogFollower::apply_next_records() {
   SIDEDB_CO_ASSIGN(const Lsn applied_lsn, co_await scanner_.scan_records(applied_watermark_.get_lsn(), visit_record));
   publish_catalog(std::move(catalog), applied_lsn);
   if (unmeasured_bytes_ > std::max(kUnreservedCheckpointBytes, catalog_bytes_ / kCatalogGrowthDivisor)) {
-    reserve_checkpoint_space();
+    measure_catalog();
   }
+  reserve_checkpoint_space();
   co_return Ok{};
 }
 
-void CatalogFollower::reserve_checkpoint_space() {
+void CatalogFollower::measure_catalog() {
   catalog_bytes_ = serialize(catalog_).size();
   unmeasured_bytes_ = 0;
-  const uint64_t maximum_bytes = catalog_bytes_ + catalog_bytes_ / kCatalogGrowthDivisor;
-  directory_.reserve_checkpoint_space(catalog_bytes_ > kUnreservedCheckpointBytes ? maximum_bytes : 0);
+}
+
+void CatalogFollower::reserve_checkpoint_space() {
+  const uint64_t size_bytes = catalog_bytes_ + record_times_.estimate_stored_bytes();
+  const uint64_t maximum_bytes = size_bytes + catalog_bytes_ / kCatalogGrowthDivisor;
+  directory_.reserve_checkpoint_space(size_bytes > kUnreservedCheckpointBytes ? maximum_bytes : 0);
 }
 
 Task<Status> CatalogFollower::advance_checkpoint() {

@@ -40,6 +40,7 @@ class CatalogFollower {
   Task<Result<CatalogPointer>> wait_for_catalog(Lsn minimum_lsn, uint32_t timeout_ms);
   void remember_record(RecentRecord record);
   Task<Status> apply_next_records();
+  void measure_catalog();
   void reserve_checkpoint_space();
   Task<Status> advance_checkpoint();
   // The catalog at lsn, which is between checkpoint and the applied position.

@@ -140,6 +140,11 @@ std::shared_ptr<const RecordIntervals> RecordTimes::copy_stored_intervals() cons
   return std::make_shared<RecordIntervals>(levels_.back().begin(), levels_.back().end());
 }
 
+uint64_t RecordTimes::estimate_stored_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return levels_.back().size() * sizeof(RecordInterval);
+}
+
 std::vector<AbandonedTimes> RecordTimes::copy_abandoned_times() const {
   const std::scoped_lock lock(mutex_);
   return abandoned_times_;

@@ -25,6 +25,8 @@ class RecordTimes {
   // The intervals by second, which may reach beyond the checkpoint that stores them.
   std::shared_ptr<const RecordIntervals> copy_stored_intervals() const;
   std::vector<AbandonedTimes> copy_abandoned_times() const;
+  // At least the serialized size of those intervals.
+  uint64_t estimate_stored_bytes() const;
   // Has no effect unless intervals reach beyond the known records.
   void restore_intervals(const RecordIntervals& intervals, std::vector<AbandonedTimes> abandoned_times = {});
 
