@@ -21,3 +21,12 @@ comparison's own timeout of 5 s.
 `nextval`, row locks, and a query followed by DDL. It no longer does. One was a bug: `variance` of numerics near the largest value
 gave 22003 for its squares, and now gets the row executor's `0A000` (`REFUSED_QUERIES` in `test_scan_shapes.py`). In 17 RC1's
 files, two joins of 750,000 and 1.5 million rows remain, which pass the timeout of 5 s.
+
+**The comparison then skipped too much**, such as every query with a second statement. It now sends each query to the scan endpoint, and
+asks a read-only session of PostgreSQL where that session must differ. A model that reviewed this found texts such as `SELECT 1; BEGIN`
+counted as writes, which hid the later queries of their transaction; they no longer are. The documented setup had created no index, because
+it named operator classes. With the indexes, one more window query differs in the order of its peers, and is excluded.
+
+**The joins past the timeout are only slow.** With a `statement_timeout` of 300 ms, each of seven ended after 0.3 s. Under the default row
+budget, five fail with `54000` and two finish. Three of the five have an `OR` over both tables, from which PostgreSQL derives a filter for each.
+[Differential testing](../docs/differential-testing.md#results) has the current counts.

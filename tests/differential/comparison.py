@@ -95,7 +95,8 @@ class Comparison:
         self.has_uncommitted_writes = False
 
     def is_connected(self):
-        return all(c.pgconn.status == pq.ConnStatus.OK for c in (self.reference, self.primary, self.scan))
+        connections = (self.reference, self.read_only_reference, self.primary, self.scan)
+        return all(connection.pgconn.status == pq.ConnStatus.OK for connection in connections)
 
     def run_on_reference(self, statement, primary_outcome):
         """Returns None for a refused statement that no endpoint is compared on."""
@@ -153,8 +154,7 @@ class Comparison:
         self.align_transactions()
         if re.match(r"(re)?set\s+\w+\.", statement.text, re.IGNORECASE) and not actual.sqlstate:
             self.user_settings.append((statement.text.encode(),))
-        is_write = statement.may_write() and not statement.is_transaction_control()
-        self.has_uncommitted_writes |= is_write and not actual.sqlstate
+        self.has_uncommitted_writes |= statement.may_write() and not actual.sqlstate
         self.has_uncommitted_writes &= is_in_transaction(self.primary)
         is_aborted = self.reference.pgconn.transaction_status == pq.TransactionStatus.INERROR
         findings = [self.build_finding("primary", statement, expected, actual)]

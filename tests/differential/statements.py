@@ -15,7 +15,11 @@ TOKEN = re.compile(
     re.VERBOSE | re.DOTALL,
 )
 QUERY_KEYWORDS = {"select", "with", "values", "table"}
-READING_COMMANDS = {*QUERY_KEYWORDS, "set", "reset", "show", "declare", "fetch", "move", "close", "deallocate"}
+# Statements that change no row and no schema, whatever words they have.
+SESSION_COMMANDS = {
+    *("set", "reset", "show", "declare", "fetch", "move", "close", "prepare", "deallocate"),
+    *("begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"),
+}
 WRITE_KEYWORDS = {"insert", "update", "delete", "merge", "into", "nextval", "setval"}
 
 
@@ -34,17 +38,19 @@ class Statement:
         return [token[0].lower() for token in TOKEN.finditer(self.text) if token.lastgroup == "word"]
 
     def list_commands(self):
-        """The first word of each statement, because the text may have several."""
-        text = "".join(
-            token[0] if token.lastgroup == "word" or token[0] == ";" else " " for token in TOKEN.finditer(self.text)
-        )
-        return [part.split()[0].lower() for part in text.split(";") if part.split()]
+        """The words of each statement, because the text may have several."""
+        tokens = [t[0].lower() for t in TOKEN.finditer(self.text) if t.lastgroup == "word" or t[0] == ";"]
+        return [part.split() for part in " ".join(tokens).split(";") if part.split()]
 
     def starts_with_query(self):
-        return not QUERY_KEYWORDS.isdisjoint(self.list_commands()[:1])
+        return not QUERY_KEYWORDS.isdisjoint(self.list_words()[:1])
 
     def may_write(self):
-        return not READING_COMMANDS.issuperset(self.list_commands()) or not WRITE_KEYWORDS.isdisjoint(self.list_words())
+        return any(
+            words[0] not in {*QUERY_KEYWORDS, "explain"} or not WRITE_KEYWORDS.isdisjoint(words)
+            for words in self.list_commands()
+            if words[0] not in SESSION_COMMANDS
+        )
 
     def is_read_only_query(self):
         return self.starts_with_query() and not self.may_write()
