@@ -20,6 +20,7 @@ A statement that had waited for a row kept the lock on its key after the row was
 of that key. It now releases that lock.
 
 A later model tester found that a query locked its tables before its views. So a reader deadlocked the usual migration, which drops a
-view, alters its table and creates the view again. Relations are now locked in the order in which they are bound.
+view, alters its table and creates the view again. The relations that a query names are now locked first, then those inside its views. A
+first fix used the order of binding, which the same tester deadlocked with two views of one table.
 
 **Tests.** `tests/sql/test_session_schedules.py`.

@@ -130,8 +130,22 @@ TableReference& BindContext::add_table_reference(std::shared_ptr<const Table> ta
   constexpr size_t kBytesPerKey = 512;
   Computation::count_allocation(table->columns.size() * kBytesPerColumn + (table->indexes.size() + 1) * kBytesPerKey);
   TableCodec codec(*table);
-  return plan_.table_references.emplace_back(
+  TableReference& reference = plan_.table_references.emplace_back(
       TableReference{std::move(table), std::move(name), plan_.table_references.size(), std::move(codec)});
+  add_lock(reference.table->id, &reference);
+  return reference;
+}
+
+void BindContext::add_view(std::shared_ptr<const View> view) {
+  add_lock(view->get_lock_id(), nullptr);
+  plan_.views.push_back(std::move(view));
+}
+
+// As in PostgreSQL, the relations that a query names precede those inside its views. So a transaction can drop a view
+// and then alter its table without a deadlock.
+void BindContext::add_lock(MapId map, const TableReference* reference) {
+  const auto position = std::ranges::upper_bound(plan_.locks, view_depth_, {}, &RelationLock::view_depth);
+  plan_.locks.insert(position, {map, reference, view_depth_});
 }
 
 ExpressionPointer BindContext::bind_column(TableReference& reference, size_t column_index, bool is_row_field) {

@@ -60,9 +60,11 @@ class BindContext {
     options_.time_zone = {};
     options_.search_path = &empty_path;
     options_.definition_kind = DefinitionKind::kStored;
+    ++view_depth_;
     return absl::MakeCleanup([this, session_options, outer_view = std::exchange(view_, view)] {
       options_ = session_options;
       view_ = outer_view;
+      --view_depth_;
     });
   }
   // True if a literal would have had another value in UTC.
@@ -80,6 +82,7 @@ class BindContext {
   // For the target of a modification.
   Result<TableReference*> add_table_reference(const PgQuery__RangeVar& relation);
   TableReference& add_table_reference(std::shared_ptr<const Table> table, std::string name);
+  void add_view(std::shared_ptr<const View> view);
   ExpressionPointer bind_column(TableReference& reference, size_t column_index, bool is_row_field = false);
   // A parameter whose type is not known yet has type kUnknown until it is coerced.
   Result<ExpressionPointer> bind_parameter(int32_t number);
@@ -107,6 +110,7 @@ class BindContext {
   Result<SqlType> coerce_to_common_type(std::span<ExpressionPointer> expressions, std::string_view construct);
 
  private:
+  void add_lock(MapId map, const TableReference* reference);
   Result<ExpressionPointer> assign_type(const Expression& untyped, TypeId type);
 
   const Catalog& catalog_;
@@ -114,6 +118,7 @@ class BindContext {
   Plan& plan_;
   bool has_local_time_literal_ = false;
   const View* view_ = nullptr;  // the one that is being expanded
+  size_t view_depth_ = 0;
   SubqueryColumnNames subquery_column_names_;
   std::string explicit_collation_;                  // the latest one
   std::shared_ptr<QueryBindingState> query_state_;  // created on first use

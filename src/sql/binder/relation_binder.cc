@@ -91,8 +91,7 @@ Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, con
   SIDEDB_ASSIGN(const NamedRelation named, resolve_named_relation(context, root.view, name));
   TableReference* reference = nullptr;
   if (const std::shared_ptr<const View>& view = named.relation.view) {
-    context.get_plan().views.push_back(view);
-    context.get_plan().view_positions.push_back(context.get_plan().table_references.size());
+    context.add_view(view);
     SIDEDB_ASSIGN(item, bind_stored_view(context, *view));
   } else {
     reference = &context.add_table_reference(named.relation.table,

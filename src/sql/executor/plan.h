@@ -13,13 +13,19 @@ struct KeyPrefetch {
   std::vector<KeyEquality> equalities;
 };
 
+struct RelationLock {
+  MapId map;
+  const TableReference* reference = nullptr;  // has the mode; null for a view
+  size_t view_depth = 0;                      // the number of views through which the statement reads the relation
+};
+
 class PlanDescription;
 
 struct Plan {
   std::deque<TableReference> table_references;
   std::vector<std::pair<SequenceId, QualifiedName>> sequences;  // those resolved by name
   std::vector<std::shared_ptr<const View>> views;
-  std::vector<size_t> view_positions;  // for each of views, the number of table_references that were bound before it
+  std::vector<RelationLock> locks;  // for all of table_references and views, in the order in which they are taken
   std::vector<QualifiedName> shadowing_names;  // the search path would prefer these to a relation that the plan uses
   MapId newest_scanned_index;
   std::vector<PrivilegeRequirement> privilege_requirements;  // sessions share a plan, so each execution checks them

@@ -226,13 +226,11 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
 }  // namespace
 
 Task<Status> lock_relations(EngineSession& engine, const Plan& plan) {
-  for (size_t table_index = 0, view_index = 0;; ++table_index) {
-    for (; view_index < plan.views.size() && plan.view_positions[view_index] == table_index; ++view_index)
-      SIDEDB_CO_TRY(co_await engine.lock_table(plan.views[view_index]->get_lock_id(), TableLockMode::kAccessShare));
-    if (table_index == plan.table_references.size()) co_return Ok{};
-    const TableReference& reference = plan.table_references[table_index];
-    SIDEDB_CO_TRY(co_await engine.lock_table(reference.table->id, reference.lock_mode));
+  for (const RelationLock& lock : plan.locks) {
+    const TableLockMode mode = lock.reference != nullptr ? lock.reference->lock_mode : TableLockMode::kAccessShare;
+    SIDEDB_CO_TRY(co_await engine.lock_table(lock.map, mode));
   }
+  co_return Ok{};
 }
 
 Status revalidate_plan(SessionState& session, SqlStatement& statement) {

@@ -31,8 +31,7 @@ struct BufferedResult final : PendingResult {
 // the rows, portal gets a PendingResult.
 Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer);
 
-// Locks the tables and views of plan in the order of its text. As in PostgreSQL, a view precedes those that it reads,
-// so that a transaction can drop the view and then alter them without a deadlock.
+// Takes Plan::locks.
 Task<Status> lock_relations(EngineSession& engine, const Plan& plan);
 
 // Fails if a schema change has changed the result columns of statement. It takes no lock, so the execution checks
