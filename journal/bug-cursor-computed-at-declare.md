@@ -15,6 +15,7 @@ stable expressions, and evaluates them at each refetch and at the commit of a cu
 Running the whole query again was rejected: it would repeat the errors and side effects of other rows.
 
 **Cursors on the catalogs** were computed at `DECLARE`, so that they would not see later DDL. They now keep that catalog instead.
+A model tester of that change found that `pg_sequences` then failed for a sequence that was dropped meanwhile, which now has no value.
 
 **`statement_timeout`** failed a commit that computed a held cursor. PostgreSQL stops that timer before each commit, and now so does
 SideDB. A cancel request still ends the commit.

@@ -20,7 +20,7 @@ now stores all three kinds as OIDs, by replacing only their tokens, and `pg_get_
 versions keep their text, because the `search_path` of their creation is unknown.
 
 Resolving the literals had made a definition with `'t[]'::regtype` fail with `0A000`, where 0.2.0 refused only its evaluation. A type
-that SideDB lacks keeps its name again.
+that SideDB lacks keeps its name again, and so does the row type of a system catalog.
 
 **Cost.** A new default `nextval('s'::text)` needs a session, so a load must supply that column.
 

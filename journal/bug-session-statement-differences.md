@@ -13,3 +13,5 @@ not folded.
 
 **Test.** `tests/sql/sessions/session_commands.sql`, `tests/sql/operand_types.sql` and
 `test_changed_result_error_names_the_routine_that_jdbc_recognizes`.
+
+A later model tester saw the number again for `pg_typeof` in a `SCROLL` cursor on DuckDB. Such a cursor now runs on the row executor.

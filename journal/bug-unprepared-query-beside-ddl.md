@@ -7,6 +7,9 @@ in the simple protocol and between the Parse and the Execute of one transaction.
 
 **Fix.** As in PostgreSQL, preparing a statement that returns rows locks its tables and views until the transaction ends.
 
+That begins the transaction, and a model tester of the fix found that `statement_timestamp()` then had the time of a Parse which Flush
+had ended long before. A reply now ends the transaction's first command.
+
 **Cost.** One more request for each lock, which the transaction then already holds.
 
 **Test.** `test_parse_locks_the_relations_of_its_result_columns`.

@@ -200,6 +200,11 @@ struct UnstartedPortal : PortalState {
 using PendingRows = Future<Result<EncodedRows>>;
 using PlanPointer = std::shared_ptr<const Plan>;
 
+// A SCROLL cursor buffers the rows of DuckDB in their binary format, which has only the OID of such a value.
+bool has_object_names(const ResultColumn& column) {
+  return is_object_reference_type(column.type.id) || is_object_reference_type(get_element_type(column.type.id));
+}
+
 // Whether DuckDB may have raised error in a subquery that PostgreSQL would not have evaluated for that row.
 bool may_be_guarded(const Error& error, const ScanStatement& statement) {
   return error.code == ErrorCode::kCardinalityViolation ||
@@ -257,6 +262,7 @@ class ScanSession final : public BaseSession {
 
   Task<Status> wait_before_write() override {
     preparation_ = {};
+    end_command();
     co_return Ok{};
   }
 
@@ -313,6 +319,10 @@ class ScanSession final : public BaseSession {
   Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer,
                                                         SnapshotPointer snapshot) {
     auto& statement = static_cast<ScanStatement&>(*portal.statement);
+    if (portal.is_scrollable && !statement.plan && std::ranges::any_of(statement.columns, has_object_names)) {
+      const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
+      if (plan && (*plan)->columns == statement.columns) statement.plan = *plan;
+    }
     if (statement.plan) {
       portal.state = create_row_executor(
           {portal.statement, std::move(portal.parameters), nullptr, /*is_holdable=*/false, portal.is_scrollable},

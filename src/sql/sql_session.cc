@@ -82,7 +82,10 @@ class SqlSession final : public BaseSession {
     engine_->clear_interrupt();
   }
 
-  Task<Status> wait_before_write() override { return engine_->wait_until_durable(); }
+  Task<Status> wait_before_write() override {
+    end_command();
+    return engine_->wait_until_durable();
+  }
 
   void prefetch_state() const override {
     prefetch_object(this);

@@ -132,3 +132,34 @@ def test_bind_of_a_scan_reports_changed_result_columns(cluster):
         exchange_messages(scan, parse_message)
         primary.execute("ALTER TABLE widened ADD note text")
         assert b"C0A000" in exchange_messages(scan, bind_message)[0][1]
+
+
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+def test_statement_timestamp_follows_a_parse_that_was_answered(cluster, endpoint):
+    query = "SELECT (statement_timestamp() > now())::int FROM (SELECT count(*) FROM parsed_early) counted"
+    parse_message, bind_message = build_portal_messages("", query)
+    with cluster.connect_primary() as primary, getattr(cluster, f"connect_{endpoint}")(sslmode="disable") as client:
+        primary.execute("CREATE TABLE IF NOT EXISTS parsed_early ()")
+        with socket.fromfd(client.fileno(), socket.AF_INET, socket.SOCK_STREAM) as duplicate:
+            duplicate.settimeout(120)
+            duplicate.sendall(encode_messages(parse_message, (b"H", b"")))
+            assert duplicate.recv(5) == encode_messages((b"1", b""))
+        assert list_integers(exchange_messages(client, bind_message, build_execute_message(""))) == [1]
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param(
+            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Bind takes no lock")
+        ),
+        "postgres",
+    ],
+    indirect=True,
+)
+def test_bind_waits_for_a_schema_change(connect):
+    connection = connect(sslmode="disable", options="-c lock_timeout=50")
+    parse_message, bind_message = build_portal_messages("", "TABLE cells")
+    exchange_messages(connection, parse_message)
+    connect().execute("BEGIN; ALTER TABLE cells ADD note text")
+    assert b"C55P03" in exchange_messages(connection, bind_message)[0][1]

@@ -236,25 +236,34 @@ def test_current_lsn_is_that_of_the_snapshot(sessions, start, query):
     assert earlier_lsn <= reader.execute(query).fetchone()[0] < later_lsn
 
 
-@pytest.mark.parametrize("is_prepared", [False, True])
 @pytest.mark.parametrize(
-    ("relations", "first_change", "second_change"),
+    ("is_prepared", "relations", "first_change", "second_change"),
     [
-        ("all_cells", "DROP VIEW all_cells", "ALTER TABLE cells ADD note text; CREATE VIEW all_cells AS TABLE cells"),
-        ("parents, all_cells", "LOCK parents", "DROP VIEW all_cells; CREATE VIEW all_cells AS TABLE cells"),
+        (False, "all_cells", "DROP VIEW all_cells", "ALTER TABLE cells ADD note text"),
+        (True, "all_cells", "DROP VIEW all_cells", "ALTER TABLE cells ADD note text"),
+        (False, "cell_ids, all_cells", "DROP VIEW all_cells", "ALTER TABLE cells ADD note text"),
+        (False, "parents, all_cells", "LOCK parents", "DROP VIEW all_cells"),
     ],
 )
 def test_reader_of_a_view_does_not_deadlock_a_migration(
     sessions, executor, is_prepared, relations, first_change, second_change
 ):
     migrator, reader, _ = sessions
-    migrator.execute("CREATE VIEW all_cells AS TABLE cells")
+    migrator.execute("CREATE VIEW all_cells AS TABLE cells; CREATE VIEW cell_ids AS SELECT id FROM cells")
     query = f"SELECT value FROM {relations} LIMIT 1"
     reader.execute(f"PREPARE reading AS {query}")
     migrator.execute(f"BEGIN; {first_change}")
     pending = start_waiting_statement(executor, reader, "EXECUTE reading" if is_prepared else query)
-    migrator.execute(f"{second_change}; COMMIT")
+    migrator.execute(f"{second_change}; CREATE VIEW all_cells AS TABLE cells; COMMIT")
     assert pending.result().rowcount == 1
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+def test_cursor_on_pg_sequences_has_no_value_for_a_dropped_sequence(sessions):
+    reader, dropper, _ = sessions
+    reader.execute("BEGIN; DECLARE c CURSOR FOR SELECT last_value FROM pg_sequences WHERE sequencename ~ '^children'")
+    dropper.execute("DROP TABLE children")
+    assert reader.execute("FETCH c").fetchall() == [(None,)]
 
 
 def test_wait_for_a_deleted_row_leaves_no_lock_on_its_key(sessions, executor):

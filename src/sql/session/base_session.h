@@ -34,6 +34,7 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   Task<Status> describe_statement(ParsedStatement& statement);
   Status check_statement_allowed(const ParsedStatement& statement) const;
   void begin_implicit_transaction() { transaction_.begin_implicit_transaction(); }
+  void end_command() { transaction_.end_command(); }
   // Several statements in one Query message count as a transaction block too.
   bool is_in_block() const {
     return is_in_multi_statement_query_ || get_transaction_status() != TransactionStatus::kIdle;

@@ -49,11 +49,14 @@ void TransactionControl::begin_implicit_transaction() {
                  get_current_timestamp()};
   properties_.is_deferrable = settings.is_default_deferrable();
   statement_count_ = 0;
+  shares_start_timestamp_ = true;
   backend_.begin_transaction();
 }
 
 void TransactionControl::update_statement_timestamp(bool is_new_command) {
-  if (++statement_count_ > 1 && is_new_command) properties_.statement_timestamp = get_current_timestamp();
+  ++statement_count_;
+  if (!std::exchange(shares_start_timestamp_, false) && is_new_command)
+    properties_.statement_timestamp = get_current_timestamp();
 }
 
 Task<Status> TransactionControl::commit_implicit_transaction() {
@@ -98,7 +101,7 @@ void TransactionControl::begin_chained_block() {
   const TransactionOptions options = get_options();
   begin_implicit_transaction();
   SIDEDB_CHECK(apply_options(options));
-  statement_count_ = 1;
+  end_command();
   state_ = State::kInBlock;
 }
 

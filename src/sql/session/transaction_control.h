@@ -45,6 +45,8 @@ class TransactionControl {
   // For each statement. Those of one Query message are one command, and the first command has the transaction's
   // timestamp.
   void update_statement_timestamp(bool is_new_command);
+  // The next statement gets its own timestamp, even if it is the first. Call it when the client receives a reply.
+  void end_command() { shares_start_timestamp_ = false; }
   bool has_earlier_statement() const { return statement_count_ > 1; }
   Task<Status> commit_implicit_transaction();
   // Rolls back at once, to the newest savepoint if there is one, releasing the locks. A block stays failed until the
@@ -79,8 +81,9 @@ class TransactionControl {
   TransactionProperties& properties_;
   TransactionBackend& backend_;
   State state_ = State::kIdle;
-  uint64_t statement_count_ = 0;       // of the transaction, the running one included
-  std::vector<Savepoint> savepoints_;  // while there is one, the backend's transaction is open even in a failed block
+  uint64_t statement_count_ = 0;         // of the transaction, the running one included
+  bool shares_start_timestamp_ = false;  // the next statement belongs to the command that has begun the transaction
+  std::vector<Savepoint> savepoints_;    // while there is one, the backend's transaction is open even in a failed block
 };
 
 }  // namespace sidedb

@@ -96,6 +96,7 @@ Result<Value> get_last_sequence_value(const FunctionCall& call) {
            .has_any_privilege(object.kind, object.id, kSelectPrivilege | kUsagePrivilege))
     return make_permission_error(object);
   const Result<Sequence> state = call.context.get_engine().get_sequence_state(sequence.id);
+  if (state.has_error(ErrorCode::kUndefinedTable)) return Value();  // it was dropped after a cursor took its catalog
   // The catalog alone shows that a sequence has not been used.
   if (!state && sequence.reserved_count != 0) return state.get_error();
   const std::optional<int64_t> value = get_last_reserved_value(state ? *state : sequence);

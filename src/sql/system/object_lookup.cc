@@ -53,6 +53,8 @@ Result<uint32_t> resolve_type_text(const SystemCatalog& catalog, std::string_vie
     if (type_name.n_array_bounds != 0) return make_unsupported_error("an array of a row type");
     return relation->get_row_type_oid();
   }
+  if (relation != nullptr && relation->system != nullptr)
+    return add_reason(make_unsupported_error(fmt::format("the row type of \"{}\"", name)), kMissingBuiltinObject);
   if (name.schema_name.empty() || name.schema_name == kCatalogSchemaName) {
     for (const auto& [pseudo_type, pseudo_type_name] : kPseudoTypeNames) {
       if (pseudo_type_name == quote_identifier(name.name)) return get_signature_type_oid(pseudo_type);

@@ -60,4 +60,5 @@ DROP TABLE "it's" CASCADE; SELECT to_regclass('type_names')
 
 -- A type that SideDB lacks is refused only where the default is evaluated.
 CREATE TABLE array_type (x text DEFAULT 'relation2[]'::regtype::text); INSERT INTO array_type VALUES ('given') RETURNING x
+CREATE VIEW catalog_type AS SELECT 'pg_class'::regtype
 DROP SCHEMA object_literals CASCADE

@@ -102,3 +102,6 @@ SET LOCAL app.step = 'second'; SET LOCAL search_path = ''
 FETCH ALL c
 FETCH FIRST c
 COMMIT
+
+BEGIN; DECLARE s SCROLL CURSOR FOR SELECT pg_typeof(id), ARRAY[pg_typeof(name)] FROM ordinals ORDER BY name; FETCH s
+COMMIT
