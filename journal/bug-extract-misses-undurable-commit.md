@@ -7,7 +7,8 @@ its `now()`. In 40 rounds beside 8 writers, 12 acknowledged updates were undone.
 
 **Fix.** Each record also has the primary's commit position and the time of its last advance. Log nodes keep these for the first and the last
 record of each interval, and a commit precedes a time only if it was durable by then. Before it looks up a time, a load has the primary append
-an empty record, which reports on the last commits.
+an empty record, which reports on the last commits. A model tester of the fix used up the reserve of a full log with these, so
+they are refused there, like the load itself (`AnEmptyRecordDoesNotUseTheReserveOfAFullLog`).
 
 **Rejected.** An empty record after every pause, which would double the syncs of a quiet log. Keeping the times of advances in the primary's
 memory, which a failover loses.

@@ -101,6 +101,8 @@ struct TransactionEngine::Components {
     if (!std::ranges::all_of(request.changes, is_placement)) {
       return make_error(ErrorCode::kProtocolViolation, "{} takes only changes of shards", ProposePlacement::kMethod);
     }
+    // An empty record frees nothing, so it must not use the log's reserve.
+    if (request.changes.empty()) SIDEDB_TRY(shared.sequencer.check_log_space(0));
     SIDEDB_ASSIGN(const Lsn lsn, shared.sequencer.append_changes(request.changes, request.controller_epoch));
     return ProposalResult{lsn};
   }

@@ -119,6 +119,15 @@ TEST(RetentionTest, FailLoadMustBeSealedAgainIfItsUncheckedWritesWereDropped) {
       {.memory_bytes = 10'000});
 }
 
+TEST(RetentionTest, AnEmptyRecordDoesNotUseTheReserveOfAFullLog) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    EXPECT_TRUE(co_await fixture.get_engine().propose_change(ProposePlacement{}));
+    fixture.get_cluster().capacity_lsn = fixture.get_cluster().get_end_lsn();
+    const Result<ProposalResult> result = co_await fixture.get_engine().propose_change(ProposePlacement{});
+    EXPECT_TRUE(result.has_error(ErrorCode::kDiskFull));
+  });
+}
+
 TEST(RetentionTest, LogIsTruncatedWhileACatalogChangeIsNotDurable) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     FakeCluster& cluster = fixture.get_cluster();
