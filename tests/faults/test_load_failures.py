@@ -96,10 +96,13 @@ def test_a_published_load_survives_the_immediate_loss_of_either_replica(create_c
 
 def test_a_replica_that_is_paused_during_the_publish_keeps_its_uploads(create_cluster):
     cluster = start_loaded_cluster(create_cluster, "--page-servers=2")
-    with start_sealed_load(cluster) as (load, blocker), pause_node(cluster, "page-1"):
-        blocker.rollback()
-        wait_for_load(load)
-        cluster.kill_node("page-2")
+    with start_sealed_load(cluster) as (load, blocker):
+        # Between the seal and the publish, every replica must confirm the load once more.
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        with pause_node(cluster, "page-1"):
+            blocker.rollback()
+            wait_for_load(load)
+            cluster.kill_node("page-2")
     assert_rows(cluster, NEW_ROWS)
 
 
