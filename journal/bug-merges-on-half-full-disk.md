@@ -11,6 +11,9 @@ Without such a run, the compactor kept choosing the merge of the whole shard.
 **Fix.** The size of a rewrite is estimated from the number of its rows or keys, and a load whose rewrite would not fit exits with 75. After a
 merge has found no room, the compactor leaves out the largest runs for 3 s.
 
+**Failed attempt.** The first check before the seal left out the load's own rows, as a model tester of the fix showed. It now uses the
+compactor's inputs and reserve.
+
 **Costs and limits.** The estimate is four times the average size of a row, so an `update` of only the largest rows can exceed it. Such a rewrite
 fails, removes its files and is repeated. The replaced rows in a run that does not fit stay until there is room.
 

@@ -83,8 +83,7 @@ Status check_deferred_run_count(DataDirectory& directory, const ServerView& view
 
 // No replaced row of a shard is collected until its deferred runs are rewritten, so transactions would fill the disk.
 // Fails with kDiskFull if such a run of prepared would not fit. Blocks.
-Status check_space_for_deferred_runs(DataDirectory& directory, const ServerView& view, const PreparedLoad& prepared,
-                                     const Settings& settings) {
+Status check_space_for_deferred_runs(DataDirectory& directory, const ServerView& view, const PreparedLoad& prepared) {
   const OpenLoad* open = view.catalog->find_open_load(prepared.manifest.load);
   if (open == nullptr || open->begin.mode == LoadMode::kUpsert) return Ok{};
   uint64_t required_bytes = 0;
@@ -94,13 +93,14 @@ Status check_space_for_deferred_runs(DataDirectory& directory, const ServerView&
     // A replica that has been added since the objects were fetched may lack some.
     const Result<SortedRun> staged = prepared.make_run(replica->map, replica->contents.range, {Lsn(1), Lsn(1)});
     if (!staged) continue;
-    for (const SortedRun& run : list_published_runs(*open, replica->map, *staged, view.catalog->lsn)) {
-      if (!run.is_deferred()) continue;
-      const ShardView contents{replica->contents.range, {}, replica->contents.runs};
-      required_bytes = std::max(required_bytes, estimate_materialized_bytes(contents, run));
+    const std::vector<SortedRun> runs = list_published_runs(*open, replica->map, *staged, view.catalog->lsn);
+    ShardView contents = replica->contents;  // as the compactor will see it
+    for (const SortedRun& run : runs) contents.runs.push_back(std::make_shared<SortedRun>(run));
+    for (const SortedRun& run : runs) {
+      if (run.is_deferred()) required_bytes = std::max(required_bytes, estimate_materialized_bytes(contents, run));
     }
   }
-  return directory.check_free_space(required_bytes + std::min(settings.memory_bytes, settings.reserved_disk_bytes));
+  return required_bytes == 0 ? Ok{} : directory.check_space_for_rewrite(required_bytes);
 }
 
 // The other page servers that respond to a status request. A fetch from a silent one would take its whole timeout.
@@ -226,7 +226,7 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
     SIDEDB_CO_TRY(co_await run_blocking(pool_, [&]() -> Status {
       const ServerViewPointer view = store_.get_view();
       SIDEDB_TRY(check_deferred_run_count(directory_, *view, load));
-      return check_space_for_deferred_runs(directory_, *view, *prepared, store_.get_config().settings);
+      return check_space_for_deferred_runs(directory_, *view, *prepared);
     }));
     if (is_open_update_load(*store_.get_view()->catalog, load)) {
       update_permit = co_await update_mutex_.acquire();

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
-from support.loading import run_load, write_csv
+from support.loading import run_failing_load, run_load, write_csv
 
 
 def test_load_waits_for_sequence_change_and_uses_its_increment(cluster):
@@ -37,3 +37,12 @@ def test_a_sequence_fills_a_column_that_is_no_integer(cluster, column_type):
             scan.cursor().copy("COPY orders (note) FROM STDIN") as copy,
         ):
             copy.write("c\n")
+
+
+def test_a_sequence_value_with_a_cast_that_rounds_it_is_refused(cluster):
+    path = write_csv(cluster.directory / "totals.csv", [("a",)], ["note"])
+    with cluster.connect_primary() as primary:
+        primary.execute(
+            "CREATE SEQUENCE s; CREATE TABLE totals (id numeric DEFAULT nextval('s')::numeric(9, -1), note text)"
+        )
+    assert "not supported" in run_failing_load(cluster, "--table", "totals", path)

@@ -77,7 +77,7 @@ std::optional<SequenceId> find_default_sequence(const Catalog& catalog, const Co
   Plan plan;
   BindContext binder(catalog, {}, plan);
   const Result<ExpressionPointer> value = bind_column_default(binder, column);
-  if (!value || (*value)->kind != ExpressionKind::kCast) return std::nullopt;
+  if (!value || (*value)->kind != ExpressionKind::kCast || (*value)->type != column.type) return std::nullopt;
   const Expression& call = *(*value)->arguments[0];
   if (call.kind != ExpressionKind::kCall || call.function->name != "nextval") return std::nullopt;
   const Expression& argument = *call.arguments[0];

@@ -222,6 +222,16 @@ TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardRefusesOnlyLoadsThatRewriteMu
   EXPECT_TRUE(run_loads(LoadMode::kReplaceTable));
 }
 
+TEST_F(PageServerLoadTest, DiskWithoutRoomForASecondCopyOfAnUpdateLoadRefusesIt) {
+  write_rows(0, 2000);
+  value_bytes = 2000;
+  const TestLoad load = begin_load(0, 2000, ConflictPolicy::kReplace, LoadMode::kUpdate);
+  ASSERT_TRUE(upload_objects(kServerA, load));
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes() * 3 / 2);
+  EXPECT_TRUE(prepare_load(kServerA, load).has_error(ErrorCode::kDiskFull));
+}
+
 TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardCollectsTheVersionsOfSmallerRuns) {
   value_bytes = 2000;
   const TestLoad base = begin_load(0, 2000);
