@@ -12,3 +12,6 @@
 slower and does not spill. Grouping sets move there only for an execution whose parameter values merge keys.
 
 **Test.** `DUCKDB_QUERIES`, `ROW_EXECUTOR_QUERIES` and `test_equal_parameter_values_do_not_merge_grouping_keys` in `tests/cluster/test_scan_shapes.py`.
+
+A later model tester found that `percentile_disc(NULL)` of text gave XX000, because DuckDB gives `list[NULL]` no type. The translator now
+writes a typed NULL.

@@ -23,7 +23,9 @@ statement to the row executor, where a large grouping failed with 53200.
 joins by the positions of both sides. A set-returning select list runs on one thread instead. A statement that reads at most one
 table, and neither groups nor sorts, stays on the row executor, which stops at the last needed row.
 
-**Cost.** Those sorts compute all rows, whatever the `LIMIT`.
+**Cost.** Those sorts compute all rows, whatever the `LIMIT`. A further model tester showed that they then never ended over a cyclic
+recursion, and raised the errors of unneeded rows. So a recursion with a join stays on the row executor if it would need a sort, and
+that executor confirms a data error.
 
 **Left.** DuckDB has no usable position for a sorted view in a correlated subquery, a lateral subquery with a set-returning select
 list, or a recursive query with a sorted start. Returning other rows than PostgreSQL would be worse than 53200.

@@ -15,3 +15,6 @@ time. Fewer final partitions would have lowered the size of the largest grouping
 **Cost.** Such aggregates begin to spill earlier, and copy their spilled rows once more.
 
 **Test.** `test_several_large_distinct_aggregates_spill` in `tests/cluster/test_scan_spilling.py`.
+
+**Later,** a model that read the code found a race on two threads. If one began to spill just after the other's check, the library moved the
+other's rows without clearing its hash table. The table is now cleared. The interval is too short for a test.

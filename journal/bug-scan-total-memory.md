@@ -16,8 +16,19 @@
 **Cost.** Above the default `memory_bytes`, long values get 256 MiB beyond it instead of as much again, and a running query can end
 a larger idle session.
 
-**Left.** Batches in flight and planning are outside the common limit. Exchange outputs and the row executor's table copies make
-queries spill, but fail none. Three sessions of large, partly distributed groupings on 8 threads still took a worker
-with a `memory_bytes` of 512 MiB to a peak of 1,301 MiB. Aggregates that collect their inputs do not spill.
+**Later,** three sessions of large distributed groupings on 8 threads took a worker with a `memory_bytes` of 512 MiB to 1,524 MiB. A
+temporary trace showed that DuckDB's blocks stayed within their limit, and that 800 MiB were in the worker's own heap.
+
+| Cause | Fix |
+| --- | --- |
+| Each of 96 pool threads kept its free heap pages | A thread releases them after a job of 2 ms or more |
+| Each group's `sum` or `avg` of unconstrained numerics had a heap block that could not spill | The value is within the state |
+| Batches in flight, plans and partly used pages counted nowhere | Queries spill to make room for all resident memory except the chunk cache, down to half of `memory_bytes` |
+
+The same run then peaked at 916 and 1,007 MiB on its two workers. In 12 minutes and 72,000 small distributed queries, a worker with
+256 MiB went from 356 to 526 MiB before the first fix, and from 336 to 398 MiB after it, with a highest sample of 457.
+
+**Left.** That peak is 30 MiB above the documented allowance: the resident size is sampled every 100 ms, and planning cannot spill. It takes
+minutes of load to reach, so it has no test, nor have the first and third fixes. A slow leak is not ruled out.
 
 **Test.** `tests/cluster/test_scan_memory_budget.py`, and `test_sort_with_a_large_offset_spills`.

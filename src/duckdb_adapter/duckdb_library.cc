@@ -6,6 +6,7 @@
 #include <atomic>
 #include <bit>
 #include <duckdb/common/radix_partitioning.hpp>
+#include <duckdb/common/sorting/hashed_sort.hpp>
 #include <duckdb/common/sorting/sorted_run.hpp>
 #include <duckdb/common/sorting/sorted_run_merger.hpp>
 #include <duckdb/common/types/row/tuple_data_iterator.hpp>
@@ -56,6 +57,16 @@ class RadixHTLocalSinkState : public LocalSinkState {
   idx_t local_sink_capacity;
   unique_ptr<PartitionedTupleData> abandoned_data;
 };
+// Likewise, from sort.cpp.
+class SortGlobalSinkState : public GlobalSinkState {
+ public:
+  idx_t num_threads;
+  unique_ptr<TemporaryMemoryState> temporary_memory_state;
+  vector<unique_ptr<SortedRun>> sorted_runs;
+  atomic<idx_t> sorted_tuples;
+  bool external;
+  bool any_combined;
+};
 // NOLINTNEXTLINE(readability-identifier-naming): the library's name
 void MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& global_state, RadixHTLocalSinkState& local_state);
 
@@ -66,6 +77,8 @@ namespace {
 
 // The calling thread is in MaybeRepartition(), where a hash aggregate reserves its memory.
 constinit thread_local bool is_reserving_for_aggregate = false;
+// The calling thread is in HashedSort::Combine(), and the sorts that it creates there must unpin their rows.
+constinit thread_local bool creates_external_sorts = false;
 
 // Distributes the rows of source over partition_count partitions, by the hashes in their last column.
 void split_partitions(duckdb::PartitionedTupleData& source, duckdb::idx_t partition_count,
@@ -275,6 +288,9 @@ void duckdb::MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& gl
   sidedb::is_reserving_for_aggregate = true;
   const absl::Cleanup end_reservation = [] { sidedb::is_reserving_for_aggregate = false; };
   kLibraryFunction(context, global_state, local_state);
+  // If another thread has unpinned its rows since the check above, the library may have moved this table's rows too. It
+  // clears the pointers to them only if the number of partitions has changed.
+  if (sidedb::AggregateTableSet::current != nullptr && global_state.external) local_state.ht->Abandon();
 }
 
 // The most that one operator reserves. A hash aggregate briefly needs as much again, to double its table or to spill.
@@ -463,3 +479,60 @@ duckdb::SortedRunMerger::SortedRunMerger(const Expression& decode_sort_key, shar
                          : partition_size),
       external(external),
       is_index_sort(is_index_sort) {}
+
+// A window with PARTITION BY has up to 256 sorts. Each is small enough to keep its rows pinned, but together they may
+// exceed the memory. The thread's rows are among the buffers by now, but other threads may have most of theirs to come.
+duckdb::SinkCombineResultType duckdb::HashedSort::Combine(ExecutionContext& context,
+                                                          OperatorSinkCombineInput& input) const {
+  constexpr idx_t kEstimatedRowBytes = 64;
+  using Method = SinkCombineResultType(const HashedSort*, ExecutionContext&, OperatorSinkCombineInput&);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZNK6duckdb10HashedSort7CombineERNS_16ExecutionContextERNS_24OperatorSinkCombineInputE");
+  const BufferManager& buffers = BufferManager::GetBufferManager(context.client);
+  const idx_t limit_bytes = buffers.GetMaxMemory() / 4;
+  sidedb::creates_external_sorts =
+      buffers.GetUsedMemory() > limit_bytes || estimated_cardinality > limit_bytes / kEstimatedRowBytes;
+  const absl::Cleanup end_call = [] { sidedb::creates_external_sorts = false; };
+  return kLibraryMethod(this, context, input);
+}
+
+duckdb::unique_ptr<duckdb::GlobalSinkState> duckdb::Sort::GetGlobalSinkState(ClientContext& context) const {
+  static const auto kLibraryMethod =
+      sidedb::find_library_function<unique_ptr<GlobalSinkState>(const Sort*, ClientContext&)>(
+          "_ZNK6duckdb4Sort18GetGlobalSinkStateERNS_13ClientContextE");
+  unique_ptr<GlobalSinkState> state = kLibraryMethod(this, context);
+  reinterpret_cast<SortGlobalSinkState&>(*state).external |= sidedb::creates_external_sorts;
+  return state;
+}
+
+// A sort does not begin to spill once one of its threads has finished, such as that of a small branch of a union,
+// because the runs of a spilled sort have another layout. With the next three, it may, and earlier runs are converted.
+duckdb::SinkCombineResultType duckdb::Sort::Combine(ExecutionContext& context, OperatorSinkCombineInput& input) const {
+  using Method = SinkCombineResultType(const Sort*, ExecutionContext&, OperatorSinkCombineInput&);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZNK6duckdb4Sort7CombineERNS_16ExecutionContextERNS_24OperatorSinkCombineInputE");
+  const SinkCombineResultType result = kLibraryMethod(this, context, input);
+  auto& state = reinterpret_cast<SortGlobalSinkState&>(input.global_state);
+  const auto lock = state.Lock();
+  state.any_combined = false;
+  return result;
+}
+
+// The library only asserts on `finalized`. Here it tells whether the run has the layout of a spilled sort.
+void duckdb::SortedRun::Finalize(bool external) {
+  static const auto kLibraryMethod =
+      sidedb::find_library_function<void(SortedRun*, bool)>("_ZN6duckdb9SortedRun8FinalizeEb");
+  kLibraryMethod(this, external);
+  finalized = external;
+}
+
+duckdb::SinkFinalizeType duckdb::Sort::Finalize(ClientContext& context, OperatorSinkFinalizeInput& input) const {
+  using Method = SinkFinalizeType(const Sort*, ClientContext&, OperatorSinkFinalizeInput&);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZNK6duckdb4Sort8FinalizeERNS_13ClientContextERNS_25OperatorSinkFinalizeInputE");
+  const auto& state = reinterpret_cast<SortGlobalSinkState&>(input.global_state);
+  for (const auto& run : state.sorted_runs) {
+    if (state.external && !run->finalized) run->Finalize(/*external=*/true);
+  }
+  return kLibraryMethod(this, context, input);
+}

@@ -112,6 +112,7 @@ struct QueryEngineOptions {
   std::string spill_directory;
   uint64_t reserved_disk_bytes = 0;      // a query fails instead of spilling into them
   MemoryPool* session_memory = nullptr;  // if set, it shares one limit with the queries, and outlives the engine
+  uint64_t cache_bytes = 0;              // resident memory of the process that is outside that limit
 };
 
 // Thread-safe.
@@ -124,8 +125,8 @@ class QueryEngine {
   virtual std::unique_ptr<Query> create_query(QueryRequest request) = 0;
   virtual std::unique_ptr<PlanFragment> create_fragment(FragmentRequest request) = 0;
   virtual std::unique_ptr<ExchangeBuffer> create_exchange_buffer() = 0;
-  // Reports memory outside the engine and session_memory, for which queries make room by spilling. Returns whether
-  // enforce_memory_limit() is due. Call it periodically.
+  // Reports memory outside the engine and session_memory, for which queries make room by spilling, as they do for
+  // all other resident memory. Returns whether enforce_memory_limit() is due. Call it periodically.
   virtual bool set_other_memory(uint64_t size_bytes) = 0;
 
   // Blocks. Spills until queries and sessions are within their common limit, or else fails the largest of them.

@@ -132,7 +132,9 @@ class alignas(std::max_align_t) SmallBlockHeader {
 class BlockLedger {
  public:
   explicit BlockLedger(const QueryEngineOptions& options)
-      : memory_bytes_(options.memory_bytes), session_memory_(options.session_memory) {}
+      : memory_bytes_(options.memory_bytes),
+        cache_bytes_(options.cache_bytes),
+        session_memory_(options.session_memory) {}
 
   duckdb::data_ptr_t allocate_block(uint64_t size_bytes) {
     if (size_bytes < kLargeBlockBytes) return allocate_small_block(size_bytes);
@@ -204,6 +206,15 @@ class BlockLedger {
     for (const UsagePointer& query : queries) {
       if (query) query->interrupt_query(make_limit_error());
     }
+  }
+
+  // The resident memory for which nothing else accounts, such as batches in flight, plans and free parts of heap pages.
+  // It may never shrink, so it takes at most half of memory_bytes from the blocks.
+  uint64_t measure_uncounted_bytes() const {
+    const uint64_t resident_bytes = read_anonymous_resident_bytes();
+    const uint64_t counted_bytes = get_running_bytes() + get_session_bytes() + cache_bytes_;
+    return std::min(resident_bytes - std::min(resident_bytes, counted_bytes),
+                    kTotalMarginBytes - kEvictionMarginBytes + memory_bytes_ / 2);
   }
 
   bool is_enforcement_due() {
@@ -289,6 +300,7 @@ class BlockLedger {
   }
 
   const uint64_t memory_bytes_;
+  const uint64_t cache_bytes_;
   MemoryPool* const session_memory_;
   std::atomic<uint64_t> freed_bytes_ = 0;
   std::mutex mutex_;
@@ -469,7 +481,7 @@ void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& o
 
 bool set_other_memory(duckdb::DatabaseInstance& database, uint64_t size_bytes) {
   BlockLedger& ledger = *get_ledger(database);
-  ledger.other_bytes = size_bytes;
+  ledger.other_bytes = std::max(size_bytes, ledger.measure_uncounted_bytes());
   return ledger.is_enforcement_due();
 }
 

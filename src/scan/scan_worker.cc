@@ -121,7 +121,8 @@ class ScanWorker final : public Node {
     SIDEDB_TRY(file_system.remove_path(spill_directory));
     SIDEDB_TRY(file_system.create_directories(spill_directory));
     return QueryEngine::create({config_.settings.thread_count, config_.settings.memory_bytes, spill_directory,
-                                config_.settings.reserved_disk_bytes, &wire_server_.get_memory_pool()});
+                                config_.settings.reserved_disk_bytes, &wire_server_.get_memory_pool(),
+                                config_.settings.chunk_cache_bytes});
   }
 
   ScanServices get_services() {

@@ -52,9 +52,17 @@ DUCKDB_QUERIES = [
     "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1 OFFSET 1) FROM crates ORDER BY id",
     "WITH RECURSIVE r (n) AS (VALUES (7), (1) UNION ALL SELECT n + 1 FROM r WHERE n < 99) TABLE r LIMIT 5 OFFSET 4",
     "SELECT * FROM (SELECT * FROM (VALUES (3), (1)) v (id) JOIN (TABLE docks ORDER BY id) d USING (id)) s LIMIT 9",
+    "SELECT n, m FROM ((SELECT id FROM serials ORDER BY -id LIMIT 9) UNION ALL SELECT id FROM docks) u (n),"
+    " generate_series(n, n + 1) m LIMIT 3",
+    "SELECT percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY label) FROM crates",
     # Each iteration has other join keys
     "WITH RECURSIVE r (n, total) AS (SELECT 0, 0::bigint UNION ALL SELECT n + 1, s.total FROM r LEFT JOIN"
     " (SELECT bucket, sum(id) AS total FROM serials WHERE id < 999 GROUP BY 1) s ON bucket = n WHERE n < 99) TABLE r",
+    # Conditions of outer joins that fail only for rows without a match
+    "SELECT c.id, d.id FROM (SELECT id, CASE id WHEN 2 THEN '(' ELSE 'a' END AS pattern FROM crates) c"
+    " LEFT JOIN docks d ON d.id = c.id AND 'a' ~ pattern",
+    "SELECT c.id, d.id FROM (SELECT id, CASE id WHEN 2 THEN 1e30 ELSE 1 END AS amount FROM crates) c"
+    " LEFT JOIN docks d ON d.id = c.id AND amount::bigint > 0",
     # Filters above full joins
     "SELECT c.id, d.id FROM crates c FULL JOIN docks d ON c.dock = coalesce(d.capacity, 0)"
     " WHERE coalesce(c.dock, d.capacity, 0) < 2",
@@ -169,6 +177,8 @@ DUCKDB_QUERIES = [
 ]  # fmt: skip
 
 ROW_EXECUTOR_QUERIES = [
+    "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT dock FROM r JOIN crates ON id = n)"
+    " SELECT n, (SELECT capacity FROM docks WHERE id = n) FROM r LIMIT 3",
     "SELECT (SELECT sum(c.id ORDER BY d.id) FROM docks d) FROM crates c",
     "SELECT (SELECT sum(coalesce(d.id * NULL, c.id)) FROM docks d) FROM crates c",
     "SELECT id, (SELECT count(*) FROM docks WHERE id = c.dock GROUP BY c.tags) FROM crates c",
@@ -225,6 +235,7 @@ ROW_EXECUTOR_QUERIES = [
 
 # DuckDB evaluates these subqueries for rows that do not need them, and fails. The row executor then has the answer.
 RETRIED_QUERIES = [
+    "SELECT count(*) FROM docks UNION ALL SELECT sum(weight / slot) FROM crates LIMIT 1",
     "SELECT id FROM crates WHERE id > 0 OR weight = (SELECT id FROM docks)",
     "SELECT id, id < 0 AND weight = (SELECT id FROM docks) FROM crates",
     "SELECT (SELECT id FROM docks) FROM crates WHERE weight < 0",

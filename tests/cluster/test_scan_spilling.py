@@ -110,3 +110,28 @@ def test_sort_of_wide_rows_spills(small_scan):
     steps = f"SELECT v::int - lag(i) OVER () AS step FROM ({rows}) s"
     query = f"SELECT count(*) FROM ({steps}) w WHERE step = 1001"
     assert small_scan.execute(query).fetchone() == (200_000 - 1001,)
+
+
+def test_partitioned_window_spills(create_cluster):
+    settings = ["scan_worker.thread_count=1", f"scan_worker.memory_bytes={384 << 20}"]
+    rows = """SELECT v, row_number() OVER (PARTITION BY i / 3 ORDER BY i DESC) AS rank
+        FROM (SELECT i, lpad(i::text, 60) AS v FROM generate_series(0, 4499999) i) padded"""
+    query = f"SELECT count(*) FROM ({rows}) s WHERE rank = 1 AND right(v, 7)::int % 3 = 2"
+    with create_cluster("--scan-workers=1", settings=settings).connect_scan() as scan:
+        assert scan.execute(query).fetchone() == (1_500_000,)
+
+
+def test_sort_spills_after_a_small_input_has_ended(small_scan):
+    rows = " UNION ALL ".join(
+        f"SELECT {key} AS i, lpad(({key})::text, 200) AS v FROM generate_series(1, {row_count}) n"
+        for key, row_count in [("n * 200 - 1", 5000), ("n * 7 % 1000003 * 2", 1_000_002)]
+    )
+    steps = f"SELECT i, v, lag(i) OVER () AS previous FROM ({rows} ORDER BY 1) s"
+    query = f"SELECT count(*) FROM ({steps}) w WHERE i > previous AND v::int = i"
+    assert small_scan.execute(query).fetchone() == (1_005_001,)
+
+
+@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="each thread pins several vectors of 2,048 rows")
+def test_sort_of_very_wide_rows_spills(small_scan):
+    rows = "SELECT lpad(i::text, 24000) AS v FROM generate_series(1, 10000) i ORDER BY -i OFFSET 1"
+    assert small_scan.execute(f"SELECT count(*) FROM ({rows}) s WHERE length(v) > 0").fetchone() == (9999,)

@@ -211,6 +211,7 @@ ExpressionPointer ExpressionTranslator::make_conditional_sum(const ExpressionPoi
 std::string ExpressionTranslator::add_group_window(std::string_view call_sql, std::string_view further_key,
                                                    std::string_view order_sql) {
   std::vector<std::string> keys;
+  keys.reserve(block_->query.group_keys.size() + 1);
   for (const SortKey& key : block_->query.group_keys)
     keys.push_back(write_partition_key(context_.writer.write_expression(*translate_key(key))));
   if (!further_key.empty()) keys.emplace_back(further_key);
@@ -254,7 +255,10 @@ ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const Aggrega
                            ? context_.writer.write_collection(*call.call->function, arguments, list, false).sql
                            : fmt::format("list_aggregate({}, 'mode')", list));
   }
-  get_or_throw(check_percentile(evaluate_constant(*arguments[1], "a percentile").value_or(Value())));
+  const Value fraction_value = evaluate_constant(*arguments[1], "a percentile").value_or(Value());
+  get_or_throw(check_percentile(fraction_value));
+  // DuckDB gives list[NULL] no type.
+  if (fraction_value.is_null()) return make_result(fmt::format("any_value(CASE WHEN false THEN {} END)", value.sql));
   const std::string fraction = clauses.builder.add_argument(arguments[1]).sql;
   const auto write_position = [&](std::string_view count_sql) {
     return fmt::format("({} * ({} - {}))", fraction, count_sql, name == "percentile_cont" ? 1 : 0);

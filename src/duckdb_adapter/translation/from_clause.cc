@@ -32,6 +32,7 @@ Relation join_items(TranslationContext& context, RowNumbering numbering, const R
     return result;
   // PostgreSQL may run any other join with either side as the outer one, so the order of its right rows is free.
   if (right.is_lateral && right.order != OrderState::kNone && !right.position) return result;
+  ++context.counts.order_sorts;
   std::string keys = numbering.use_column();
   if (right.position) keys += ", " + right.position->sql + right.position->direction;
   return {.sql = fmt::format("(FROM {}{}{}{} ORDER BY {}) AS {}", numbering.write_rows(left.sql, left.order), separator,

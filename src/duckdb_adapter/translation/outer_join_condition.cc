@@ -33,8 +33,21 @@ ExpressionList find_join_keys(const ExpressionList& conjuncts, const JoinSlots& 
   return {};
 }
 
+// The failures that is_fallible_operation() leaves out: of a pattern from a column, and of a cast to a wide type.
+bool may_reject_operand(const Expression& expression) {
+  const ExpressionList& arguments = expression.arguments;
+  if (expression.kind == ExpressionKind::kCast) {
+    const TypeId source = arguments[0]->type.id;
+    return arguments[0]->reads_slots && is_number_type(source) && !is_integer_type(source) &&
+           (expression.type.id == TypeId::kBigint || expression.type.id == TypeId::kReal);
+  }
+  return expression.kind == ExpressionKind::kCall && expression.function->name.find('~') != std::string_view::npos &&
+         arguments.size() == 2 && arguments[1]->reads_slots;
+}
+
 bool contains_fallible_operation(const ExpressionPointer& expression) {
-  return is_fallible_operation(*expression) || std::ranges::any_of(expression->arguments, contains_fallible_operation);
+  return is_fallible_operation(*expression) || may_reject_operand(*expression) ||
+         std::ranges::any_of(expression->arguments, contains_fallible_operation);
 }
 
 }  // namespace

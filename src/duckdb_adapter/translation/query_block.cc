@@ -196,6 +196,7 @@ class QueryBlockTranslator {
 
   // Makes a column with the order of the input the last sort key. DuckDB's window and join operators do not keep it.
   void add_sort_column(const SortKeyText& column) {
+    ++context_.counts.order_sorts;
     const SlotDefinition position{SlotKind::kWindow, {column.sql, {TypeId::kBigint}}};
     ordering_.push_back({targets_.size(), column.direction});
     targets_.push_back({"key", make_slot_reference({TypeId::kBigint}, context_.writer.add_slot(position))});
@@ -263,6 +264,7 @@ class QueryBlockTranslator {
         !context_.contains_slot(*predicate, SlotKind::kSubquery))
       return write_filtered_rows(input_.sql, predicate);
     // The joins of the subqueries do not keep the order.
+    ++context_.counts.order_sorts;
     RowNumbering numbering(context_);
     const std::string position = numbering.use_column();
     const std::string rows = write_filtered_rows(numbering.write_rows(input_.sql, OrderState::kStreamed), predicate);

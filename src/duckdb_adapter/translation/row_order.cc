@@ -40,6 +40,7 @@ std::string write_materialized_definition(TranslationContext& context, std::stri
                                           OrderState order) {
   if (order != OrderState::kStreamed) return fmt::format("{} AS MATERIALIZED ({})", name, query);
   // Several threads store the rows, so each reader sorts them again.
+  ++context.counts.order_sorts;
   RowNumbering numbering(context);
   const std::string position = numbering.use_column();
   return fmt::format(

@@ -93,17 +93,24 @@ std::string write_unordered_branch(TranslationContext& context, std::span<const 
   return fmt::format(" UNION ALL SELECT {} FROM generate_series(1, 0)", join_fragments(nulls));
 }
 
-// The rows of left_sql in their order, and then those of right_sql.
-std::string write_ordered_union(TranslationContext& context, std::string_view left_sql, std::string_view right_sql) {
+bool is_streamed(const Subquery& operand) {
+  return operand.order == OrderState::kStreamed || operand.has_at_most_one_row;
+}
+
+// The rows of left_sql, and then those of right_sql. The rows of a streamed operand keep their order.
+std::string write_ordered_union(TranslationContext& context, const Subquery& left, std::string_view left_sql,
+                                const Subquery& right, std::string_view right_sql) {
+  ++context.counts.order_sorts;
   RowNumbering numbering(context);
   const std::string position = numbering.use_column();
-  const auto write_branch = [&](std::string_view sql) {
-    return numbering.write_rows(fmt::format("({})", sql), OrderState::kStreamed);
+  const auto write_branch = [&](const Subquery& operand, std::string_view sql) {
+    return is_streamed(operand) ? numbering.write_rows(fmt::format("({})", sql), OrderState::kStreamed)
+                                : fmt::format("(SELECT *, 0 AS {} FROM ({}))", position, sql);
   };
   return fmt::format(
       "SELECT * EXCLUDE ({0}, is_right) FROM (SELECT *, false AS is_right FROM {1} UNION ALL SELECT *, true FROM {2}) "
       "ORDER BY is_right, {0}",
-      position, write_branch(left_sql), write_branch(right_sql));
+      position, write_branch(left, left_sql), write_branch(right, right_sql));
 }
 
 Subquery translate_set_operation(TranslationContext& context, const SetOperationSource& source,
@@ -119,11 +126,12 @@ Subquery translate_set_operation(TranslationContext& context, const SetOperation
   ++context.union_count;
   Subquery query{.columns = std::move(columns)};
   const auto [left_sql, right_sql] = write_operands(context, left, right, query.columns);
-  const auto is_streamed = [](const Subquery& operand) {
-    return operand.order == OrderState::kStreamed || operand.has_at_most_one_row;
+  const auto can_be_ordered = [](const Subquery& operand) {
+    return is_streamed(operand) || operand.order == OrderState::kNone;
   };
-  if (context.restores_row_order() && is_union && keeps_duplicates && is_streamed(left) && is_streamed(right)) {
-    query.sql = write_ordered_union(context, left_sql, right_sql);
+  if (context.restores_row_order() && is_union && keeps_duplicates && can_be_ordered(left) && can_be_ordered(right) &&
+      (is_streamed(left) || is_streamed(right))) {
+    query.sql = write_ordered_union(context, left, left_sql, right, right_sql);
     query.order = OrderState::kStreamed;
     return query;
   }
@@ -167,9 +175,10 @@ Subquery translate_recursive_union(TranslationContext& context, const SetOperati
   context.recursive_reference_count = recursion_count;
   // Such a recursion never ends, so its reader must stop it. DuckDB may read all of its rows first.
   const QueryBlock& term = *source.right;
-  if (keeps_duplicates && !term.predicate && term.source &&
-      std::holds_alternative<WorkingTableSource>(term.source->definition))
-    context.refuse_shape("a recursive query without a condition");
+  const bool is_series = term.source && std::holds_alternative<WorkingTableSource>(term.source->definition);
+  if (keeps_duplicates && is_series && !term.predicate) context.refuse_shape("a recursive query without a condition");
+  // A walk through the rows of a table may meet a cycle.
+  if (keeps_duplicates && !is_series) ++context.counts.unbounded_recursions;
   if (!keeps_duplicates && needs_grouping_keys(recursion.columns))
     throw_unsupported_error("a recursive UNION of numeric, interval, char or jsonb columns");
   const auto [left_sql, right_sql] = write_operands(context, left, right, recursion.columns);
@@ -179,9 +188,9 @@ Subquery translate_recursive_union(TranslationContext& context, const SetOperati
   const auto* values = source.left->source ? std::get_if<ValuesSource>(&source.left->source->definition) : nullptr;
   const bool starts_with_one_vector =
       left.has_at_most_one_row || (values != nullptr && values->rows.size() <= STANDARD_VECTOR_SIZE);
-  const bool is_streamed = context.restores_row_order() && right.order == OrderState::kNone &&
+  const bool keeps_order = context.restores_row_order() && right.order == OrderState::kNone &&
                            (left.order == OrderState::kNone || starts_with_one_vector);
-  recursion.order = is_streamed ? OrderState::kStreamed : OrderState::kUnavailable;
+  recursion.order = keeps_order ? OrderState::kStreamed : OrderState::kUnavailable;
   return recursion;
 }
 
