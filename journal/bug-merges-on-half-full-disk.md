@@ -9,7 +9,8 @@ disk, and statements failed.
 Without such a run, the compactor kept choosing the merge of the whole shard.
 
 **Fix.** The size of a rewrite is estimated from the number of its rows or keys, and a load whose rewrite would not fit exits with 75. After a
-merge has found no room, the compactor leaves out the largest runs for 3 s.
+merge has found no room, the compactor leaves out the largest runs for 3 s. A merge that is certain to free more than half of its inputs needs
+room only for its output; before, a disk with less than `memory_bytes` free never merged again.
 
 **Failed attempt.** The first check before the seal left out the load's own rows, as a model tester of the fix showed. It now uses the
 compactor's inputs and reserve.

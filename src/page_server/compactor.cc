@@ -118,16 +118,17 @@ Compactor::Compaction Compactor::make_compaction(const Replica& replica, MergeCl
 Task<Status> Compactor::run_local_compaction(const Compaction& compaction, Executor& pool) {
   const auto merge_runs = [&]() -> Result<SortedRun> {
     const RunPointer& run = compaction.inputs.runs.front();
-    SIDEDB_TRY(directory_.check_space_for_rewrite(run->is_deferred()
-                                                      ? estimate_materialized_bytes(compaction.others, *run)
-                                                      : estimate_view_size(compaction.inputs).size_bytes));
     if (run->is_deferred()) {
+      SIDEDB_TRY(directory_.check_space_for_rewrite(estimate_materialized_bytes(compaction.others, *run)));
       SIDEDB_ASSIGN(SortedRun output, directory_.write_segments([&](SegmentBuilder& builder) {
         return materialize_run(compaction.others, run, builder);
       }));
       output.load_stamp = run->load_stamp;
       return output;
     }
+    const std::optional<uint64_t> shrunken_bytes = estimate_shrunken_bytes(compaction.inputs, compaction.horizons);
+    SIDEDB_TRY(shrunken_bytes ? directory_.check_free_space(*shrunken_bytes)
+                              : directory_.check_space_for_rewrite(estimate_view_size(compaction.inputs).size_bytes));
     return directory_.write_run(compaction.inputs, compaction.others, compaction.horizons);
   };
   SIDEDB_CO_ASSIGN(SortedRun output, co_await run_blocking(pool, merge_runs));

@@ -104,6 +104,19 @@ RetentionHorizons compute_merge_horizons(const Replica& replica, ReplicaStore& s
                                 retention.compute_collection_gaps());
 }
 
+std::optional<uint64_t> estimate_shrunken_bytes(const ShardView& inputs, const RetentionHorizons& horizons) {
+  uint64_t output_bytes = 0;
+  for (const RunPointer& run : inputs.runs) {
+    for (const SegmentPointer& segment : run->find_segments(inputs.range)) {
+      const SegmentMetadata& metadata = segment->get_metadata();
+      const uint64_t size_bytes = segment->get_summary().size_bytes;
+      const bool is_collected = !run->load_stamp && metadata.maximum_visibility <= horizons.history;
+      output_bytes += size_bytes - (is_collected ? std::min(metadata.superseded_bytes, size_bytes) : 0);
+    }
+  }
+  return 2 * output_bytes < estimate_run_bytes(inputs) ? std::optional(output_bytes) : std::nullopt;
+}
+
 // A byte of an index takes several times as long to merge as one of a table.
 uint64_t get_large_merge_bytes(const Replica& replica, const Settings& settings) {
   return replica.is_index ? settings.large_merge_bytes / 8 : settings.large_merge_bytes;
@@ -286,6 +299,9 @@ std::vector<RunPointer> MergePolicy::pick_bulk_runs(const Replica& replica) {
 std::vector<RunPointer> MergePolicy::pick_smaller_runs(const Replica& replica, uint64_t limit_bytes) const {
   RetentionHorizons horizons = compute_horizons(replica);
   ShardView candidates = list_candidates(replica, horizons).view;
+  for (const RunPointer& run : candidates.runs) {
+    if (estimate_shrunken_bytes({candidates.range, {}, {run}}, horizons)) return {run};
+  }
   const auto estimate_bytes = [&](const RunPointer& run) {
     return estimate_run_size(*run, candidates.range).size_bytes;
   };

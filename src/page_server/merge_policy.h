@@ -15,6 +15,10 @@ RetentionHorizons compute_merge_horizons(const Replica& replica, const Catalog& 
 // The same, for the store's current leases. On the apply loop.
 RetentionHorizons compute_merge_horizons(const Replica& replica, ReplicaStore& store);
 
+// The size of the output of a merge of inputs, if it is certain to be less than half of theirs. Such a merge frees
+// space, so it may use what is reserved for flushes.
+std::optional<uint64_t> estimate_shrunken_bytes(const ShardView& inputs, const RetentionHorizons& horizons);
+
 // From this size on, the replicas of a shard share a merge.
 uint64_t get_large_merge_bytes(const Replica& replica, const Settings& settings);
 
@@ -32,7 +36,8 @@ class MergePolicy {
   // The oldest deferred run, if its publish has been applied. Null otherwise.
   RunPointer pick_deferred_run(const Replica& replica) const;
   std::vector<RunPointer> pick_bulk_runs(const Replica& replica);
-  // For a disk without room for the merge of pick_bulk_runs(): one whose inputs have less than limit_bytes.
+  // For a disk without room for the merge of pick_bulk_runs(): one that frees most of a run, or whose inputs have less
+  // than limit_bytes.
   std::vector<RunPointer> pick_smaller_runs(const Replica& replica, uint64_t limit_bytes) const;
   // Only bounds the run count. It picks no claimed run.
   std::vector<RunPointer> pick_urgent_runs(const Replica& replica) const;

@@ -251,6 +251,19 @@ TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardCollectsTheVersionsOfSmallerR
   EXPECT_EQ(read_row(kServerA, 0, lsn)->version.row, get_expected_version(kTable, make_key(0), lsn).row);
 }
 
+TEST(PageServerSpaceTest, DiskBelowTheFlushReserveCollectsReplacedRows) {
+  Settings settings = make_test_settings();
+  settings.memory_bytes = 8 << 20;
+  PageServerCluster cluster(1, settings);
+  cluster.get_machine(kServerB).kill();
+  SimulatedDisk& disk = cluster.get_machine(kServerA).get_disk();
+  disk.set_capacity(4 << 20);
+  cluster.value_bytes = 10'000;
+  for (int round = 0; round < 100; ++round) cluster.write_rows(0, 2);
+  ASSERT_TRUE(cluster.wait_until_flushed(kServerA));
+  EXPECT_TRUE(cluster.wait_until([&] { return disk.get_used_bytes() < 500'000; }));
+}
+
 TEST_F(PageServerLoadTest, FullDiskThatBlocksTheLogRefusesALoad) {
   SimulatedDisk& disk = get_machine(kServerA).get_disk();
   write_rows(0, 1);
