@@ -18,6 +18,11 @@ while another log node was gone, and a write that vanishes just before a power l
 another restarted, a deposed primary restarted itself before it had reported, and could then not learn its term from a majority. It now
 keeps reporting, without a lease, until a majority is active (`DeposedPrimaryReportsToARestartedNodeBeforeItsOwnRestart`).
 
+A model tester of that fix found that such a primary never restarted if it reached only one log node, and that its read lease then kept all
+history. Three leases of another primary on that node now prove the majority too
+(`DeposedPrimaryRestartsIfTheOnlyNodeThatItReachesFollowsALaterOne`). A primary that reaches no log node stops renewing its read lease once a
+page server is beyond its own log.
+
 **Third attempt.** A model tester of that fix restarted the second log node during an election. No candidate was then proposing, and only a
 proposer reported the end of its log. A candidate now keeps reporting the end of the last term that it has won
 (`CandidatesProveANodeThatRestartsDuringAnElection`). The log still waits if that term's last entries were sent but reached neither

@@ -176,9 +176,9 @@ Status check_single_history(const StoredDataSummaries& servers, LogPosition log_
                            "the data of {} may belong to another history than the log and {}",
                            fmt::join(unrelated_names, ", "), fmt::join(following_names, ", "));
   error.hint =
-      "Start all page servers. If the former have missed a restore, restore their directories too, or empty them, "
-      "which destroys the shards that no other server has. If their data is the current one, stop the latter and run "
-      "the command with --force.";
+      "Start all page servers. If the data of the former is the current one, as it is if nothing was restored, stop "
+      "the latter and run the command with --force. Only if the former have missed a restore, restore their "
+      "directories too, or empty them, which destroys the shards that no other server has.";
   return error;
 }
 

@@ -12,6 +12,9 @@ constexpr int kPreVoteTimeoutDivisor = 4;
 constexpr int kPageServerTimeoutDivisor = 4;
 // In lease durations. A vote takes several syncs, so its timeout doubles up to here while elections fail.
 constexpr int kMaximumVoteTimeoutLeases = 8;
+// In lease durations. A primary renews its lease for one more after it has lost its majority, so a lease that lasts
+// this long proves a majority.
+constexpr int kMajorityProofLeases = 3;
 
 }  // namespace
 
@@ -81,7 +84,7 @@ Task<ElectionResult> Candidate::win_votes() {
 }
 
 Task<> Candidate::report_until_majority_is_active() {
-  for (;; co_await sleep_for(lease_duration_ / kPollIntervalDivisor)) {
+  for (TimePoint vacancy_time = get_monotonic_time();; co_await sleep_for(lease_duration_ / kPollIntervalDivisor)) {
     const RequestVote pre_vote{.report = CandidateReport{name_, start_tokens_, *highest_term_, term_end_}};
     ConcurrentCalls<LogVote> calls(channels_, pre_vote, lease_duration_ / kPreVoteTimeoutDivisor);
     LogNodeStates states(channels_.size());
@@ -90,6 +93,11 @@ Task<> Candidate::report_until_majority_is_active() {
       start_tokens_[response->node_index] = response->result->state.start_token;
       states[response->node_index] = response->result->state;
       if (select_quorum_members(states).size() >= get_majority(states.size())) co_return;
+    }
+    if (std::ranges::none_of(states, [](const auto& state) { return state && state->has_lease_holder; })) {
+      vacancy_time = get_monotonic_time();
+    } else if (get_monotonic_time() > vacancy_time + kMajorityProofLeases * lease_duration_) {
+      co_return;
     }
   }
 }

@@ -197,6 +197,17 @@ TEST(LogProofTest, DeposedPrimaryReportsToARestartedNodeBeforeItsOwnRestart) {
   }
 }
 
+TEST(LogProofTest, DeposedPrimaryRestartsIfTheOnlyNodeThatItReachesFollowsALaterOne) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  SimulatedMachine& primary = cluster.simulation.get_machine("primary");
+  ASSERT_EQ(cluster.checker.writers.size(), 1);
+  for (const size_t index : {1, 2}) cluster.block_links(primary, cluster.get_log_node(index));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.checker.writers.size() == 2; }));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.checker.writers.size() == 1; }, 6s));
+  cluster.heal_and_verify();
+}
+
 TEST(LogProofTest, CandidatesProveANodeThatRestartsDuringAnElection) {
   // The node stops at its vote, or while the winner waits for the page server before its first record.
   for (const bool is_election_won : {false, true}) {
