@@ -40,3 +40,7 @@ guarantee one, but would delay every merge, and stop them all while a server is 
 Each page server asks the log nodes for their state twice a second.
 
 **Tests.** `tests/faults/test_accepted_loss.py`, and `test_an_accepted_loss_rewinds_page_servers_that_have_flushed_the_commit`.
+
+**Still open.** A page server derives the end of a term from the size of the next term's first record, which was 8 bytes less in release 0.1.0. If
+the lost commits begin with such a record, the command fails with "the log has no record that ends at LSN". A model tester found it with that
+release's executable, which the tests do not have.
