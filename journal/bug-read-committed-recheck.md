@@ -35,6 +35,8 @@ branches differ in type or include another set operation. Here, `IN` over a unio
 it lets the union drive an index scan. So its recheck searches the union again if the old row no longer matches. The same holds
 for a nested subquery that reads no column of its parent.
 
-**Left.** A union that is joined with another relation keeps its row, which is what PostgreSQL's manual describes. Reading it again
+**Left.** A union that is joined with another relation keeps its row, which is what PostgreSQL's manual describes. If the join reads the
+outer row, `IN` reads both again, as before: keeping the row there skipped rows that PostgreSQL returns, which a model tester found.
+Reading it again
 beside fixed table rows needs a second copy of the union with slots of its own, and the planner cannot copy a bound query.
 `test_union_in_a_join_is_rechecked_with_all_its_rows` is expected to fail.

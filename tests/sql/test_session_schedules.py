@@ -175,6 +175,10 @@ def test_anti_join_keeps_its_result_after_a_lock_wait(sessions, executor, clause
         ("value IN (SELECT id * 10 FROM parents WHERE code >= cells.id UNION ALL SELECT id::bigint FROM children)", 0),
         ("EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 10 = value)", 1),
         ("NOT EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 20 = value)", 0),
+        (
+            "value IN (SELECT n FROM (SELECT 10 n UNION ALL SELECT 20) u JOIN children ON parent = cells.id)",
+            1,
+        ),
         ("value IN (SELECT n FROM unnest(ARRAY[id * 10, 20]) n)", 0),
         ("id IN (SELECT max(size) FROM parents WHERE code * 10 = value)", 1),
         ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) computed WHERE n = value)", 0),
@@ -198,9 +202,9 @@ def test_semi_join_is_rechecked_with_the_row_that_matched(sessions, condition, e
     indirect=True,
 )
 def test_union_in_a_join_is_rechecked_with_all_its_rows(sessions):
-    subquery = "SELECT p.id * 10 FROM (TABLE parents UNION ALL TABLE parents) p JOIN children ON parent = cells.id"
+    subquery = "SELECT p.id * 10 FROM (TABLE parents UNION ALL TABLE parents) p JOIN children ON parent = 1"
     writer, reader, _ = sessions
-    reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT FROM cells WHERE value IN ({subquery}) FOR UPDATE")
+    reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT FROM cells WHERE id = 1 AND value IN ({subquery}) FOR UPDATE")
     writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
     assert reader.execute("FETCH c").rowcount == 1
 
