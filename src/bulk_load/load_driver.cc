@@ -161,6 +161,8 @@ class ClusterLoadDriver : public LoadDriver {
     if (uses_default_since(context->options)) {
       context->default_since_unix_microseconds = get_unix_microseconds();
       SIDEDB_CO_ASSIGN(context->default_since_lsn, co_await resources_.clients.read_latest_lsn());
+      // Every later extract then has a later position, also if nothing commits.
+      SIDEDB_CO_TRY(co_await resources_.clients.append_empty_record());
     }
     if (!context->source) {
       SIDEDB_CO_ASSIGN(context->source, co_await create_file_source(*context));

@@ -8,8 +8,6 @@ namespace {
 // The log is replayed with these values, so they are a stored format. The smallest record has 18 bytes.
 constexpr int64_t kOffsetCount = 17;
 constexpr size_t kMaximumPublishedExtracts = 1024;
-// Any number of loads without --since may start together. Within this time they may share a precedence without a check.
-constexpr int64_t kSimultaneousStartMicroseconds = 10'000'000;
 
 struct OtherExtract {
   int64_t unix_microseconds = 0;
@@ -17,16 +15,14 @@ struct OtherExtract {
   bool is_open = false;
 };
 
+bool has_explicit_extract(const BeginLoad& begin) { return begin.since_unix_microseconds && begin.has_explicit_time; }
+
 std::vector<Extract> list_extracts(const OpenLoad& load) {
   std::vector<Extract> extracts;
-  if (!load.begin.since_unix_microseconds) return extracts;
+  if (!has_explicit_extract(load.begin)) return extracts;
   for (const MapId table : load.begin.tables)
     extracts.push_back({table, load.extract_lsn, *load.begin.since_unix_microseconds, load.begin.since_lsn});
   return extracts;
-}
-
-__int128 get_time_tolerance(const BeginLoad& begin) {
-  return begin.has_explicit_time ? 0 : kSimultaneousStartMicroseconds;
 }
 
 // Those with the position lsn and one of tables.
@@ -48,6 +44,8 @@ std::vector<OtherExtract> list_other_extracts(const Catalog& catalog, std::span<
 
 Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& begin) {
   if (!begin.since_unix_microseconds) return begin.since_lsn;
+  // A load without --since appends a record before it reads input, so its extract is the last one of its position.
+  if (!begin.has_explicit_time) return Lsn(begin.since_lsn.value + kOffsetCount);
   const std::vector<OtherExtract> others = list_other_extracts(catalog, begin.tables, begin.since_lsn);
   const int64_t time = *begin.since_unix_microseconds;
   // An LSN of the user may be inside a record, unless a time has the same position.
@@ -62,11 +60,10 @@ Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& b
   }
   const int64_t offset = has_equal_time || lower_offset + 1 >= upper_offset ? std::max<int64_t>(lower_offset, 0)
                                                                             : (lower_offset + upper_offset) / 2;
-  const __int128 tolerance = get_time_tolerance(begin);
   // Of equal precedences, the last publish wins.
   const auto is_unordered = [&](const OtherExtract& other) {
-    const bool is_earlier = other.unix_microseconds < time - tolerance;
-    const bool is_later = other.unix_microseconds > time + tolerance;
+    const bool is_earlier = other.unix_microseconds < time;
+    const bool is_later = other.unix_microseconds > time;
     return other.is_open && ((is_earlier && other.offset >= offset) || (is_later && other.offset <= offset));
   };
   if (std::ranges::none_of(others, is_unordered)) return Lsn(begin.since_lsn.value + offset);
@@ -76,22 +73,30 @@ Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& b
       kExtractIsUnordered);
 }
 
-std::optional<Lsn> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load, MapId table) {
-  std::optional<Lsn> least_precedence;
-  if (!load.begin.since_unix_microseconds) return least_precedence;
+std::optional<std::pair<Lsn, Lsn>> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load,
+                                                             MapId table) {
+  std::optional<std::pair<Lsn, Lsn>> range;
+  if (!has_explicit_extract(load.begin) || load.begin.since_unix_microseconds == kTimeOfLsnExtract) return range;
+  const std::vector<Extract>& published = catalog.published_extracts;
+  // Extracts of this position may have been evicted, with their times.
+  if (published.size() == kMaximumPublishedExtracts && load.extract_lsn <= published.front().lsn)
+    return std::pair(load.extract_lsn, get_last_explicit_precedence(load.extract_lsn));
   for (const OtherExtract& other : list_other_extracts(catalog, {&table, 1}, load.extract_lsn)) {
     const Lsn precedence(load.extract_lsn.value + other.offset);
-    if (other.unix_microseconds > *load.begin.since_unix_microseconds + get_time_tolerance(load.begin) &&
-        precedence <= least_precedence.value_or(load.begin.since_lsn)) {
-      least_precedence = precedence;
+    if (other.unix_microseconds > load.begin.since_unix_microseconds &&
+        precedence <= (range ? range->first : load.begin.since_lsn)) {
+      range.emplace(precedence, load.begin.since_lsn);
     }
   }
-  return least_precedence;
+  return range;
 }
+
+Lsn get_last_explicit_precedence(Lsn extract_lsn) { return Lsn(extract_lsn.value + kOffsetCount - 1); }
 
 void record_published_extract(Catalog& catalog, const OpenLoad& load) {
   std::vector<Extract>& extracts = catalog.published_extracts;
-  std::ranges::copy(list_extracts(load), std::back_inserter(extracts));
+  for (const Extract& extract : list_extracts(load))
+    extracts.insert(std::ranges::upper_bound(extracts, extract.lsn, {}, &Extract::lsn), extract);
   if (extracts.size() > kMaximumPublishedExtracts)
     extracts.erase(extracts.begin(), extracts.end() - kMaximumPublishedExtracts);
 }

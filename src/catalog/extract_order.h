@@ -7,7 +7,7 @@
 
 namespace sidedb {
 
-// BeginLoad::since_unix_microseconds of an extract that is given as an LSN: it counts as the latest of its position.
+// BeginLoad::since_unix_microseconds of an extract that is given as an LSN: it follows the timestamps of its position.
 constexpr int64_t kTimeOfLsnExtract = INT64_MAX;
 // With kInsufficientResources: the begin succeeds once another open load has ended.
 constexpr ErrorReason kExtractIsUnordered{"choose_extract_precedence"};
@@ -16,11 +16,14 @@ constexpr ErrorReason kExtractIsUnordered{"choose_extract_precedence"};
 // record. If no position is left, it shares one, but not with an open load: that is kExtractIsUnordered.
 Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& begin);
 
-// The least precedence of the later extracts whose rows in table load would overwrite, or nullopt if there is no such
-// extract.
-std::optional<Lsn> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load, MapId table);
+// The closed range of the precedences of the extracts of table that load is not ordered with, or nullopt if there is no
+// such extract. load must have none of their keys.
+std::optional<std::pair<Lsn, Lsn>> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load, MapId table);
 
-// Adds the extract of load, which is being published, to the bounded Catalog::published_extracts.
+// The greatest precedence of a load whose --since has the position extract_lsn.
+Lsn get_last_explicit_precedence(Lsn extract_lsn);
+
+// Adds the extract of load, which is being published, to Catalog::published_extracts, and evicts the lowest positions.
 void record_published_extract(Catalog& catalog, const OpenLoad& load);
 
 }  // namespace sidedb

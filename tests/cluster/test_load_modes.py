@@ -1,8 +1,10 @@
 """`sidedb load --mode` and `--since TIMESTAMP`, compared with the equivalent statements on PostgreSQL."""
 
 import concurrent.futures
+import contextlib
 import itertools
 import os
+import re
 import threading
 
 import psycopg
@@ -209,6 +211,70 @@ def test_a_stream_does_not_overwrite_a_later_extract_without_a_commit_between_th
             run_load(cluster, *options, write_csv(tmp_path / "b.csv", generate_items([0], 2)))
         wait_for_load(load)
     assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 2")] == [2, 1]
+
+
+def test_streams_on_a_quiet_log_are_ordered_by_their_start(cluster, primary, table, tmp_path):
+    with contextlib.ExitStack() as stack:
+        streams = []
+        for generation in range(8):
+            path = tmp_path / f"pipe_{generation}"
+            os.mkfifo(path)
+            load = stack.enter_context(start_load(cluster, "--table", table, "--on-conflict=keep-newer", path))
+            pipe = stack.enter_context(path.open("w"))
+            # The write exceeds the pipe's buffer, so it returns only after the load has begun to read.
+            rows = generate_items(range(generation, 8), generation, note_bytes=1 << 21)
+            pipe.write(write_csv(tmp_path / "a.csv", rows).read_text())
+            streams.append((load, pipe))
+        for load, pipe in reversed(streams):
+            pipe.close()
+            wait_for_load(load)
+    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 8")] == list(range(8))
+
+
+@pytest.mark.parametrize("position", ["sidedb_current_lsn()", "clock_timestamp()"])
+def test_a_load_without_since_is_ordered_between_explicit_extracts(cluster, primary, table, tmp_path, position):
+    def load_generation(generation, ids, *options):
+        path = write_csv(tmp_path / "a.csv", generate_items(ids, generation))
+        run_load(cluster, "--table", table, "--on-conflict=keep-newer", *options, path)
+
+    (earlier_position,) = primary.execute(f"SELECT {position}::text").fetchone()
+    load_generation(2, [1, 2])
+    (later_position,) = primary.execute(f"SELECT {position}::text").fetchone()
+    load_generation(3, [2], "--since", later_position)
+    load_generation(1, [0, 1, 2], "--since", earlier_position)
+    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 3")] == [1, 2, 3]
+
+
+def test_an_extract_does_not_overwrite_one_that_the_catalog_has_evicted(cluster, primary, table, tmp_path):
+    def list_arguments(since, generation, ids):
+        path = write_csv(tmp_path / "a.csv", generate_items(ids, generation))
+        return [cluster, "--table", table, "--on-conflict=keep-newer", "--since", since, path]
+
+    def read_time():
+        return primary.execute("SELECT clock_timestamp()::text").fetchone()[0]
+
+    earlier_time, later_time = read_time(), read_time()
+    run_load(*list_arguments(later_time, 2, [0]))
+    other_tables = [f"{table}_{index}" for index in range(32)]
+    primary.execute(";".join(f"CREATE TABLE {name} (id int PRIMARY KEY)" for name in other_tables))
+    inputs = [f"--input={name}={write_csv(tmp_path / 'empty.csv', [], ['id'])}" for name in other_tables]
+    for _ in range(32):
+        run_load(cluster, "--on-conflict=keep-newer", "--since", read_time(), *inputs)
+
+    message = run_failing_load(*list_arguments(earlier_time, 1, [0, 1]))
+    assert "cannot be ordered" in message
+    run_load(*list_arguments(earlier_time, 1, [1]))
+    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 2")] == [2, 1]
+    run_load(*list_arguments(re.search(r"each with --since (\d+)", message)[1], 3, [0, 1]))
+    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 2")] == [3, 3]
+
+
+def test_a_later_update_applies_only_to_the_rows_at_its_publish(cluster, primary, table, tmp_path):
+    options = ["--table", table, "--on-conflict=keep-newer"]
+    (earlier_lsn,) = primary.execute("SELECT sidedb_current_lsn()").fetchone()
+    run_load(cluster, *options, "--mode=update", write_csv(tmp_path / "a.csv", generate_items([0, 5000], 2)))
+    run_load(cluster, *options, f"--since={earlier_lsn}", write_csv(tmp_path / "b.csv", generate_items([0, 5000], 1)))
+    assert [row[:2] for row in read_rows(primary, f"{table} WHERE id IN (0, 5000)")] == [(0, 2), (5000, 1)]
 
 
 def test_an_update_that_could_break_the_schema_is_refused(cluster, primary, table, tmp_path):

@@ -44,9 +44,12 @@ Task<Result<LabelPage>> ClusterClients::read_labels(std::string first_label, uin
 
 Task<Result<LsnBounds>> ClusterClients::find_lsn_at_time(int64_t unix_microseconds) {
   // Only a later record shows when the last commits became durable.
-  SIDEDB_CO_ASSIGN(const ProposalResult empty_record,
-                   co_await primary_.call(ProposePlacement{}, kProposalAttemptTimeout, kProposalTimeout));
+  SIDEDB_CO_ASSIGN(const ProposalResult empty_record, co_await append_empty_record());
   co_return co_await log_reader_->find_lsn_at_time(empty_record.lsn, unix_microseconds, kCatalogTimeout);
+}
+
+Task<Result<ProposalResult>> ClusterClients::append_empty_record() {
+  return primary_.call(ProposePlacement{}, kProposalAttemptTimeout, kProposalTimeout);
 }
 
 Task<Result<ProposalResult>> ClusterClients::propose_change(CatalogChange change) {

@@ -29,6 +29,8 @@ class ClusterClients {
   // Considers every record acknowledged before this call.
   Task<Result<LsnBounds>> find_lsn_at_time(int64_t unix_microseconds);
 
+  // Returns once the record is durable.
+  Task<Result<ProposalResult>> append_empty_record();
   // The change may commit more than once, and may have committed after any retryable error.
   Task<Result<ProposalResult>> propose_change(CatalogChange change);
 

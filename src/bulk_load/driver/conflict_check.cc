@@ -19,11 +19,12 @@ Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> con
   if (!*conflict) co_return Ok{};
   if (request.precedences) {
     Error error = make_error(ErrorCode::kInvalidParameterValue,
-                             "a later extract of table \"{}\" has the same log position {} and some of the same keys, "
-                             "and this one cannot be ordered before it",
+                             "another extract of table \"{}\" has the same log position {} and some of the same keys, "
+                             "and this one cannot be ordered with it",
                              table.name, extract_lsn);
-    error.hint = fmt::format(
-        "Nothing was loaded. Load the extracts from this one on in their order, each with --since {}.", extract_lsn);
+    error.hint =
+        fmt::format("Nothing was loaded. Load the extracts from this one on in their order, each with --since {}.",
+                    get_last_explicit_precedence(extract_lsn));
     co_return error;
   }
   co_return add_policy_explanation(make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"",
@@ -50,9 +51,7 @@ Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, c
   std::vector<Task<Status>> checks;
   for (const PlannedTable& planned : context.plan.tables) {
     const Table& table = *planned.table;
-    std::optional<std::pair<Lsn, Lsn>> precedences;
-    if (const std::optional<Lsn> lsn = find_unordered_precedence(catalog, load, table.id))
-      precedences.emplace(*lsn, load.begin.since_lsn);
+    const std::optional<std::pair<Lsn, Lsn>> precedences = find_unordered_precedence(catalog, load, table.id);
     if (load.begin.policy != ConflictPolicy::kFail && !precedences) continue;
     const auto objects = std::ranges::equal_range(manifest.objects, table.id, {}, &LoadObject::map);
     for (const Shard& shard : catalog.find_map(table.id)->shards) {
@@ -88,7 +87,7 @@ Task<Status> run_check_at_seal(LoadContext& context, Lsn seal_lsn, Task<Status> 
 Error add_policy_explanation(Error error) {
   error.hint =
       "Nothing was loaded. --on-conflict replace overwrites existing rows; --on-conflict keep-newer overwrites only "
-      "those that have not changed since --since (default: the load's begin).";
+      "those that have not changed since --since (default: the start of the command).";
   return error;
 }
 
