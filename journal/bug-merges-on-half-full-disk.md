@@ -12,8 +12,9 @@ Without such a run, the compactor kept choosing the merge of the whole shard.
 merge has found no room, the compactor leaves out the largest runs for 3 s. A merge that is certain to free more than half of its inputs needs
 room only for its output; before, a disk with less than `memory_bytes` free never merged again.
 
-**Failed attempt.** The first check before the seal left out the load's own rows, as a model tester of the fix showed. It now uses the
-compactor's inputs and reserve.
+**Failed attempts.** The first check before the seal left out the load's own rows, as a model tester of the fix showed. It now uses the
+compactor's inputs and reserve. Another model tester showed that a merge of `large_merge_bytes` or more still demanded room for its inputs,
+before it was offered to the other replica. Without that room it now runs locally (`PageServerSpaceTest`).
 
 **Costs and limits.** The estimate is four times the average size of a row, so an `update` of only the largest rows can exceed it. Such a rewrite
 fails, removes its files and is repeated. The replaced rows in a run that does not fit stay until there is room.

@@ -150,8 +150,10 @@ Task<Status> Compactor::run_large_compaction(Compaction& compaction, Executor& p
       peers.push_back(node->get_bulk_address());
     }
   }
-  SIDEDB_CO_TRY(co_await run_blocking(
-      pool, [&] { return directory_.check_space_for_rewrite(estimate_view_size(compaction.inputs).size_bytes); }));
+  const Status space = co_await run_blocking(
+      pool, [&] { return directory_.check_space_for_rewrite(estimate_view_size(compaction.inputs).size_bytes); });
+  // A local merge needs less room if it frees most of its inputs.
+  if (!space) co_return co_await run_local_compaction(compaction, pool);
 
   std::optional<MergeSender> sender(std::in_place, channels_);
   const Result<std::optional<Lsn>> cutoff_lsn = co_await sender->begin_merge(std::move(peers), offer);

@@ -251,8 +251,7 @@ TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardCollectsTheVersionsOfSmallerR
   EXPECT_EQ(read_row(kServerA, 0, lsn)->version.row, get_expected_version(kTable, make_key(0), lsn).row);
 }
 
-TEST(PageServerSpaceTest, DiskBelowTheFlushReserveCollectsReplacedRows) {
-  Settings settings = make_test_settings();
+void expect_collection_below_flush_reserve(Settings settings) {
   settings.memory_bytes = 8 << 20;
   PageServerCluster cluster(1, settings);
   cluster.get_machine(kServerB).kill();
@@ -262,6 +261,16 @@ TEST(PageServerSpaceTest, DiskBelowTheFlushReserveCollectsReplacedRows) {
   for (int round = 0; round < 100; ++round) cluster.write_rows(0, 2);
   ASSERT_TRUE(cluster.wait_until_flushed(kServerA));
   EXPECT_TRUE(cluster.wait_until([&] { return disk.get_used_bytes() < 500'000; }));
+}
+
+TEST(PageServerSpaceTest, DiskBelowTheFlushReserveCollectsReplacedRows) {
+  expect_collection_below_flush_reserve(make_test_settings());
+}
+
+TEST(PageServerSpaceTest, DiskBelowTheFlushReserveCollectsTheReplacedRowsOfALargeRun) {
+  Settings settings = make_test_settings();
+  settings.large_merge_bytes = 100'000;
+  expect_collection_below_flush_reserve(settings);
 }
 
 TEST_F(PageServerLoadTest, FullDiskThatBlocksTheLogRefusesALoad) {
