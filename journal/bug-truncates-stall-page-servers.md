@@ -15,3 +15,4 @@ to the log listed their ranges.
 **Still open.** A catalog change still visits every kept replica, and nothing slows the DDL down, so a higher rate or a longer
 snapshot has the same effect. Replicas that began and ended between two snapshots could be collected. That was not tried: a replica
 does not know when its map was created, and a mistake would remove rows that a snapshot needs.
+`test_snapshot_does_not_keep_the_replicas_of_later_truncates` is expected to fail. It counts the replicas, because the lag depends on the machine.

@@ -115,3 +115,21 @@ def test_snapshot_of_a_table_that_loaders_rewrote_survives_a_move_and_a_drop(cre
         cluster.run_command("node drain", holder)
         writer.execute("DROP TABLE rewritten")
         assert reader.execute("SELECT count(id) FROM rewritten").fetchone() == (row_count,)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a snapshot keeps every replica that is dropped after it")
+def test_snapshot_does_not_keep_the_replicas_of_later_truncates(create_cluster):
+    cluster = create_cluster("--standbys=0", "--page-servers=1", settings=["minimum_history_ms=1000"])
+    truncate_count = 100
+    with cluster.connect_primary() as writer, cluster.connect_primary() as reader:
+        writer.execute("CREATE TABLE truncated (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE other")
+        for _ in range(truncate_count):
+            writer.execute("TRUNCATE truncated")
+        (lsn,) = writer.execute("SELECT sidedb_current_lsn()").fetchone()
+        wait_until(lambda: cluster.get_node("page-1")["metrics"].get("applied_lsn", 0) >= lsn, "the log is applied")
+        deadline = time.monotonic() + 20  # exceeds minimum_history_ms plus read_lease_ms
+        while cluster.get_node("page-1")["metrics"].get("replica_count", truncate_count) >= truncate_count:
+            if time.monotonic() > deadline:
+                raise TimeoutError("page-1 keeps the replicas that no snapshot can read")
+            time.sleep(0.5)
