@@ -35,8 +35,21 @@ branches differ in type or include another set operation. Here, `IN` over a unio
 it lets the union drive an index scan. So its recheck searches the union again if the old row no longer matches. The same holds
 for a nested subquery that reads no column of its parent.
 
-**Left.** A union that is joined with another relation keeps its row, which is what PostgreSQL's manual describes. If the join reads the
-outer row, `IN` reads both again, as before: keeping the row there skipped rows that PostgreSQL returns, which a model tester found.
-Reading it again
-beside fixed table rows needs a second copy of the union with slots of its own, and the planner cannot copy a bound query.
-`test_union_in_a_join_is_rechecked_with_all_its_rows` is expected to fail.
+**Joins of unions.** A model's comparison of 75 queries over unions, each with 100 pairs of row versions, showed a regression against
+0.2.0. `NOT EXISTS` over a join of two unions, or over a union with a left join, kept its result, and so returned a row that no longer
+satisfied it. A join now counts as a union if its matches depend on no table row. An `IN` over a union also counts as a semi join when
+the planner decides whether its parent is merged. Of the 75 queries, 45 now equal PostgreSQL, against 18 before and 19 in 0.2.0, and none
+that had agreed differs. Two that compare `coalesce()` of a left join's nullable column differ for 36 pairs instead of 12; the rows
+that they now return satisfy the condition. Test: `test_subquery_that_depends_only_on_unions_is_rechecked_with_all_rows`.
+
+**Left.** A union that is joined with a table keeps its row, as any other relation does, in a subquery and in the locking query's own
+`FROM`. So a changed row is skipped, or gets NULLs from an outer join, although another row of the union matches it. Under `LATERAL` it
+keeps the union's row for its old version. If a join in an `IN` reads the outer row, both sides are read again.
+`test_union_in_a_join_is_rechecked_with_all_its_rows` and `test_union_in_from_is_read_again_for_a_changed_row` are expected to fail.
+
+| Alternative | Outcome |
+| --- | --- |
+| Read the union and the table again | Built and undone. Of the first 38 queries it corrected one that the fix above does not, and made three differ that had agreed |
+| Read only the union again | Not built. It needs a second instance of the union inside each kind of join, and the planner cannot copy a bound query |
+| Follow PostgreSQL in the locking query's `FROM` | Rejected. If two rows of the union match, 17.10 returns the first one twice and loses the second, even after an update that changes no value |
+| Fail with `40001` | Rejected. Applications do not retry under `READ COMMITTED`, and the documents promise that error there only beyond a limit |

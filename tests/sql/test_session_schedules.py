@@ -89,6 +89,14 @@ def start_waiting_statement(executor, connection, statement):
     return pending
 
 
+def fetch_changed_row(sessions, clauses):
+    """The result of a locking query on `cells` whose row (1, 10) becomes (1, 20) after the snapshot."""
+    writer, reader, _ = sessions
+    reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT * FROM cells {clauses} FOR UPDATE OF cells")
+    writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
+    return reader.execute("FETCH c").fetchall()
+
+
 @pytest.mark.parametrize("name", SCHEDULES)
 def test_schedule_has_expected_results(sessions, name):
     for session_index, statement, *expected in SCHEDULES[name]:
@@ -192,6 +200,26 @@ def test_semi_join_is_rechecked_with_the_row_that_matched(sessions, condition, e
 
 
 @pytest.mark.parametrize(
+    ("condition", "expected_row_count"),
+    [
+        ("NOT EXISTS (SELECT FROM {0} u JOIN {0} v USING (id) WHERE id * 20 = value)", 0),
+        ("NOT EXISTS (SELECT FROM {0} u WHERE id * 20 = value AND code IN (SELECT id FROM {0} v))", 0),
+        ("NOT EXISTS (SELECT FROM {0} u WHERE id * 20 = value AND (code, size) IN ((1, 1), (2, 2)))", 0),
+        ("NOT EXISTS (SELECT FROM (SELECT 2 AS a) a, {0} u, (SELECT 10 AS b) b WHERE id * a * b = value)", 0),
+        ("NOT EXISTS (SELECT FROM (SELECT * FROM {0} u LEFT JOIN children USING (id)) j WHERE id * 20 = value)", 0),
+        ("NOT EXISTS (SELECT FROM (SELECT * FROM {0} u LEFT JOIN children USING (id)) j WHERE parent * 20 = value)", 1),
+        ("value IN (SELECT id * 10 FROM {0} u JOIN {0} v USING (id))", 1),
+        ("value IN (SELECT id * 10 FROM {0} u LEFT JOIN children USING (id))", 1),
+        ("value IN (SELECT parents.size * 10 FROM {0} u LEFT JOIN parents USING (id))", 0),
+        ("id IN (SELECT parent FROM children WHERE value * parent IN (SELECT id * 5 FROM {0} u))", 1),
+    ],
+)
+def test_subquery_that_depends_only_on_unions_is_rechecked_with_all_rows(sessions, condition, expected_row_count):
+    condition = condition.format("(TABLE parents UNION ALL TABLE parents)")
+    assert len(fetch_changed_row(sessions, f"WHERE id = 1 AND {condition}")) == expected_row_count
+
+
+@pytest.mark.parametrize(
     "connect",
     [
         pytest.param(
@@ -207,6 +235,27 @@ def test_union_in_a_join_is_rechecked_with_all_its_rows(sessions):
     reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT FROM cells WHERE id = 1 AND value IN ({subquery}) FOR UPDATE")
     writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
     assert reader.execute("FETCH c").rowcount == 1
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param(
+            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joined union keeps its row")
+        ),
+        "postgres",
+    ],
+    indirect=True,
+)
+@pytest.mark.parametrize(
+    "join",
+    [
+        "JOIN (SELECT id * 10 FROM parents UNION ALL SELECT id FROM children) u (n) ON n = value",
+        ", LATERAL (SELECT id * 10 FROM parents WHERE id * 10 = value UNION ALL SELECT id FROM children) u",
+    ],
+)
+def test_union_in_from_is_read_again_for_a_changed_row(sessions, join):
+    assert fetch_changed_row(sessions, f"{join} WHERE id = 1") == [(1, 20, 20)]
 
 
 @pytest.mark.parametrize("relation", ["cells", "all_cells"])

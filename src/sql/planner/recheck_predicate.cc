@@ -40,11 +40,52 @@ bool has_correlated_outer_join(const RowSource& source, const SlotSet& outer_slo
   return has_correlated_outer_join(*join->left, outer_slots) || has_correlated_outer_join(*join->right, outer_slots);
 }
 
+// True if the row of source follows from the outer values alone.
+bool is_computed_row(const RowSource& source) {
+  if (const QueryBlock* query = find_simple_subquery(source)) return !query->source || is_computed_row(*query->source);
+  return find_simple_values(source) != nullptr;
+}
+
+// Whether source is a UNION ALL that PostgreSQL would merge into the enclosing query, or a join whose rows depend only
+// on such unions. Its recheck reads all rows again. A row matches only if none of required_values is NULL.
+bool is_merged_union(const RowSource& source, ExpressionList required_values = {}) {
+  const auto is_required = [&](const SlotSet& slots) {
+    return std::ranges::any_of(required_values,
+                               [&](const auto& value) { return value && rejects_nulls(*value, slots); });
+  };
+  if (const auto* join = std::get_if<JoinSource>(&source.definition)) {
+    const bool ignores_right_row = join->row_list_condition || is_computed_row(*join->right) ||
+                                   (join->kind == JoinKind::kLeft && !is_required(list_output_slots(*join->right)));
+    if (join->kind != JoinKind::kLeft) required_values.push_back(join->condition);
+    if (ignores_right_row) return is_merged_union(*join->left, std::move(required_values));
+    return (is_computed_row(*join->left) || is_merged_union(*join->left, required_values)) &&
+           is_merged_union(*join->right, required_values);
+  }
+  if (const QueryBlock* query = find_simple_subquery(source)) {
+    const SlotSet read_slots = list_slots(required_values);
+    ExpressionList inner_values = {query->predicate};
+    for (size_t i = 0; i < source.columns.size(); ++i) {
+      const size_t slot = source.columns[i]->index;
+      if (read_slots.contains(slot) && is_required({slot})) inner_values.push_back(query->targets[i]);
+    }
+    return query->source && is_merged_union(*query->source, std::move(inner_values));
+  }
+  const auto* operation = std::get_if<SetOperationSource>(&source.definition);
+  return operation != nullptr && operation->is_simple_union_all;
+}
+
+// Whether the semi join is one in PostgreSQL too.
+bool is_semi_join_in_postgres(const JoinSource& join) {
+  if (!join.row_list_condition) return true;
+  const QueryBlock& keys = *std::get<SubquerySource>(join.right->definition).query;
+  return reads_any_slot(join.condition, list_output_slots(*join.left)) && is_merged_union(*keys.source);
+}
+
 // Whether PostgreSQL would put the WHERE clause of query below a semi join or an anti join. query has a source.
 bool has_joined_subquery(const QueryBlock& query) {
   const auto* join = std::get_if<JoinSource>(&query.source->definition);
   for (; join != nullptr && join->kind == JoinKind::kSemi; join = std::get_if<JoinSource>(&join->left->definition)) {
-    if (!join->row_list_condition) return true;
+    if (is_semi_join_in_postgres(*join)) return true;
   }
   return std::ranges::any_of(split_conjuncts(query.predicate), [](const ExpressionPointer& conjunct) {
     const SubqueryFunction* function = find_subquery_function(*conjunct);
@@ -58,19 +99,6 @@ bool has_restricted_outer_reference(const QueryBlock& query) {
   if (has_correlated_outer_join(*query.source, query.outer_slots)) return true;
   return (!query.source->outer_slots.empty() || reads_any_slot(query.predicate, query.outer_slots)) &&
          has_joined_subquery(query);
-}
-
-// True if the row of source follows from the outer values alone.
-bool is_computed_row(const RowSource& source) {
-  if (const QueryBlock* query = find_simple_subquery(source)) return !query->source || is_computed_row(*query->source);
-  return find_simple_values(source) != nullptr;
-}
-
-// Whether source is a UNION ALL that PostgreSQL would merge into the enclosing query. Its recheck reads all rows again.
-bool is_merged_union(const RowSource& source) {
-  if (const QueryBlock* query = find_simple_subquery(source)) return query->source && is_merged_union(*query->source);
-  const auto* operation = std::get_if<SetOperationSource>(&source.definition);
-  return operation != nullptr && operation->is_simple_union_all;
 }
 
 bool contains_merged_union(const RowSource& source) {
@@ -209,7 +237,9 @@ bool is_planned_as_join(const BoundSubquery& subquery, const ExpressionPointer& 
   const QueryBlock& query = *subquery.query;
   if (query.is_volatile || conjunct->volatility == Volatility::kVolatile || !reads_any_slot(conjunct, own_slots))
     return false;
-  const bool reads_merged_union = query.source && is_merged_union(*query.source);
+  ExpressionList required_values = subquery.function->kind == SubqueryKind::kAny ? query.targets : ExpressionList();
+  required_values.push_back(query.predicate);
+  const bool reads_merged_union = query.source && is_merged_union(*query.source, std::move(required_values));
   // The row of any other source depends on the outer values, so the recheck computes it again.
   const bool has_fixed_rows = query.source && query.source->outer_slots.empty() && !is_computed_row(*query.source);
   if (subquery.function->kind == SubqueryKind::kExists) {
