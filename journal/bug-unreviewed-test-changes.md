@@ -65,3 +65,18 @@ standbys that have kept running. A model that wrote none of the resulting test c
 A second model reviewer agreed that the restored tests are as strict about lost commits, but not about availability: release 0.2.0 restarted
 from two of three log nodes without an operator. That is the recorded cost of the fix, because those two directories equal the ones of a cluster in
 which one was rolled back.
+
+## Test changes from b58e327 to 338de2e
+
+A model that wrote none of them reviewed them.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| 60434df: which statements count as writes in the comparison with PostgreSQL | Stricter. In the files of 17.10, 89 texts no longer count, so more scans are compared. The 8 that newly count do write | None |
+| 82af043: the exclusion `window.sql 2eb4b5ae61` | Justified. It takes `last_value` over three peers with the values 0, 0 and 2. PostgreSQL returns 0, both endpoints return 2, and all other values are equal | None |
+| 6d53c40: `has_pending_publish` counts only "took" | Stricter. The error of a blocked attempt had counted as a second end, so a wait for the end of a later attempt passed at once | None |
+| 2134bfb: a replica is paused only once the publish is pending | As strict, by reading: the replica still misses the publish, and the assertions are unchanged. An earlier pause makes the load wait, as documented | None |
+| b957c0d: uploads that are lost beside a paused replica give exit code 75 | As strict. The old test waited for a progress line, which appeared in 4 of 6 runs of the new one, and checked no outcome. The new one checks the documented exit code, the error and the rows | None |
+| b957c0d: `DiskWithoutRoomForAShardRefusesOnlyLoadsThatRewriteMuchOfIt` | As strict, by reading. A load that cannot be rewritten must still be refused. The 14 small ones exceed the limit of 12 deferred runs, so they pass only if they are rewritten | None |
+| a8cc65f: the catalog fuzzer pads each record by 16 more bytes | Required by the new fields, but **weaker**: no record ended inside them | `TruncatedLogRecordTest` parses every such size with a valid checksum |
+| b17c194: `CommitIsVisibleBeforeTheLogReceivesIt` begins a statement | Stricter, by reading: it now checks the snapshot that a statement gets, against the same position | None |

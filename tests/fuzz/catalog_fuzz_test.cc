@@ -93,5 +93,20 @@ TEST_P(CatalogFuzzTest, AcceptedRecordsKeepTheInvariants) {
 
 SIDEDB_INSTANTIATE_FUZZ_TEST(CatalogFuzzTest, 2);
 
+// encode_record() cannot produce these sizes, because finish_log_record() needs all fixed fields.
+TEST(TruncatedLogRecordTest, IsMalformedDespiteAValidChecksum) {
+  constexpr size_t kVersionOffset = 2 * sizeof(uint32_t);
+  std::string record;
+  begin_log_record(record, {});
+  for (record.pop_back(); record.size() > kLogRecordHeaderBytes; record.pop_back()) {
+    store_fixed(record.data(), static_cast<uint32_t>(record.size()));
+    store_fixed(record.data() + sizeof(uint32_t),
+                static_cast<uint32_t>(compute_checksum(record.substr(kVersionOffset))));
+    const Result<LogRecord> parsed = parse_log_record(record);
+    ASSERT_TRUE(parsed.has_error(ErrorCode::kDataCorrupted)) << record.size();
+    EXPECT_TRUE(parsed.get_error().message.ends_with("is malformed")) << parsed.get_error().message;
+  }
+}
+
 }  // namespace
 }  // namespace sidedb
