@@ -24,6 +24,9 @@ SideDB. A cancel request still ends the commit.
 or a sorted subquery. It also keeps those of the rows beyond 32 MiB of inputs, so that no large cursor newly fails.
 The rows of DuckDB keep their values too. A first fix moved such scan cursors to the row executor, and was undone: a model tester
 measured 6 s instead of 0.06 s for 4 million rows with a cast to `date`, without any `SET`.
+Two other changes were considered and not built. Refusing a refetch after a `SET` would also refuse sorted, grouped and joined cursors,
+whose kept values are PostgreSQL's, because DuckDB's queries have no such classification. Evaluating `WHERE` again needs the rows that it
+had rejected, and so an executor that runs backward.
 `test_refetch_evaluates_the_predicate_with_the_current_settings` and `test_refetched_row_of_a_scan_follows_a_set` are expected to fail.
 
 **Test.** `tests/sql/cursor_evaluation.sql` and `tests/sql/sessions/session_commands.sql`.

@@ -33,3 +33,7 @@ refused only if more than 1,000 objects were both revoked and dropped after its 
 **Cost.** One more field in the stored catalog, and in the record of an access change.
 
 **Tests.** `test_role_loses_its_dropped_tables` and the three tests after it.
+
+**Left.** The record does not tell the two statements apart, so `REASSIGN OWNED` also takes the role's plain grants on dropped tables, and
+its pinned scan of one fails with 42501. Release 0.2.0 fails there too. A fix needs another field in the record and in the stored catalog,
+which was not added for a refusal. `test_reassign_owned_keeps_a_grant_on_a_dropped_table` is expected to fail.

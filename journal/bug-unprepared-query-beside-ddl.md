@@ -16,3 +16,7 @@ had ended long before. A reply now ends the transaction's first command.
 
 **Scans** take no locks. If the columns have changed, and the session has sent and executed nothing since the Parse, the statement reads the
 position at which it was described. The test is `test_unprepared_query_survives_a_new_column` in `tests/cluster/test_scan_cursors.py`.
+
+**Left.** Under `READ COMMITTED`, a scan still fails with `0A000` after `BEGIN`, Parse, Sync and another session's `ADD COLUMN`, as in 0.2.0.
+PostgreSQL makes the DDL wait. The primary cannot learn of a scan's Parse, and the described position would lack commits that were
+acknowledged before the Execute. That case of `test_result_columns_of_a_parse_hold_until_its_transaction_ends` is expected to fail.

@@ -132,6 +132,15 @@ def test_other_roles_keep_the_dropped_tables_of_a_revoked_role(administrator, an
     assert analyst.execute("SELECT id FROM rates").fetchall() == [(1,)]
 
 
+@pytest.mark.xfail(strict=True, raises=errors.InsufficientPrivilege, reason="it is recorded like DROP OWNED")
+def test_reassign_owned_keeps_a_grant_on_a_dropped_table(administrator, analyst):
+    role = analyst.info.user
+    administrator.execute(f"GRANT SELECT ON rates TO {role}")
+    assert run_simple_query(analyst, "COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE rates").sqlstate is None
+    administrator.execute(f"DROP TABLE rates CASCADE; REASSIGN OWNED BY {role} TO sidedb")
+    assert analyst.execute("SELECT id FROM rates").fetchall() == [(1,)]
+
+
 def test_dropped_view_does_not_get_the_privileges_of_a_new_owner(administrator, analyst):
     role = analyst.info.user
     administrator.execute(f"ALTER VIEW inner_view OWNER TO {role}_readers; GRANT SELECT ON inner_view TO {role}")

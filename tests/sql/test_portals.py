@@ -163,3 +163,25 @@ def test_bind_waits_for_a_schema_change(connect):
     exchange_messages(connection, parse_message)
     connect().execute("BEGIN; ALTER TABLE cells ADD note text")
     assert b"C55P03" in exchange_messages(connection, bind_message)[0][1]
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "isolation_level"),
+    [
+        ("primary", "READ COMMITTED"),
+        ("scan", "REPEATABLE READ"),
+        pytest.param(
+            "scan",
+            "READ COMMITTED",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan takes no lock"),
+        ),
+    ],
+)
+def test_result_columns_of_a_parse_hold_until_its_transaction_ends(cluster, administrator, endpoint, isolation_level):
+    administrator.execute("DROP TABLE IF EXISTS described; CREATE TABLE described AS SELECT 7 AS id")
+    with getattr(cluster, f"connect_{endpoint}")() as reader:
+        reader.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
+        reader.pgconn.prepare(b"", b"TABLE described")
+        administrator.pgconn.exec_(b"SET lock_timeout = 50; ALTER TABLE described ADD note text")  # it may time out
+        result = reader.pgconn.exec_prepared(b"", [])
+        assert (result.ntuples, result.nfields) == (1, 1), result.error_message
