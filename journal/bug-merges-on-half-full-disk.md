@@ -15,9 +15,13 @@ room only for its output; before, a disk with less than `memory_bytes` free neve
 **Failed attempts.** The first check before the seal left out the load's own rows, as a model tester of the fix showed. It now uses the
 compactor's inputs and reserve. Another model tester showed that a merge of `large_merge_bytes` or more still demanded room for its inputs,
 before it was offered to the other replica. Without that room it now runs locally (`PageServerSpaceTest`).
+That tester also showed that the check covered only the largest shard, although all rewrites precede the merges that free the old rows.
+It now adds the rows that the rewrites of all shards copy, and those of other published or prepared loads. That sum has no margin, which would demand room for a whole
+table to update a quarter of it.
 
 **Costs and limits.** The estimate is four times the average size of a row, so an `update` of only the largest rows can exceed it. Such a rewrite
-fails, removes its files and is repeated. The replaced rows in a run that does not fit stay until there is room.
+fails, removes its files and is repeated. The replaced rows in a run that does not fit stay until there is room. The check reserves nothing: other
+writes can take the room before the rewrite.
 
 **Tests.** The `DiskWithoutRoomForAShard` tests in `tests/unit/page_server/load_test.cc`. One of them had required the refusal of two-row `update`
 loads; it now requires that they pass, and that one of all rows is refused.

@@ -81,15 +81,36 @@ Status check_deferred_run_count(DataDirectory& directory, const ServerView& view
   return Ok{};
 }
 
+// The staged runs for replica of the update loads other than load.
+std::vector<RunPointer> list_other_updates(const PreparedLoads& prepared_loads, const Catalog& catalog, LoadId load,
+                                           const Replica& replica) {
+  std::vector<RunPointer> runs;
+  for (const auto& [id, other] : catalog.open_loads) {
+    if (id == load || other.begin.mode != LoadMode::kUpdate || std::ranges::count(other.begin.tables, replica.map) == 0)
+      continue;
+    // A load that is not prepared yet will be checked against this one.
+    const auto run = prepared_loads.make_staged_run(catalog, id, replica.map, replica.contents.range);
+    if (run && !(*run)->segments.empty()) runs.push_back(*run);
+  }
+  return runs;
+}
+
 // No replaced row of a shard is collected until its deferred runs are rewritten, so transactions would fill the disk.
-// Fails with kDiskFull if such a run of prepared would not fit. Blocks.
-Status check_space_for_deferred_runs(DataDirectory& directory, const ServerView& view, const PreparedLoad& prepared) {
+// Fails with kDiskFull if such a run of prepared would not fit after the rewrites of all others. Blocks.
+Status check_space_for_deferred_runs(DataDirectory& directory, const ServerView& view, const PreparedLoad& prepared,
+                                     const PreparedLoads& other_loads) {
   const OpenLoad* open = view.catalog->find_open_load(prepared.manifest.load);
   if (open == nullptr || open->begin.mode == LoadMode::kUpsert) return Ok{};
-  uint64_t required_bytes = 0;
+  uint64_t copied_bytes = 0;            // by all rewrites, which precede the merges that free the originals
+  std::optional<uint64_t> extra_bytes;  // the most that one rewrite of prepared requires beyond its copied rows
   for (const ReplicaPointer& replica : view.replicas) {
+    if (!replica->can_compact()) continue;
+    for (const RunPointer& run : replica->contents.runs)
+      copied_bytes += estimate_copied_row_bytes(replica->contents, *run);
+    for (const RunPointer& run : list_other_updates(other_loads, *view.catalog, open->id, *replica))
+      copied_bytes += estimate_copied_row_bytes(replica->contents, {run->segments, {}, RunKind::kColumnUpdates});
     const ShardMap* map = view.catalog->find_map(replica->map);
-    if (!replica->can_compact() || map == nullptr || std::ranges::count(open->begin.tables, map->table) == 0) continue;
+    if (map == nullptr || std::ranges::count(open->begin.tables, map->table) == 0) continue;
     // A replica that has been added since the objects were fetched may lack some.
     const Result<SortedRun> staged = prepared.make_run(replica->map, replica->contents.range, {Lsn(1), Lsn(1)});
     if (!staged) continue;
@@ -97,10 +118,14 @@ Status check_space_for_deferred_runs(DataDirectory& directory, const ServerView&
     ShardView contents = replica->contents;  // as the compactor will see it
     for (const SortedRun& run : runs) contents.runs.push_back(std::make_shared<SortedRun>(run));
     for (const SortedRun& run : runs) {
-      if (run.is_deferred()) required_bytes = std::max(required_bytes, estimate_materialized_bytes(contents, run));
+      const uint64_t required_bytes = run.is_deferred() ? estimate_materialized_bytes(contents, run) : 0;
+      if (required_bytes == 0) continue;
+      const uint64_t row_bytes = std::min(estimate_copied_row_bytes(contents, run), required_bytes);
+      copied_bytes += row_bytes;
+      extra_bytes = std::max(extra_bytes.value_or(0), required_bytes - row_bytes);
     }
   }
-  return required_bytes == 0 ? Ok{} : directory.check_space_for_rewrite(required_bytes);
+  return extra_bytes ? directory.check_space_for_rewrite(copied_bytes + *extra_bytes) : Ok{};
 }
 
 // The other page servers that respond to a status request. A fetch from a silent one would take its whole timeout.
@@ -226,7 +251,7 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
     SIDEDB_CO_TRY(co_await run_blocking(pool_, [&]() -> Status {
       const ServerViewPointer view = store_.get_view();
       SIDEDB_TRY(check_deferred_run_count(directory_, *view, load));
-      return check_space_for_deferred_runs(directory_, *view, *prepared);
+      return check_space_for_deferred_runs(directory_, *view, *prepared, prepared_loads_);
     }));
     if (is_open_update_load(*store_.get_view()->catalog, load)) {
       update_permit = co_await update_mutex_.acquire();
@@ -251,13 +276,8 @@ Task<Status> LoadStaging::check_updated_rows(const LoadManifest& manifest, const
       if (replica->state != ReplicaState::kComplete || std::ranges::count(load->begin.tables, replica->map) == 0)
         continue;
       SIDEDB_ASSIGN(SortedRun run, prepared->make_run(replica->map, replica->contents.range, {Lsn(1), Lsn(1)}));
-      std::vector<RunPointer> pending_updates;
-      for (const auto& [id, other] : view->catalog->open_loads) {
-        if (id == manifest.load || other.begin.mode != LoadMode::kUpdate) continue;
-        // A load that is not prepared yet will be checked against this one.
-        const auto pending = prepared_loads_.make_staged_run(*view->catalog, id, replica->map, replica->contents.range);
-        if (pending && !(*pending)->segments.empty()) pending_updates.push_back(*pending);
-      }
+      const std::vector<RunPointer> pending_updates =
+          list_other_updates(prepared_loads_, *view->catalog, manifest.load, *replica);
       const Status status = check_row_growth(replica->contents, pending_updates,
                                              std::make_shared<SortedRun>(std::move(run)), limit_bytes);
       if (!status) return store_.report_read_error(status.get_error());

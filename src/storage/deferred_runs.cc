@@ -15,6 +15,10 @@ constexpr uint64_t kStreamedKeysPerLookup = 1024;
 // The rows that a deferred run changes may be larger than the average.
 constexpr uint64_t kEstimateMargin = 4;
 
+bool is_deletion(const SortedRun& run) {
+  return !run.segments.empty() && run.segments.front()->get_metadata().tombstone_count > 0;
+}
+
 uint64_t estimate_tombstone_bytes(const SortedRun& run, const KeyRange& range) {
   size_t key_bytes = 0;
   for (const SegmentPointer& segment : run.find_segments(range))
@@ -115,9 +119,8 @@ Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuil
 }
 
 uint64_t estimate_materialized_bytes(const ShardView& view, const SortedRun& run) {
-  const bool is_deletion = !run.segments.empty() && run.segments.front()->get_metadata().tombstone_count > 0;
   const SizeEstimate own_size = estimate_run_size(run, view.range);
-  if (is_deletion) return own_size.size_bytes;
+  if (is_deletion(run)) return own_size.size_bytes;
   uint64_t size_bytes = estimate_view_size({view.range, view.memtables}).size_bytes;
   for (const RunPointer& other : view.runs) {
     const SizeEstimate size = estimate_run_size(*other, view.range);
@@ -128,6 +131,15 @@ uint64_t estimate_materialized_bytes(const ShardView& view, const SortedRun& run
     size_bytes += std::min(size.size_bytes, kEstimateMargin * expected_bytes);
   }
   return size_bytes;
+}
+
+uint64_t estimate_copied_row_bytes(const ShardView& view, const SortedRun& run) {
+  if (run.kind != RunKind::kColumnUpdates || is_deletion(run)) return 0;
+  ShardView rows = view;
+  std::erase_if(rows.runs, [](const RunPointer& other) { return other->is_deferred(); });
+  const SizeEstimate size = estimate_view_size(rows);
+  const uint64_t row_count = std::min(estimate_run_size(run, view.range).row_count, size.row_count);
+  return row_count == 0 ? 0 : row_count * (size.size_bytes / size.row_count + 1);
 }
 
 }  // namespace sidedb

@@ -22,5 +22,7 @@ Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuil
 
 // A generous estimate of the output of materialize_run(), from the average sizes of rows and keys. It reads no page.
 uint64_t estimate_materialized_bytes(const ShardView& view, const SortedRun& run);
+// The expected size of the existing rows that materialize_run() copies, without a margin. Zero unless run is an update.
+uint64_t estimate_copied_row_bytes(const ShardView& view, const SortedRun& run);
 
 }  // namespace sidedb

@@ -232,6 +232,26 @@ TEST_F(PageServerLoadTest, DiskWithoutRoomForASecondCopyOfAnUpdateLoadRefusesIt)
   EXPECT_TRUE(prepare_load(kServerA, load).has_error(ErrorCode::kDiskFull));
 }
 
+TEST_F(PageServerLoadTest, DiskWithoutRoomForTheRewritesOfAllShardsRefusesALoad) {
+  constexpr uint64_t kRowCount = 8000;
+  for (uint64_t key_number = 1000; key_number < kRowCount; key_number += 1000) split_shard(kTable, key_number);
+  value_bytes = 2000;
+  const TestLoad base = begin_load(0, kRowCount);
+  stage_load(base);
+  publish_load(base);
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes() * 7 / 4);
+  value_bytes = 1;
+  const auto prepare_update = [&](uint64_t row_count) {
+    const TestLoad load = begin_load(0, row_count, ConflictPolicy::kReplace, LoadMode::kUpdate);
+    EXPECT_TRUE(upload_objects(kServerA, load));
+    return prepare_load(kServerA, load);
+  };
+  EXPECT_TRUE(prepare_update(kRowCount).has_error(ErrorCode::kDiskFull));
+  EXPECT_TRUE(prepare_update(kRowCount / 2));
+  EXPECT_TRUE(prepare_update(kRowCount / 2).has_error(ErrorCode::kDiskFull));
+}
+
 TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardCollectsTheVersionsOfSmallerRuns) {
   value_bytes = 2000;
   const TestLoad base = begin_load(0, 2000);
