@@ -232,7 +232,9 @@ class SqlSession final : public BaseSession {
 
   void begin_transaction() override { engine_->begin_transaction(); }
   Task<Status> commit_transaction() override {
-    return state_.transaction.foreign_key_queue ? check_foreign_keys_and_commit(state_) : engine_->commit();
+    // An interrupt may have arrived during the last row of a held cursor.
+    const bool needs_checks = state_.transaction.foreign_key_queue || state_.interruption;
+    return needs_checks ? check_foreign_keys_and_commit(state_) : engine_->commit();
   }
   void roll_back_transaction() override {
     engine_->rollback();

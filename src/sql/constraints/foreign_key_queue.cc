@@ -351,6 +351,8 @@ PlanNodePointer make_foreign_key_scope_node(PlanNodePointer input) {
 
 Task<Status> check_foreign_keys_and_commit(SessionState& session) {
   Status status = co_await get_foreign_key_queue(session).check_deferred_events(session, true);
+  // The last lock may have become free just after a timeout that the client has already received.
+  if (status && session.interruption) status = *session.interruption;
   if (status) co_return co_await session.engine.commit();
   session.engine.rollback();
   co_return status;

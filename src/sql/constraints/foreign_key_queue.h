@@ -93,7 +93,7 @@ ForeignKeyQueue& get_foreign_key_queue(SessionState& session);
 // Runs input, a statement that writes, and then the events of its foreign keys. Such nodes may be nested.
 PlanNodePointer make_foreign_key_scope_node(PlanNodePointer input);
 
-// As EngineSession::commit(), after the deferred checks.
+// As EngineSession::commit(), after the deferred checks. It rolls back if the session is interrupted by then.
 Task<Status> check_foreign_keys_and_commit(SessionState& session);
 
 }  // namespace sidedb

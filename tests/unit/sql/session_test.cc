@@ -283,5 +283,21 @@ TEST_F(SqlSessionTest, DefaultsAreClassifiedForLoaders) {
   EXPECT_EQ(columns[4].default_value.kind, DefaultKind::kExpression);
 }
 
+// The engine grants a lock that has become free, even if its waiter has been interrupted meanwhile.
+TEST_F(SqlSessionTest, InterruptedTransactionDoesNotCommitAfterItsDeferredChecks) {
+  run_query("CREATE TABLE invoices (booking bigint REFERENCES bookings INITIALLY DEFERRED)");
+  for (const char* sql : {"INSERT INTO invoices VALUES (1)", "INSERT INTO bookings VALUES (60, 0, 0)"}) {
+    Portal insertion{prepare_statement(sql)};
+    Rows rows;
+    ASSERT_TRUE(execute_portal(insertion, rows));
+    session_->interrupt({ErrorCode::kTransactionTimeout, "transaction timeout"});
+    const Status status = run_synchronously(loop_, [&] { return session_->end_implicit_transaction(); });
+    session_->clear_interrupt();
+    EXPECT_TRUE(status.has_error(ErrorCode::kTransactionTimeout)) << sql;
+  }
+  EXPECT_THAT(run_query("TABLE invoices"), IsEmpty());
+  EXPECT_THAT(run_query("SELECT id FROM bookings"), SizeIs(60));
+}
+
 }  // namespace
 }  // namespace sidedb
