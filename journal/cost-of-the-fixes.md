@@ -35,3 +35,21 @@ interactive night of 0.2.0 was stopped after 200 s. No finished run had a wrong 
 
 Both builds broke the ratio of 2 in a pipelined night without stolen time, which led to [a tighter target](bug-tail-target-above-promise.md). The
 first pipelined night of b58e327 had a backlog of 1.6 s in its first idle period, with 2.3 stolen cores and no bulk work.
+
+A third series alternated 0.2.0 with 338de2e, which has that target. Each run was a pipelined night of 20 million rows and then an
+interactive one. All finished, without a wrong answer, a failed transaction or a failed query. The nights' own figures of stolen time
+were not kept; the last row is the host's count for both nights of a run.
+
+| | 0.2.0, pipelined | 338de2e, pipelined | 0.2.0, interactive | 338de2e, interactive |
+| --- | --- | --- | --- | --- |
+| Transaction p99 ratio | 1.44, 1.32, 1.68 | 1.53, 1.49, 1.50 | 4.49, 245, 1.58 | 397, 1.64, 1.55 |
+| The same until the last publish | 1.40, 1.39, 1.67 | 1.55, 1.51, 1.54 | 5.98, 242, 1.56 | 398, 1.62, 1.77 |
+| Commit p99 ratio | 1.26, 1.15, 1.53 | 1.37, 1.35, 1.32 | 2.20, 3.54, 2.36 | 2.56, 1.48, 1.03 |
+| Idle p99, ms | 3.2, 3.3, 2.8 | 3.0, 2.9, 3.1 | 6.8, 6.3, 6.2 | 10.4, 10.3, 8.9 |
+| Loaded p99, ms | 4.6, 4.3, 4.7 | 4.7, 4.3, 4.6 | 31, 1,548, 9.7 | 4,125, 16.9, 13.8 |
+| Refresh, thousand rows/s | 282, 380, 294 | 250, 356, 261 | 86, 75, 103 | 82, 95, 174 |
+| Scans, million rows/s | 35, 22, 17 | 11, 32, 41 | 13, 17, 10 | 13, 20, 11 |
+| Core-seconds withheld by the host | 155, 183, 20 | 349, 18, 6 | The same runs | The same runs |
+
+The three interactive nights with a transaction ratio above 2 are those of the three runs on a contended host. That suggests that the
+host is the cause, but does not prove it. An interactive transaction's idle median is 4.6-5.3 ms, against 2.8-3.2 ms (once 4.5) in 0.2.0.
