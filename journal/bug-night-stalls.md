@@ -57,3 +57,9 @@ directions: with 2.6 stolen cores the idle p99 was 9.3 ms, against 2.4 ms with n
 
 **Still open.** With a session for each node, transaction threads wait for cores even when none is stolen: Linux then shares the CPU
 equally between the sessions, whatever the priorities of their threads.
+
+A long backlog may also sustain itself; this is inferred from the code and from [one interactive night](cost-of-the-fixes.md) with a
+ratio of 397, which was not traced. Transactions that wait for a connection of the client's pool are invisible to the primary. After about 7 s
+it takes the latency of the saturated pool for the unloaded one, and lets bulk work add a quarter to it. That leaves transactions
+80% of their capacity, so a higher arrival rate never drains the backlog. No fix was tried: the primary cannot tell this from a client that
+has simply become busier, beside which a target that never grows would hold bulk work at its minimum for ever.

@@ -14,3 +14,5 @@ is inferred for them.
 **Test.** `BulkBudgetTest.KeepsThe99thPercentileBelowTwiceItsUnloadedValueIfThe95thIsUnaffected`, whose ratio was 2.34 before the fix.
 
 **Cost.** Bulk work is slower where it lengthens only the tail.
+Three pipelined nights with the fix had ratios of 1.49-1.53, and
+[refresh rates like those of 0.2.0](cost-of-the-fixes.md).

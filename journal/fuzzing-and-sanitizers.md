@@ -133,3 +133,12 @@ release build. So a lower level saves nothing, and each instrumented executable 
 only one, and TSan gets `runtime_test`, which has the loop hand-over. The build runs at idle priority beside `make test`. The
 tests run afterwards, so that the two suites cannot delay each other. With 2 workers at a load average above 120 they took
 5.5 minutes; their time on an idle machine is not measured. A planted heap overflow in `create_savepoint()` fails the job.
+
+## Full runs on commit b58e327
+
+| Run | Result |
+| --- | --- |
+| C++ tests under TSan | 745 of 745 passed. |
+| Distributed scans under TSan, with an instrumented DuckDB and several threads | 358 passed, and one reached its statement timeout. One real race, at the close of a scan, is fixed. The reports in `ResultEncoder` come from the uninstrumented `absl::Notification`. A second batch did not finish. |
+| Cluster tests under ASan and UBSan, on an overloaded machine and with SIGINT ignored | Stopped at about 93%, with about 10 failures whose output was lost before it was read. An earlier search of the nodes' logs found no report. |
+| C++ tests under ASan and UBSan | Stopped after about 240 of 1,344, without a failure. |
