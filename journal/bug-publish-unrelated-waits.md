@@ -16,3 +16,7 @@ A load whose driver has died no longer renews its reservation of a table; that w
 
 **Test:** `PublishTest.BlockedLoadsDoNotStarveALoadOfOtherKeys`, and `test_open_inserts_of_other_unique_values_do_not_block_a_load`
 and the next one in `tests/cluster/test_load_constraints.py`.
+
+**A later failure without this cause.** The finder's script allows the unrelated load 30 s, and failed once on an overloaded machine. Loads have
+idle CPU priority. Beside 20 busy loops on its two cores, the script also timed out without any blocked load, and so it did with release 0.2.0.
+Without those loops it passed 24 of 24 runs, in at most 5 s each.

@@ -219,6 +219,21 @@ def test_a_load_is_not_published_while_no_replica_of_a_shard_responds(create_clu
     assert_rows(cluster, NEW_ROWS)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a publish request outlives its connection")
+def test_a_pending_publish_ends_with_its_driver(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, settings=["publish_timeout_ms=120000", "load_lease_ms=120000"])
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        load.kill()
+        load.wait()
+        blocker.rollback()
+    wait_until(lambda: not has_pending_publish(cluster, "new"), "the attempt has ended")
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE marker ()")  # makes all earlier records durable
+    if get_load_state(cluster, "new") == "published":
+        pytest.fail("the load was published after its driver had exited")
+
+
 def test_uploads_that_all_replicas_lose_during_the_last_attempt_are_built_again(create_cluster):
     cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["publish_timeout_ms=120000"])
     old_files = list_load_files(cluster)
