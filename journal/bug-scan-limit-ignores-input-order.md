@@ -27,7 +27,27 @@ table, and neither groups nor sorts, stays on the row executor, which stops at t
 recursion, and raised the errors of unneeded rows. So a recursion with a join stays on the row executor if it would need a sort, and
 that executor confirms a data error.
 
-**Left.** DuckDB has no usable position for a sorted view in a correlated subquery, a lateral subquery with a set-returning select
-list, or a recursive query with a sorted start. Returning other rows than PostgreSQL would be worse than 53200.
+**Test.** The ordered inputs in `DUCKDB_QUERIES`, and the tests of `LIMIT` in `tests/cluster/test_scan_spilling.py`.
 
-**Test.** The ordered inputs in `DUCKDB_QUERIES`, and the two tests of `LIMIT` in `tests/cluster/test_scan_spilling.py`.
+## Statements that release 0.2.0 answered still failed
+
+**Found by** a model tester of analytic SQL, and by a model that compared both builds.
+
+| Effect | Fix |
+| --- | --- |
+| 53200 beside `EXISTS (SELECT 1 FROM sorted_view WHERE ... LIMIT 1)` | Constant rows need no order |
+| 53200 beside any other correlated `LIMIT` over sorted rows | The rows are numbered before their join with the outer values |
+| 53200 for a `LIMIT` over `LATERAL (SELECT unnest(...))` | The function's ordinality is the position. It is evaluated twice |
+| A `LIMIT` over a lateral function sorted all rows twice if `WHERE` had a subquery | One sort, above the filter, which keeps only the first rows |
+| A subquery in the select list made a `LIMIT` read its whole input, such as an endless series | The `LIMIT` is applied before the subquery |
+| A recursive `UNION` without a condition never ended below a sort | It counts as unbounded, and stays on the row executor |
+
+**Rejected.** Moving a recursion with a join to DuckDB once its `LIMIT` is below the sort: with a selective filter, a cyclic one then never
+ended. Running every statement without a grouping on the row executor: a filter that matches few rows would take 100 times as long.
+
+**Left.** A `LIMIT` over a lateral function still computes all its rows: 270 million took 2.3 s, against 0.3 s for the wrong rows of 0.2.0.
+Two regressions have tests that are expected to fail. A recursion with a sorted start, or with a join below a subquery, keeps a
+grouping from spilling, and a subquery in `WHERE` reads all rows of a recursive series. Neither executor both spills and stops early there.
+Release 0.2.0 did not stop a recursion below a selective filter or a window either.
+
+**Test.** Also `test_limit_stops_a_recursion` and the test after it in `tests/cluster/test_scan_shapes.py`.

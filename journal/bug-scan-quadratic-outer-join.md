@@ -13,3 +13,5 @@
 **Later,** a model tester of analytic SQL found that the fix raised the errors of unmatched rows, for a pattern from a column and for a cast to
 `bigint` or `real`. Those conjuncts are no longer rewritten; `DUCKDB_QUERIES` in `tests/cluster/test_scan_shapes.py` has both. Release 0.2.0
 had the remaining nested loops too, and no document promises a hash join. `test_outer_join_with_two_sided_condition_is_hashed` is expected to fail.
+
+A second such tester found the same for `regexp_like` and `~ ANY`, and reading found it for a cast between arrays. They are in that list too.

@@ -6,7 +6,7 @@ Each query also names its executor, so that a common shape cannot move to the sl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from psycopg import RawCursor
+from psycopg import RawCursor, errors
 from support.cluster import run_cluster, run_psql
 from support.postgres import load_query_result
 from support.sql_results import run_prepared_statement, run_simple_query
@@ -25,6 +25,7 @@ CREATE INDEX ON serials (bucket);
 """
 SERIAL_ROWS = "SELECT n AS id, n % 100 AS bucket FROM generate_series(1, 60000) n"
 DESCENDING = "(SELECT n, n % 50 AS k FROM generate_series(1, 300000) n ORDER BY n DESC) s"
+LONG_SERIES = "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 2000000000)"
 DRAWS = "FROM generate_series(1, 2000) n"
 PIVOT_AGGREGATES = [
     *("count(*)", "count('a')", "sum(2)", "count(DISTINCT dock)", "avg(weight / 2.5)", "min(label::char(4))"),
@@ -54,13 +55,29 @@ DUCKDB_QUERIES = [
     "SELECT * FROM (SELECT * FROM (VALUES (3), (1)) v (id) JOIN (TABLE docks ORDER BY id) d USING (id)) s LIMIT 9",
     "SELECT n, m FROM ((SELECT id FROM serials ORDER BY -id LIMIT 9) UNION ALL SELECT id FROM docks) u (n),"
     " generate_series(n, n + 1) m LIMIT 3",
+    "SELECT id, (SELECT s.id FROM (TABLE serials ORDER BY id DESC) s WHERE bucket = c.id LIMIT 1) FROM crates c",
+    f"SELECT id, n FROM docks LEFT JOIN LATERAL (SELECT n FROM {DESCENDING} WHERE k = id LIMIT 2 OFFSET 90) f ON true",
+    "SELECT id FROM crates WHERE EXISTS (SELECT 1 FROM (VALUES (2), (1), (2)) v (n) WHERE n = dock LIMIT 1 OFFSET 1)",
+    "SELECT id, s.* FROM (TABLE crates ORDER BY id DESC) c"
+    " LEFT JOIN LATERAL (SELECT unnest(tags), generate_series(id, 2, -1)) s ON true LIMIT 4 OFFSET 2",
+    "SELECT id, n FROM (TABLE serials ORDER BY -id) s, generate_series(bucket, 0, -1) n"
+    " WHERE n IN (SELECT id FROM docks) LIMIT 3",
+    f"SELECT n, (SELECT capacity FROM docks WHERE id = k) FROM {DESCENDING} LIMIT 3 OFFSET 5048",
     "SELECT percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY label) FROM crates",
     # Each iteration has other join keys
     "WITH RECURSIVE r (n, total) AS (SELECT 0, 0::bigint UNION ALL SELECT n + 1, s.total FROM r LEFT JOIN"
     " (SELECT bucket, sum(id) AS total FROM serials WHERE id < 999 GROUP BY 1) s ON bucket = n WHERE n < 99) TABLE r",
     # Conditions of outer joins that fail only for rows without a match
-    "SELECT c.id, d.id FROM (SELECT id, CASE id WHEN 2 THEN '(' ELSE 'a' END AS pattern FROM crates) c"
-    " LEFT JOIN docks d ON d.id = c.id AND 'a' ~ pattern",
+    *(
+        "SELECT c.id, d.id FROM (SELECT id, CASE id WHEN 2 THEN '(' ELSE 'a' END AS pattern FROM crates) c"
+        f" LEFT JOIN docks d ON d.id = c.id AND {condition}"
+        for condition in ("'a' ~ pattern", "regexp_like('a', pattern)")
+    ),
+    *(
+        "SELECT c.id, d.id FROM (SELECT id, ARRAY[CASE id WHEN 2 THEN '(' ELSE '1' END] AS items FROM crates) c"
+        f" LEFT JOIN docks d ON d.id = c.id AND {condition}"
+        for condition in ("'1' ~ ANY (items)", "1 = ANY (items::int[])")
+    ),
     "SELECT c.id, d.id FROM (SELECT id, CASE id WHEN 2 THEN 1e30 ELSE 1 END AS amount FROM crates) c"
     " LEFT JOIN docks d ON d.id = c.id AND amount::bigint > 0",
     # Filters above full joins
@@ -182,7 +199,6 @@ ROW_EXECUTOR_QUERIES = [
     "SELECT (SELECT sum(c.id ORDER BY d.id) FROM docks d) FROM crates c",
     "SELECT (SELECT sum(coalesce(d.id * NULL, c.id)) FROM docks d) FROM crates c",
     "SELECT id, (SELECT count(*) FROM docks WHERE id = c.dock GROUP BY c.tags) FROM crates c",
-    "SELECT id, (SELECT s.id FROM (TABLE serials ORDER BY id DESC) s WHERE bucket = c.id LIMIT 1) FROM crates c",
     "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1) FROM crates",
     "SELECT tag FROM crates, unnest(tags) tag WHERE id = 4 LIMIT 1",
     # Frames that start after their end
@@ -310,6 +326,61 @@ def test_query_on_row_executor(connections, query):
 @pytest.mark.parametrize("query", RETRIED_QUERIES)
 def test_subquery_fails_only_for_a_row_that_needs_it(connections, query):
     assert_same_outcome(connections, query)
+
+
+def expect_timeout(reason):
+    return pytest.mark.xfail(strict=True, raises=errors.QueryCanceled, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"{LONG_SERIES} SELECT n, (SELECT max(id) FROM docks) FROM r LIMIT 3",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r)"
+        " SELECT n FROM r WHERE n NOT IN (SELECT id FROM docks) LIMIT 3",
+        pytest.param(
+            f"{LONG_SERIES} SELECT n FROM r WHERE n NOT IN (SELECT id FROM docks) LIMIT 3",
+            marks=expect_timeout("the sort above the subquery's join reads all rows"),
+        ),
+        pytest.param(
+            f"{LONG_SERIES} SELECT n FROM r WHERE n = 4 LIMIT 1",
+            marks=expect_timeout("DuckDB's filter holds its rows until it has a vector of them"),
+        ),
+        pytest.param(
+            f"{LONG_SERIES} SELECT n, sum(n) OVER (ROWS 1 PRECEDING) FROM r LIMIT 3",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=(errors.QueryCanceled, errors.OutOfMemory),
+                reason="a window reads its whole partition first",
+            ),
+        ),
+    ],
+)
+def test_limit_stops_a_recursion(request, connections, query):
+    scan, reference = connections
+    expected_rows = reference.execute(query).fetchall()
+    timeout_ms = 2000 if request.node.get_closest_marker("xfail") else 30_000
+    with scan.transaction():
+        scan.execute(f"SET LOCAL statement_timeout = {timeout_ms}")
+        assert scan.execute(query).fetchall() == expected_rows
+
+
+@pytest.mark.parametrize(
+    ("target", "condition"),
+    [("n", "bucket IN (SELECT id FROM docks)"), ("(SELECT capacity FROM docks WHERE id = n)", "true")],
+)
+def test_limit_over_a_lateral_function_does_not_sort_all_rows(connections, target, condition):
+    query = f"SELECT {target} FROM serials, generate_series(1, bucket) n WHERE {condition} LIMIT 100"
+    plan = str(connections[0].execute(f"EXPLAIN {query}").fetchall())
+    assert "TOP_N" in plan
+    assert "ORDER_BY" not in plan.partition("TOP_N")[2]
+
+
+@pytest.mark.xfail(strict=True, raises=errors.DivisionByZero, reason="DuckDB's planner evaluates the filter for NULL")
+def test_filter_of_a_left_join_is_evaluated_only_for_its_rows(connections):
+    query = "SELECT count(*) FROM docks d LEFT JOIN serials s ON s.id = d.id WHERE 100 / coalesce(s.id, 0) > 1"
+    scan, reference = connections
+    assert reference.execute(query).fetchall() == scan.execute(query).fetchall()
 
 
 def test_prepared_statement_returns_to_duckdb_after_a_retry(connections):

@@ -68,11 +68,32 @@ def test_limit_over_ordered_rows_lets_a_grouping_spill(small_scan):
     assert small_scan.execute(query).fetchall() == [(1,), (0,), (1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="only the row executor keeps this order")
 def test_limit_over_a_lateral_select_list_lets_a_grouping_spill(small_scan):
     groups = "SELECT ARRAY[count(*), 0] AS counts FROM generate_series(1, 1000000) i GROUP BY i"
     query = f"SELECT n FROM ({groups}) g, LATERAL (SELECT unnest(counts) AS n) s LIMIT 3"
     assert small_scan.execute(query).fetchall() == [(1,), (0,), (1,)]
+
+
+@pytest.mark.parametrize("condition", ["EXISTS (SELECT 1 {})", "EXISTS (SELECT * {})", "(SELECT n {}) > 2"])
+def test_correlated_limit_over_sorted_rows_lets_a_grouping_spill(small_scan, condition):
+    rows = "FROM (SELECT n FROM generate_series(1, 4) n ORDER BY -n) s WHERE n % 2 = i % 2 LIMIT 1"
+    groups = f"SELECT i, count(*) FROM generate_series(1, 1000000) i WHERE {condition.format(rows)} GROUP BY i"
+    assert small_scan.execute(f"SELECT count(*) FROM ({groups}) g").fetchone() == (1_000_000,)
+
+
+@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="only the row executor keeps this order")
+@pytest.mark.parametrize(
+    "recursion",
+    [
+        "(SELECT generate_series(1, 2) ORDER BY 1) UNION ALL SELECT n + 2 FROM r WHERE n < 9",
+        "SELECT 1 UNION ALL SELECT i FROM r JOIN generate_series(1, 9) i ON i = n + 1",
+    ],
+    ids=["sorted start", "join"],
+)
+def test_limit_over_a_recursion_lets_a_grouping_spill(small_scan, recursion):
+    group_count = f"SELECT count(*) FROM ({LARGE_INPUT} GROUP BY i) g"
+    query = f"WITH RECURSIVE r (n) AS ({recursion}) SELECT n, ({group_count}) FROM r LIMIT 1"
+    assert small_scan.execute(query).fetchall() == [(1, 4_000_000)]
 
 
 def test_grouped_string_agg_spills(small_scan):

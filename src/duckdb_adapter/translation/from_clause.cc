@@ -33,11 +33,12 @@ Relation join_items(TranslationContext& context, RowNumbering numbering, const R
   // PostgreSQL may run any other join with either side as the outer one, so the order of its right rows is free.
   if (right.is_lateral && right.order != OrderState::kNone && !right.position) return result;
   ++context.counts.order_sorts;
-  std::string keys = numbering.use_column();
-  if (right.position) keys += ", " + right.position->sql + right.position->direction;
-  return {.sql = fmt::format("(FROM {}{}{}{} ORDER BY {}) AS {}", numbering.write_rows(left.sql, left.order), separator,
-                             right.sql, suffix, keys, context.generate_name("t")),
-          .order = OrderState::kStreamed};
+  std::string order_clause = " ORDER BY " + numbering.use_column();
+  if (right.position) order_clause += ", " + right.position->sql + right.position->direction;
+  return {.sql = fmt::format("(FROM {}{}{}{}{}) AS {}", numbering.write_rows(left.sql, left.order), separator,
+                             right.sql, suffix, order_clause, context.generate_name("t")),
+          .order = OrderState::kStreamed,
+          .order_clause = order_clause};
 }
 
 // The items that commas separate, or could.

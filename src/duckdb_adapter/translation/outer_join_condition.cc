@@ -33,16 +33,21 @@ ExpressionList find_join_keys(const ExpressionList& conjuncts, const JoinSlots& 
   return {};
 }
 
-// The failures that is_fallible_operation() leaves out: of a pattern from a column, and of a cast to a wide type.
+// The failures that is_fallible_operation() leaves out: of a pattern or its flags from a column, and of a cast to a
+// wide type or between arrays.
 bool may_reject_operand(const Expression& expression) {
   const ExpressionList& arguments = expression.arguments;
   if (expression.kind == ExpressionKind::kCast) {
     const TypeId source = arguments[0]->type.id;
-    return arguments[0]->reads_slots && is_number_type(source) && !is_integer_type(source) &&
-           (expression.type.id == TypeId::kBigint || expression.type.id == TypeId::kReal);
+    const TypeId target = expression.type.id;
+    const bool may_overflow =
+        is_number_type(source) && !is_integer_type(source) && (target == TypeId::kBigint || target == TypeId::kReal);
+    return arguments[0]->reads_slots && (may_overflow || (is_array_type(source) && is_array_type(target)));
   }
-  return expression.kind == ExpressionKind::kCall && expression.function->name.find('~') != std::string_view::npos &&
-         arguments.size() == 2 && arguments[1]->reads_slots;
+  if (expression.function == nullptr) return false;
+  const std::string_view name = expression.function->name;
+  return (name.find('~') != std::string_view::npos || name == "regexp_like") &&
+         std::ranges::any_of(std::span(arguments).subspan(1), &Expression::reads_slots);
 }
 
 bool contains_fallible_operation(const ExpressionPointer& expression) {

@@ -38,7 +38,7 @@ class QueryBlockTranslator {
     if (context_.counts.volatile_calls > volatile_call_count + 1)
       context_.refuse_shape("several volatile functions in WHERE");
     if (!input_.function_input_sql.empty()) filter_function_input(predicate);
-    if (predicate && correlation_.is_correlated()) join_outer_values_above_projection();
+    has_correlated_filter_ = predicate && correlation_.is_correlated();
     const ExpressionPointer having_predicate = translator_.translate_expression(query_.having_predicate);
     if (having_predicate && having_predicate->volatility == Volatility::kVolatile)
       context_.refuse_shape("a volatile function in HAVING");
@@ -125,10 +125,16 @@ class QueryBlockTranslator {
     const bool needs_input_order = query_.distinct_keys
                                        ? !distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size()
                                        : ordering_.empty() && !(limit + offset).empty() && !has_free_join_order();
-    if (needs_input_order && order == OrderState::kUnavailable) {
+    // As in a correlated EXISTS (SELECT 1 FROM sorted_view ... LIMIT 1).
+    const bool has_constant_rows = input_.order == OrderState::kStreamed && !has_set_call &&
+                                   std::ranges::none_of(targets_, &Expression::reads_slots, &Target::expression);
+    if (needs_input_order && order == OrderState::kUnavailable && !has_constant_rows) {
+      if (context_.restores_row_order() && !input_.position && input_.order == OrderState::kStreamed)
+        number_input_rows();
       if (input_.position) add_sort_column(*input_.position);
       context_.lacks_row_order |= !input_.position;
     }
+    if (has_correlated_filter_) join_outer_values_above_projection();
     if (query_.distinct_keys) order = OrderState::kNone;
     // The rows of a set-returning function keep their order if its input has any.
     const bool needs_any_order = context_.restores_row_order() && has_set_call && order == OrderState::kNone &&
@@ -137,6 +143,9 @@ class QueryBlockTranslator {
     if (needs_any_order) order = OrderState::kStreamed;
     const bool must_sort =
         has_reordering_target || (needs_any_order && (is_grouped || window_input_.has_parallel_input()));
+    // The sort above the subqueries would otherwise read all rows of the input, which may have no end.
+    const bool limits_input = needs_input_order && !limit.empty() && order == OrderState::kStreamed && must_sort &&
+                              !has_set_call && !query_.distinct_keys && query_.windows.empty();
     if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && must_sort))
       add_sort_column({window_input_.use_column(), " ASC NULLS LAST"});
     // DuckDB numbers rows on one thread, which is cheaper than a sort. It would remove a number that nothing reads.
@@ -148,13 +157,17 @@ class QueryBlockTranslator {
     const std::vector<Target> postponed_targets = has_set_call && can_postpone_set_calls()
                                                       ? postpone_set_calls(context_, targets_, output_count_)
                                                       : std::vector<Target>();
-    Subquery query =
-        is_grouped ? write_groups(predicate, having_predicate)
-                   : context_.project_targets(
-                         targets_, window_input_.write_rows(write_input(predicate), get_input_order()) + serial_filter);
+    std::string rows = write_input(predicate);
+    if (limits_input) rows = fmt::format("(FROM {}{}{}) AS {}", rows, limit, offset, context_.generate_name("t"));
+    Subquery query = is_grouped ? write_groups(rows, having_predicate)
+                                : context_.project_targets(
+                                      targets_, window_input_.write_rows(rows, get_input_order()) + serial_filter);
     if (is_plain_distinct()) query = remove_duplicates(context_, query);
     if (!ordering_.empty() || !distinct_targets_.empty() || !limit.empty() || !offset.empty())
-      query = write_ordering(query, postponed_targets, limit + offset);
+      query = write_ordering(query, postponed_targets, limits_input ? "" : limit + offset);
+    else if (context_.restores_row_order() && has_set_call && correlation_.is_correlated() && rows == kSingleRow &&
+             !is_grouped && !query_.distinct_keys && !has_reordering_target)
+      add_set_call_position(query);
     query.order = ordering_.empty()              ? order
                   : correlation_.is_correlated() ? OrderState::kUnavailable
                                                  : OrderState::kStreamed;
@@ -200,6 +213,27 @@ class QueryBlockTranslator {
     const SlotDefinition position{SlotKind::kWindow, {column.sql, {TypeId::kBigint}}};
     ordering_.push_back({targets_.size(), column.direction});
     targets_.push_back({"key", make_slot_reference({TypeId::kBigint}, context_.writer.add_slot(position))});
+  }
+
+  // The input of a correlated query keeps its order until it is joined with the outer values.
+  void number_input_rows() {
+    RowNumbering numbering(context_);
+    input_.position = {numbering.use_column(), " ASC NULLS LAST"};
+    input_.sql = numbering.write_rows(input_.sql, OrderState::kStreamed);
+  }
+
+  // query has only a select list. Its set-returning functions advance together, and those that have ended give NULL.
+  void add_set_call_position(Subquery& query) {
+    std::vector<std::string> ordinalities;
+    for (const SetCall& call : query_.set_calls.front()) {
+      ordinalities.push_back(fmt::format(
+          "({}).ordinality", context_.writer.write_generated_rows(*translator_.translate_expression(call.expression))));
+    }
+    std::string columns;
+    for (const Target& target : targets_) columns += context_.writer.write_expression(*target.expression).sql + ", ";
+    query.position_column = context_.generate_name("position");
+    query.positioned_rows_sql = fmt::format("SELECT {}coalesce({}) AS {} FROM {}", columns,
+                                            absl::StrJoin(ordinalities, ", "), query.position_column, kSingleRow);
   }
 
   bool can_postpone_set_calls() const {
@@ -264,6 +298,13 @@ class QueryBlockTranslator {
         !context_.contains_slot(*predicate, SlotKind::kSubquery))
       return write_filtered_rows(input_.sql, predicate);
     // The joins of the subqueries do not keep the order.
+    if (!input_.order_clause.empty()) {
+      // The input's sort moves above them. Directly below a LIMIT, it keeps only the first rows.
+      std::string items = input_.sql;
+      items.erase(items.rfind(input_.order_clause), input_.order_clause.size());
+      return fmt::format("(FROM {}{}) AS {}", write_filtered_rows(items, predicate), input_.order_clause,
+                         context_.generate_name("t"));
+    }
     ++context_.counts.order_sorts;
     RowNumbering numbering(context_);
     const std::string position = numbering.use_column();
@@ -283,8 +324,8 @@ class QueryBlockTranslator {
                        write_filter(make_logical_expression(ExpressionKind::kAnd, volatile_conjuncts)));
   }
 
-  Subquery write_groups(const ExpressionPointer& predicate, ExpressionPointer having_predicate) {
-    const std::string rows = aggregate_input_.write_rows(write_input(predicate), get_input_order());
+  Subquery write_groups(const std::string& input, ExpressionPointer having_predicate) {
+    const std::string rows = aggregate_input_.write_rows(input, get_input_order());
     context_.check_no_recursion(recursion_count_, "a grouped query");
     if (aggregate_input_.has_window_columns() && correlation_.is_correlated())
       context_.refuse_shape("a spilling percentile in a correlated subquery");
@@ -342,6 +383,7 @@ class QueryBlockTranslator {
   const size_t recursion_count_ = context_.recursive_reference_count;
   const size_t correlated_query_count_ = context_.counts.correlated_queries;  // before this block
   Relation input_;
+  bool has_correlated_filter_ = false;
   RowNumbering aggregate_input_{context_};
   RowNumbering window_input_{context_};
   const size_t first_slot_ = context_.writer.get_slot_count();  // earlier columns belong to outer queries

@@ -177,8 +177,8 @@ Subquery translate_recursive_union(TranslationContext& context, const SetOperati
   const QueryBlock& term = *source.right;
   const bool is_series = term.source && std::holds_alternative<WorkingTableSource>(term.source->definition);
   if (keeps_duplicates && is_series && !term.predicate) context.refuse_shape("a recursive query without a condition");
-  // A walk through the rows of a table may meet a cycle.
-  if (keeps_duplicates && !is_series) ++context.counts.unbounded_recursions;
+  // A walk through the rows of a table may meet a cycle, and a series without a condition may never repeat a row.
+  if (is_series ? !term.predicate : keeps_duplicates) ++context.counts.unbounded_recursions;
   if (!keeps_duplicates && needs_grouping_keys(recursion.columns))
     throw_unsupported_error("a recursive UNION of numeric, interval, char or jsonb columns");
   const auto [left_sql, right_sql] = write_operands(context, left, right, recursion.columns);

@@ -48,6 +48,8 @@ struct Relation {
   std::vector<std::vector<size_t>> unique_keys;  // the slots of each, if the relation is one table
   // Under RowOrderMode::kRestored: a column of sql that gives the order of the rows for one outer row.
   std::optional<SortKeyText> position;
+  // Of a join whose order is restored: the last ORDER BY clause in sql. Its keys are columns of the relation.
+  std::string order_clause;
 };
 
 // The counts of the constructs that have been translated. The difference of two tells what a part of a query contains.
