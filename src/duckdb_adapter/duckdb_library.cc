@@ -228,6 +228,18 @@ Status check_duckdb_version() {
 
 // The methods below replace those of DuckDB 1.4.3: the dynamic linker prefers the executable's definitions.
 
+// The original writes the validity of a constant NULL into a mask that other vectors may share, and marks the rows
+// after count as valid. A vector that was flattened to more rows, such as a field of a struct, then has uninitialized
+// values.
+void duckdb::Vector::Flatten(idx_t count) {
+  static const auto kLibraryMethod = sidedb::find_library_function<void(Vector*, idx_t)>("_ZN6duckdb6Vector7FlattenEm");
+  if (vector_type == VectorType::CONSTANT_VECTOR && !validity.RowIsValid(0)) {
+    validity.Initialize(std::max<idx_t>({validity.Capacity(), count, STANDARD_VECTOR_SIZE}));
+    validity.SetInvalid(0);
+  }
+  kLibraryMethod(this, count);
+}
+
 // After a constant vector of hashes, the original leaves state.partition_indices marked as constant. Every later chunk
 // then goes to the partition of its first row, so an aggregate on several threads returns some groups twice.
 void duckdb::RadixPartitionedTupleData::ComputePartitionIndices(PartitionedTupleDataAppendState& state,

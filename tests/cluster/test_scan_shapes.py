@@ -64,6 +64,16 @@ DUCKDB_QUERIES = [
     " WHERE n IN (SELECT id FROM docks) LIMIT 3",
     f"SELECT n, (SELECT capacity FROM docks WHERE id = k) FROM {DESCENDING} LIMIT 3 OFFSET 5048",
     "SELECT percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY label) FROM crates",
+    # A key of grouping sets that is also collected is NULL for all unmatched rows of a join
+    *(
+        f"SELECT {key}, {aggregate} FROM (SELECT id, bucket::text AS name FROM serials) s"
+        f" RIGHT JOIN crates c ON s.id = c.id - 4 GROUP BY ROLLUP ({key})"
+        for key, aggregate in [
+            ("s.id", "array_agg(s.id ORDER BY c.id)"),
+            ("s.id", "jsonb_object_agg(c.id, s.id)"),
+            ("name", "string_agg(name, label ORDER BY c.id)"),
+        ]
+    ),
     # Each iteration has other join keys
     "WITH RECURSIVE r (n, total) AS (SELECT 0, 0::bigint UNION ALL SELECT n + 1, s.total FROM r LEFT JOIN"
     " (SELECT bucket, sum(id) AS total FROM serials WHERE id < 999 GROUP BY 1) s ON bucket = n WHERE n < 99) TABLE r",
