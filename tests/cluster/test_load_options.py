@@ -22,6 +22,12 @@ def make_date_case(formats, value, expected):
     return Case("at timestamp", {"a.csv": f"at\n{value}\n"}, [f"--date-format={text}" for text in formats], expected)
 
 
+def make_zone_case(date_format, value, expected_utc_time):
+    options = [f"--date-format={date_format}", "--time-zone=Asia/Tokyo"]
+    expected = [f'("2024-02-01 {expected_utc_time}+00",2024-02-01)']
+    return Case("at timestamptz, day date", {"a.csv": f"at,day\n{value},{value}\n"}, options, expected)
+
+
 KEY_ONLY = "SELECT 1 AS id"
 FIRST_MEBIBYTE = ('{"ID": 1' + " " * 1000 + "}\n") * 1100
 CASES = {
@@ -37,6 +43,10 @@ CASES = {
     "time_and_zone_after_format": make_date_case(["%d/%m/%Y"], "1/2/2024 9:30:45.5-05", ['("2024-02-01 09:30:45.5")']),
     "zone_after_compact_time": make_date_case(["%d/%m/%Y %H%M"], "01/02/2024 1030 -0500", ['("2024-02-01 10:30:00")']),
     "zone_in_format": make_date_case(["%Y%m%d%H%M%z"], "202402011030+00:00", ['("2024-02-01 10:30:00")']),
+    "literal_z": make_zone_case("%Y-%m-%dT%H:%M:%SZ", "2024-02-01T13:04:05Z", "13:04:05"),
+    "literal_utc_after_date": make_zone_case("%d/%m/%Y UTC", "01/02/2024 UTC", "00:00:00"),
+    "offset_after_literal_gmt": make_zone_case("%d/%m/%Y %T GMT", "01/02/2024 13:04:05 GMT+0200", "11:04:05"),
+    "literal_that_ends_with_z": make_zone_case("%d/%m/%Y %T XYZ", "01/02/2024 13:04:05 XYZ", "04:04:05"),
     "time_like_an_offset": make_date_case(["%d/%m/%Y"], "01/02/2024 - 10:30", "does not match"),
     "seconds_like_a_fraction": make_date_case(["%d.%m.%Y %H.%M"], "01.02.2024 10.30.45", "does not match"),
     "both_orders": make_date_case(["%d/%m/%Y", "%m/%d/%Y"], "01/02/2024", "but 2024-01-02"),

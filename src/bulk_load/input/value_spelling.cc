@@ -71,6 +71,14 @@ bool is_suffix_ambiguous(std::string_view format, std::string_view prefix, std::
   return separator.ends_with('.') || (absl::StrContains(separator, '-') && !absl::StrContains(prefix, ':'));
 }
 
+// Whether the text after the last directive of format names UTC, as in %H:%M:%SZ.
+bool ends_with_literal_utc(std::string_view format) {
+  constexpr std::array<std::string_view, 6> kNames = {"Z", "UTC", "GMT", "+00", "+0000", "+00:00"};
+  const std::string normalized = absl::AsciiStrToUpper(normalize_directives(format));
+  const std::string_view literal = absl::ClippedSubstr(normalized, normalized.rfind('%') + 2);
+  return std::ranges::count(kNames, absl::StripAsciiWhitespace(literal)) > 0;
+}
+
 struct DateMatch {
   const std::string* format = nullptr;
   size_t size = 0;  // of the prefix that format matches
@@ -86,6 +94,9 @@ std::optional<DateMatch> match_date_format(const std::string& format, const std:
   }
   std::string iso_text = fmt::format("{}-{:02}-{:02}", fields.tm_year + kBaseYear, fields.tm_mon + 1, fields.tm_mday);
   if (fields.tm_hour != kUnsetField) iso_text += fmt::format(" {}:{}:{}", fields.tm_hour, fields.tm_min, fields.tm_sec);
+  // In GMT+0200, the offset that follows applies.
+  if (fields.tm_gmtoff == kUnsetField && absl::StripAsciiWhitespace(end).empty() && ends_with_literal_utc(format))
+    fields.tm_gmtoff = 0;
   if (fields.tm_gmtoff != kUnsetField) {
     const int64_t minutes = std::abs(fields.tm_gmtoff) / 60;
     iso_text += fmt::format(" {}{}:{}", fields.tm_gmtoff < 0 ? '-' : '+', minutes / 60, minutes % 60);

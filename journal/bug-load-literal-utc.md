@@ -1,0 +1,13 @@
+# A literal Z in --date-format was shifted by --time-zone
+
+**Found by.** A model tester of the operator's tools. Release 0.2.0 does the same.
+
+**Symptom.** With `--date-format %Y-%m-%dT%H:%M:%SZ --time-zone Asia/Tokyo`, `13:04:05Z` was stored as 04:04:05 UTC.
+
+**Cause.** `strptime()` consumed the `Z` as plain text, so the value had no offset left.
+
+**Fix.** A format that ends with `Z`, `UTC`, `GMT` or a zero offset gives the offset zero, unless more text follows in the value.
+
+**Not changed.** The tester also noted that `**` in a file name matches one directory level, as in `sh`. Refusing it would break commands that work.
+
+**Tests.** The `literal` cases in `tests/cluster/test_load_options.py`.
