@@ -12,6 +12,10 @@ So is a unique value that a write found free, which had the same anomaly.
 A model tester of clients found the same for the row behind a duplicate primary key, which is now read too. If the snapshot lacks
 that row, the statement fails with `40001`, as it does for a unique value.
 
+A model tester of histories found a write skew that remained. If a load had left a stale index entry for the value, a concurrent `UPDATE`
+back to that value wrote an equal entry, and the validation compares entries. The rows behind the entries are now recorded too, as in an index
+scan. Test: `test_row_behind_a_stale_entry_that_an_undone_write_checked_is_validated`.
+
 **Cost.** One more range read for each parent or value. Without an index on the foreign key, the range is the whole child
 table, so any concurrent write to it fails the commit with `40001`.
 

@@ -40,7 +40,7 @@ Task<Status> record_search_for_children(ExecutionContext& context, const Foreign
   const auto& [map, codec] = access.get_child_key();
   const auto prefix = encode_prefix(*access.get_child().table, access.get_definition().columns, *codec, values);
   if (!prefix) co_return Ok{};
-  co_return co_await record_range_read(context, map, make_prefix_range(*prefix));
+  co_return co_await record_range_read(context, access.get_child().table->id, map, *codec, make_prefix_range(*prefix));
 }
 
 Task<Status> check_no_children(ExecutionContext& context, const ForeignKeyAccess& access, const KeyValues& values) {

@@ -21,10 +21,16 @@ Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange ra
   }
 }
 
-Task<Status> record_range_read(ExecutionContext& context, MapId map, KeyRange keys) {
+Task<Status> record_range_read(ExecutionContext& context, MapId table, MapId map, const KeyCodec& codec,
+                               KeyRange keys) {
   for (std::optional<KeyRange> range = std::move(keys); range;) {
     SIDEDB_CO_ASSIGN(RowBatch batch,
                      co_await context.get_engine().read_range(map, *range, Direction::kForward, kMaximumBatchRows));
+    // An entry that a load has left stale becomes valid through a change of its row alone.
+    for (size_t i = 0; map != table && i < batch.rows.size(); ++i) {
+      SIDEDB_CO_ASSIGN(const std::string_view key, codec.get_key_suffix(batch.rows[i].key));
+      SIDEDB_CO_TRY(co_await context.get_engine().read_row(table, key));
+    }
     range = std::move(batch.remaining);
     if (range) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
   }

@@ -14,8 +14,9 @@ using BatchVisitor = absl::FunctionRef<Task<Result<Flow>>(std::span<KeyedRow>)>;
 Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange range, BatchVisitor visit_batch,
                                Lsn* read_lsn = nullptr);
 
-// Reads keys at the transaction's snapshot, so that a serializable commit fails if one of them has changed.
-Task<Status> record_range_read(ExecutionContext& context, MapId map, KeyRange keys);
+// Reads keys at the transaction's snapshot, so that a serializable commit fails if one of them has changed. map is
+// table or one of its indexes, and has the keys of codec.
+Task<Status> record_range_read(ExecutionContext& context, MapId table, MapId map, const KeyCodec& codec, KeyRange keys);
 
 // The row of key at lsn, which is the position of an earlier read of the statement.
 Task<Result<RowPointer>> read_row_at(EngineSession& engine, MapId map, std::string_view key, Lsn lsn);

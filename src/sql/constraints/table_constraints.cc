@@ -77,8 +77,9 @@ Task<Status> TableConstraints::prepare_write(ExecutionContext& context, const Ke
     const auto& queue = context.session->transaction.foreign_key_queue;
     if (!queue || !queue->has_serializable_savepoint() || index.is_pending) continue;
     SIDEDB_CO_ASSIGN(const IndexValue value, compute_index_value(index, new_row.row));
-    if (value.must_be_unique)
-      SIDEDB_CO_TRY(co_await record_range_read(context, index.definition->id, make_prefix_range(value.prefix)));
+    if (!value.must_be_unique) continue;
+    SIDEDB_CO_TRY(co_await record_range_read(context, get_table().id, index.definition->id, index.codec,
+                                             make_prefix_range(value.prefix)));
   }
   if (!has_foreign_key_events(get_table())) co_return Ok{};
   co_return get_foreign_key_queue(*context.session).add_events(context, get_reference(), old_row, new_row);
