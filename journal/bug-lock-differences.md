@@ -21,6 +21,10 @@ of that key. It now releases that lock.
 
 A later model tester found that a query locked its tables before its views. So a reader deadlocked the usual migration, which drops a
 view, alters its table and creates the view again. The relations that a query names are now locked first, then those inside its views. A
-first fix used the order of binding, which the same tester deadlocked with two views of one table.
+first fix used the order of binding, which the same tester deadlocked with two views of one table. The second sorted by depth, so a
+nested view's table followed that of the next view, and a model tester of clients deadlocked a migration of both. Each view is now completed in turn.
+
+**Left,** both from that tester and also in 0.2.0, with tests that are expected to fail. A statement is bound before its locks are known, so
+one that needs uncommitted DDL fails instead of waiting. `ALTER INDEX ... RENAME` and `SET STATISTICS` take an exclusive lock. No fix was tried.
 
 **Tests.** `tests/sql/test_session_schedules.py`.

@@ -141,11 +141,8 @@ void BindContext::add_view(std::shared_ptr<const View> view) {
   plan_.views.push_back(std::move(view));
 }
 
-// As in PostgreSQL, the relations that a query names precede those inside its views. So a transaction can drop a view
-// and then alter its table without a deadlock.
 void BindContext::add_lock(MapId map, const TableReference* reference) {
-  const auto position = std::ranges::upper_bound(plan_.locks, view_depth_, {}, &RelationLock::view_depth);
-  plan_.locks.insert(position, {map, reference, view_depth_});
+  plan_.locks.push_back({map, reference, view_depth_});
 }
 
 ExpressionPointer BindContext::bind_column(TableReference& reference, size_t column_index, bool is_row_field) {

@@ -96,6 +96,22 @@ Status fill_explain_plan(BindContext& context, const PgQuery__ExplainStmt& state
   return Ok{};
 }
 
+// locks are in the order of binding. Like PostgreSQL, the result has the relations that a query names, and then those
+// of each of its views in turn. So a transaction can drop a view and then alter its table without a deadlock.
+std::vector<RelationLock> order_locks(std::span<const RelationLock> locks) {
+  std::vector<std::vector<RelationLock>> query_locks;
+  std::vector<size_t> open_query_indexes;  // by view depth
+  for (const RelationLock& lock : locks) {
+    if (lock.view_depth >= open_query_indexes.size()) query_locks.emplace_back();
+    open_query_indexes.resize(lock.view_depth + 1, query_locks.size() - 1);
+    query_locks[open_query_indexes.back()].push_back(lock);
+  }
+  std::vector<RelationLock> ordered_locks;
+  for (const std::vector<RelationLock>& group : query_locks)
+    std::ranges::copy(group, std::back_inserter(ordered_locks));
+  return ordered_locks;
+}
+
 }  // namespace
 
 Result<ExplainOptions> bind_explain_options(ParseNodeList nodes) {
@@ -136,6 +152,7 @@ Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, c
                  ? fill_explain_plan(context, *statement.explain_stmt)
                  : fill_plan(context, statement));
   SIDEDB_TRY(context.check_parameter_types());
+  if (!plan->views.empty()) plan->locks = order_locks(plan->locks);
   return plan;
 }
 
