@@ -44,7 +44,11 @@ that they now return satisfy the condition. Test: `test_subquery_that_depends_on
 
 **Left.** A union that is joined with a table keeps its row, as any other relation does, in a subquery and in the locking query's own
 `FROM`. So a changed row is skipped, or gets NULLs from an outer join, although another row of the union matches it. Under `LATERAL` it
-keeps the union's row for its old version. If a join in an `IN` reads the outer row, both sides are read again.
+keeps the union's row for its old version.
+A subquery that does not run as a join reads both sides again, as in 0.2.0. It may return a matching row that PostgreSQL skips. That rule
+first covered only a correlation in `ON`, and a model tester of clients showed that one in `WHERE` skipped rows which 0.2.0 had returned.
+Of 2,740 rechecks from that tester's generator, 116 now differ from PostgreSQL as 0.2.0 does. One more differs where 0.2.0 agreed: it returns a
+matching row of a query shape for which PostgreSQL skips even an unchanged one.
 `test_union_in_a_join_is_rechecked_with_all_its_rows` and `test_union_in_from_is_read_again_for_a_changed_row` are expected to fail.
 
 | Alternative | Outcome |

@@ -187,6 +187,9 @@ def test_anti_join_keeps_its_result_after_a_lock_wait(sessions, executor, clause
             "value IN (SELECT n FROM (SELECT 10 n UNION ALL SELECT 20) u JOIN children ON parent = cells.id)",
             1,
         ),
+        ("value IN (SELECT n FROM (SELECT 10 n UNION ALL SELECT 20) u, children WHERE parent = cells.id)", 1),
+        ("EXISTS (SELECT FROM (SELECT 10 n UNION ALL SELECT 20) u, children WHERE n = value AND id >= cells.id)", 1),
+        ("value IN (SELECT n FROM children LEFT JOIN (SELECT cells.id * 10 n UNION ALL SELECT 20) u ON true)", 1),
         ("value IN (SELECT n FROM unnest(ARRAY[id * 10, 20]) n)", 0),
         ("id IN (SELECT max(size) FROM parents WHERE code * 10 = value)", 1),
         ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) computed WHERE n = value)", 0),
@@ -309,6 +312,45 @@ def test_reader_of_a_view_does_not_deadlock_a_migration(
     pending = start_waiting_statement(executor, reader, "EXECUTE reading" if is_prepared else query)
     migrator.execute(f"{second_change}; CREATE VIEW all_cells AS TABLE cells; COMMIT")
     assert pending.result().rowcount == 1
+
+
+def test_nested_view_is_locked_before_the_tables_of_the_next_view(sessions, executor):
+    migrator, reader, _ = sessions
+    migrator.execute("""CREATE VIEW all_cells AS TABLE cells; CREATE VIEW nested_cells AS TABLE all_cells;
+                        CREATE VIEW pairs AS SELECT FROM parents, cells""")
+    migrator.execute("BEGIN; LOCK cells")
+    pending = start_waiting_statement(executor, reader, "SELECT FROM nested_cells, pairs")
+    migrator.execute("LOCK parents NOWAIT; COMMIT")
+    assert pending.result().rowcount == 8
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it binds first")),
+        "postgres",
+    ],
+    indirect=True,
+)
+def test_statement_with_a_new_column_waits_for_its_migration(sessions):
+    migrator, writer, _ = sessions
+    migrator.execute("BEGIN; ALTER TABLE cells ADD note text")
+    assert run_simple_query(writer, f"{SHORT_TIMEOUT} UPDATE cells SET note = ''").sqlstate == "55P03"
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusive lock")),
+        "postgres",
+    ],
+    indirect=True,
+)
+@pytest.mark.parametrize("change", ["INDEX cells_pkey RENAME TO cells_key", "TABLE cells ALTER id SET STATISTICS 1"])
+def test_change_of_metadata_does_not_block_writers(sessions, change):
+    migrator, writer, _ = sessions
+    migrator.execute(f"BEGIN; ALTER {change}")
+    assert run_simple_query(writer, f"{SHORT_TIMEOUT} UPDATE cells SET value = 0").sqlstate is None
 
 
 @pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
@@ -447,3 +489,16 @@ def test_refetch_evaluates_the_predicate_with_the_current_settings(connect):
         DECLARE c SCROLL CURSOR FOR SELECT id FROM cells WHERE value::text = current_setting('app.value');
         FETCH c; SET LOCAL app.value = '20'""")
     assert reader.execute("FETCH FIRST c").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("statement", ["INSERT INTO children VALUES (2, 5)", "DELETE FROM parents WHERE id = 5"])
+def test_row_behind_a_stale_entry_that_an_undone_write_checked_is_validated(create_cluster, statement):
+    cluster = create_cluster("--loaders=1", "--scan-workers=1", settings=["index_sweep_percent=100000"])
+    with cluster.connect_primary() as reader, cluster.connect_primary() as writer:
+        writer.execute("""CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (5), (6);
+            CREATE TABLE children (id int PRIMARY KEY, parent int UNIQUE REFERENCES parents);
+            INSERT INTO children VALUES (1, 5)""")
+        cluster.run_command("load", "--table=children", "--on-conflict=replace", "-", input="id,parent\n1,6\n")
+        reader.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT attempt; {statement}; ROLLBACK TO attempt")
+        writer.execute("UPDATE children SET parent = 5")
+        assert run_simple_query(reader, "INSERT INTO parents VALUES (7); COMMIT").sqlstate == "40001"

@@ -13,6 +13,10 @@ bool reads_changed_slot(const SlotSet& slots, std::span<const Projection> new_va
   return std::ranges::any_of(new_values, [&](const Projection& value) { return slots.contains(value.slot); });
 }
 
+bool is_merged_subquery(const SubqueryFunction& function, const QueryBlock& query) {
+  return function.kind == SubqueryKind::kExists || is_mergeable_query(query);
+}
+
 // condition, and a copy of each of its conjuncts that reads new_values instead. condition may be null.
 ExpressionPointer copy_joined_condition(const ExpressionPointer& condition, std::span<const Projection> new_values) {
   ExpressionList conjuncts;
@@ -36,6 +40,10 @@ ExpressionPointer Planner::restrict_to_joined_rows(const ExpressionPointer& rech
   return replace_subexpressions(recheck, [&](const Expression& call) -> ExpressionPointer {
     const SubqueryFunction* function = find_subquery_function(call);
     if (function == nullptr || !function->is_join_in_postgres) return nullptr;
+    // The copy cannot read a union again beside fixed table rows, so the original reads both again. An outer
+    // reference inside the union does not keep PostgreSQL from merging the subquery.
+    const QueryBlock& query = *get_subquery(*function).query;
+    if (query.source && contains_merged_union(*query.source, !is_merged_subquery(*function, query))) return nullptr;
     ExpressionList old_arguments;
     for (const ExpressionPointer& argument : call.arguments)
       old_arguments.push_back(replace_subexpressions(argument, save_slot));
@@ -57,7 +65,7 @@ ExpressionPointer Planner::copy_joined_subquery(const SubqueryFunction& original
   }
   BoundSubquery subquery = get_subquery(original);
   subquery.function = function.get();
-  if (original.kind == SubqueryKind::kExists || is_mergeable_query(*subquery.query))
+  if (is_merged_subquery(original, *subquery.query))
     subquery.query = copy_joined_query(*subquery.query, subquery.columns, new_values);
   if (original.kind == SubqueryKind::kAny) function->results = {copy_joined_condition(original.results[0], new_values)};
   add_subquery(std::move(subquery));

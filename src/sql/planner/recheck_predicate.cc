@@ -101,13 +101,6 @@ bool has_restricted_outer_reference(const QueryBlock& query) {
          has_joined_subquery(query);
 }
 
-bool contains_merged_union(const RowSource& source) {
-  if (const auto* join = std::get_if<JoinSource>(&source.definition))
-    return contains_merged_union(*join->left) || (join->kind != JoinKind::kSemi && contains_merged_union(*join->right));
-  const QueryBlock* query = find_simple_subquery(source);
-  return query != nullptr && query->source ? contains_merged_union(*query->source) : is_merged_union(source);
-}
-
 // What an outer join above a source means for its recheck.
 enum class RowPresence : uint8_t {
   kCertain,
@@ -233,6 +226,16 @@ const ExpressionList* find_simple_values(const RowSource& source) {
   return is_simple ? values->rows.data() : nullptr;
 }
 
+bool contains_merged_union(const RowSource& source, bool must_be_correlated) {
+  if (must_be_correlated && source.outer_slots.empty()) return false;
+  if (const auto* join = std::get_if<JoinSource>(&source.definition))
+    return contains_merged_union(*join->left, must_be_correlated) ||
+           (join->kind != JoinKind::kSemi && contains_merged_union(*join->right, must_be_correlated));
+  const QueryBlock* query = find_simple_subquery(source);
+  return query != nullptr && query->source ? contains_merged_union(*query->source, must_be_correlated)
+                                           : is_merged_union(source);
+}
+
 bool is_planned_as_join(const BoundSubquery& subquery, const ExpressionPointer& conjunct, const SlotSet& own_slots) {
   const QueryBlock& query = *subquery.query;
   if (query.is_volatile || conjunct->volatility == Volatility::kVolatile || !reads_any_slot(conjunct, own_slots))
@@ -253,11 +256,7 @@ bool is_planned_as_join(const BoundSubquery& subquery, const ExpressionPointer& 
   for (size_t i = 0; i < conjunct->arguments.size(); ++i)
     compares_column |= reads_any_slot(conjunct->arguments[i], own_slots) &&
                        reads_any_slot(subquery.function->results[0], {subquery.function->argument_slots[i]});
-  // A recheck cannot read a union again beside fixed table rows. In a correlated join, it reads both again.
-  const auto is_correlated = [&](const ExpressionPointer& target) { return reads_any_slot(target, query.outer_slots); };
-  const bool has_correlated_union = query.source && contains_merged_union(*query.source) &&
-                                    (!has_fixed_rows || std::ranges::any_of(query.targets, is_correlated));
-  return compares_column && !((reads_merged_union || has_correlated_union) && is_mergeable_query(query));
+  return compares_column && !(reads_merged_union && is_mergeable_query(query));
 }
 
 ExpressionPointer make_recheck_predicate(const QueryBlock& query, const ExpressionList& conjuncts,

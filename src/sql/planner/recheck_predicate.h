@@ -11,6 +11,8 @@ bool is_mergeable_query(const QueryBlock& query);
 const QueryBlock* find_simple_subquery(const RowSource& source);
 // The same for a VALUES list.
 const ExpressionList* find_simple_values(const RowSource& source);
+// Whether one of the joined relations of source is a UNION ALL whose rows PostgreSQL's recheck reads again.
+bool contains_merged_union(const RowSource& source, bool must_be_correlated);
 // Whether PostgreSQL would turn conjunct, which calls subquery directly or as NOT EXISTS, into a join. Its recheck then
 // sees only the row that was joined with the old version, and no row at all for an anti join. A join needs one of
 // own_slots, the columns of the query that has conjunct.
