@@ -286,3 +286,12 @@ def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster)
             path.write_text("part\n" + "0\n" * 10_000 + f"{part}\n" + ("0" * 99 + "\n") * 50_000)
             os.utime(path, (1, 1))
         assert "different versions" in run_failing_load(cluster, "--table=parts", "--on-workers", "large.csv")
+
+
+def test_the_directory_of_a_delta_table_is_refused_but_its_files_are_not(cluster, tmp_path):
+    path = write_csv(tmp_path / "events" / "part-0.csv", [[1]], ["id"])
+    (path.parent / "_delta_log").mkdir()
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE delta_events (id int)")
+    assert "Delta Lake" in run_failing_load(cluster, "--table=delta_events", tmp_path)
+    assert run_load(cluster, "--table=delta_events", path.parent / "*.csv")["rows"] == 1

@@ -76,6 +76,12 @@ Status add_files_below(FileSystem& file_system, const Path& path, const Director
   if (depth == kMaximumDirectoryDepth) {
     return make_error(ErrorCode::kProgramLimitExceeded, "{} is more than {} directories deep", path.native(), depth);
   }
+  if (std::ranges::binary_search(*names, std::string("_delta_log"))) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "{} is a Delta Lake table, whose directory also keeps the files of removed rows; export the "
+                      "table, or name its current files",
+                      path.native());
+  }
   for (const std::string& name : *names) {
     if (name.starts_with('.') || name.starts_with('_')) continue;
     SIDEDB_TRY(add_files_below(file_system, path / name, may_list, depth + 1, files));
