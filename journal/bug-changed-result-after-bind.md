@@ -9,6 +9,7 @@ one Execute; the next Bind then fails. Waiting there would make each Bind a coro
 That was not tried, and `test_bind_waits_for_a_schema_change` is expected to fail.
 
 **Left.** The scan endpoint learns the catalog only when an execution pins its position, so it still fails at Execute.
-`test_bind_of_a_scan_reports_changed_result_columns` is expected to fail.
+`test_bind_of_a_scan_reports_changed_result_columns` is expected to fail. So is `test_describe_reports_changed_result_columns`, for a lead
+of a model tester: Describe returns the old columns. No row is returned with them, so no fix was tried.
 
 **Test.** `test_bind_reports_changed_result_columns`.

@@ -318,3 +318,9 @@ def test_loaders_apply_a_cast_through_a_wider_integer(primary):
     primary.execute("ALTER TABLE items ALTER category TYPE smallint")
     primary.execute("ALTER TABLE items ALTER category TYPE boolean USING category::int::boolean")
     assert primary.execute("SELECT category FROM items WHERE id < 2 ORDER BY id").fetchall() == [(False,), (True,)]
+
+
+@pytest.mark.xfail(strict=True, raises=errors.SerializationFailure, reason="loaders publish after the snapshot")
+def test_repeatable_read_transaction_reads_a_table_that_it_has_rewritten(primary):
+    primary.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE items ALTER code TYPE text")
+    assert primary.execute("SELECT code FROM items WHERE id = 1").fetchall() == [("7",)]

@@ -185,3 +185,18 @@ def test_result_columns_of_a_parse_hold_until_its_transaction_ends(cluster, admi
         administrator.pgconn.exec_(b"SET lock_timeout = 50; ALTER TABLE described ADD note text")  # it may time out
         result = reader.pgconn.exec_prepared(b"", [])
         assert (result.ntuples, result.nfields) == (1, 1), result.error_message
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Bind checks")),
+        "postgres",
+    ],
+    indirect=True,
+)
+def test_describe_reports_changed_result_columns(connect):
+    connection = connect()
+    connection.pgconn.prepare(b"outdated", b"TABLE cells")
+    connect().execute("ALTER TABLE cells ADD note text")
+    assert connection.pgconn.describe_prepared(b"outdated").error_field(ord("C")) == b"0A000"
