@@ -18,8 +18,6 @@ A model tester of the fix found that such a checkpoint no longer fitted into the
 the index, as it does with the catalog (`LogSpaceTest`).
 
 **Limits.** If the commit position advanced several times between two records, only the last advance is known. A commit that was
-acknowledged in between counts as later until then, so its row is kept. Nothing follows the last records of a primary that has failed, so
-they count from their append: a time between that and their sync can still undo them. Refusing such times would refuse every time between the
-last commit and a failover.
+acknowledged in between counts as later until then, so its row is kept. The last records of a term needed [another fix](bug-extract-during-last-commit.md).
 
 **Tests.** `test_a_commit_that_a_scan_could_not_see_yet_follows_the_extract`, `RecordTimesTest.ARecordPrecedesATimeOnlyIfItWasDurableByThen`.

@@ -45,6 +45,7 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
     count.latest_position = std::max(count.latest_position, vote.position);
     count.truncation_lsn = std::max(count.truncation_lsn, vote.start_lsn);
     count.unix_microseconds = std::max(count.unix_microseconds, vote.heartbeat_unix_microseconds);
+    if (vote.commit_time.position > count.commit_time.position) count.commit_time = vote.commit_time;
     voters[response->node_index] = std::move(vote.state);
     // A node that has not finished its first start counts as one that has lost its disk. If the first term began
     // without it, one real loss would leave too few intact nodes to rebuild either.
@@ -73,7 +74,8 @@ Task<ElectionResult> Candidate::win_votes() {
       const RequestVote request{term};
       if (const auto votes = co_await collect_votes(request, vote_timeout)) {
         highest_term_ = term;
-        co_return ElectionResult{term, votes->latest_position, votes->truncation_lsn, votes->unix_microseconds};
+        co_return ElectionResult{term, votes->latest_position, votes->truncation_lsn, votes->unix_microseconds,
+                                 votes->commit_time};
       }
       vote_timeout = std::min(2 * vote_timeout, kMaximumVoteTimeoutLeases * lease_duration_);
     }

@@ -10,6 +10,7 @@ struct ElectionResult {
   LogPosition start;   // the end of the most recent log among the voters, where the term's first record goes
   Lsn truncation_lsn;  // the latest start among the voters' logs
   int64_t previous_unix_microseconds = 0;  // the last reading of the previous primary's clock that a voter knows
+  CommitTime previous_commit_time;         // the latest that a voter knows
 };
 
 // Belongs to one loop.
@@ -36,6 +37,7 @@ class Candidate {
     LogPosition latest_position;
     Lsn truncation_lsn;
     int64_t unix_microseconds = 0;
+    CommitTime commit_time;
   };
 
   // Returns nullopt unless a majority grants request, or every node if none has seen a term.

@@ -31,6 +31,12 @@ constexpr int kResumeIntervalDivisor = 50;
 // The lease ends this much earlier for the primary than for the log nodes, whose clocks may run faster.
 constexpr int kDriftMarginDivisor = 8;
 
+// The time since which the commits of earlier terms have been durable, once the term's first record is.
+int64_t compute_first_commit_time(const ElectionResult& election) {
+  if (election.previous_commit_time.position == election.start) return election.previous_commit_time.unix_microseconds;
+  return std::max(get_unix_microseconds(), election.previous_unix_microseconds);
+}
+
 }  // namespace
 
 Proposer::Proposer(const ClusterConfig& cluster, const NodeConfig& config, ElectionResult election)
@@ -249,7 +255,8 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
                                 flush_lsns_,
                                 flush_incarnations_,
                                 {name_, {follower.start_token}, election_.term, {election_.term, get_end_lsn()}},
-                                std::max(get_unix_microseconds(), minimum_unix_microseconds)};
+                                std::max(get_unix_microseconds(), minimum_unix_microseconds),
+                                commit_unix_microseconds_};
     const uint64_t round = started_round_;
     auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
     if (is_stopped_) break;
@@ -313,7 +320,8 @@ void Proposer::record_state(size_t node_index, LogNodeState state) {
   recorded = std::move(state);
   const Lsn commit_lsn = compute_commit_lsn(states_, election_.term);
   if (commit_lsn <= commit_watermark_.get_lsn()) return;
-  commit_unix_microseconds_ = get_unix_microseconds();
+  commit_unix_microseconds_ =
+      commit_watermark_.get_lsn() ? get_unix_microseconds() : compute_first_commit_time(election_);
   commit_watermark_.advance_to(commit_lsn);
 }
 

@@ -87,7 +87,10 @@ Task<Status> Acceptor::recover_state() {
   record_.term = std::max(record_.term, recovered.highest_term);
   if (!record_.cluster_id && recovered.mark) record_.cluster_id = recovered.mark->cluster_id;
   cluster_id_ = record_.cluster_id;
-  if (recovered.mark) heartbeat_unix_microseconds_ = recovered.mark->primary_unix_microseconds;
+  if (recovered.mark) {
+    heartbeat_unix_microseconds_ = recovered.mark->primary_unix_microseconds;
+    commit_time_ = recovered.mark->commit_time;
+  }
   proposed_cluster_id_ = 1 + get_environment().draw_random() % (kUpgradedClusterFlag - 1);
   // Later writes replace the evidence, so the control file must have its result first.
   if (record_lost_entries(recovered, has_mixed_files)) SIDEDB_CO_TRY(co_await write_record());
@@ -243,7 +246,8 @@ Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
   if (co_await store_.wait_for_flush(kFlushTimeout)) status = co_await write_record();
   next_vote_time_ = get_monotonic_time() + lease_duration_ / kVoteHoldDivisor;
   SIDEDB_CO_TRY(status);
-  co_return LogVote{true, positions.boundary, get_state(), positions.start.lsn, heartbeat_unix_microseconds_};
+  co_return LogVote{true,        positions.boundary, get_state(), positions.start.lsn, heartbeat_unix_microseconds_,
+                    commit_time_};
 }
 
 Task<Result<AppendResult>> Acceptor::handle_append(AppendEntries request) {
@@ -277,6 +281,10 @@ Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request) {
   proof_.add_report(request.report);
   heartbeat_unix_microseconds_ = request.unix_microseconds;
   store_heartbeat_time();
+  if (request.commit_lsn) {
+    commit_time_ = {{request.term, request.commit_lsn}, request.commit_unix_microseconds};
+    directory_.set_commit_time(commit_time_);
+  }
   if (request.lease_ms > 0) lease_expiration_time_ = now + lease_duration_;
   store_.advance_commit({request.term, request.commit_lsn});
   truncation_lsn_ = std::max(truncation_lsn_.load(), request.truncation_lsn);

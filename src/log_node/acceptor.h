@@ -99,6 +99,7 @@ class Acceptor {
   std::atomic<Lsn> truncation_lsn_;
   TimePoint lease_expiration_time_ = TimePoint::min();
   int64_t heartbeat_unix_microseconds_ = 0;  // see LogVote
+  CommitTime commit_time_;                   // see LogVote
   TimePoint next_vote_time_;
   TimePoint commit_derivation_deadline_;
   TimePoint streaming_expiration_time_ = TimePoint::min();

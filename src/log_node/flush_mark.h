@@ -11,7 +11,7 @@
 #include <optional>
 
 #include "common/serialization.h"
-#include "protocol/log_entry.h"
+#include "protocol/log_messages.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {
@@ -25,6 +25,7 @@ struct FlushRecord {
   uint64_t directory_stamp = 0;  // unused; earlier releases have stored it
   // The primary's clock has shown no later time in a heartbeat. Zero in the marks of releases up to 0.2.0.
   int64_t primary_unix_microseconds = 0;
+  CommitTime commit_time;  // see LogVote
 };
 
 // payload has passed the checksum of the file at path. If it does not parse, the file is not damaged, and must not be

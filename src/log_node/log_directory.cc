@@ -154,7 +154,13 @@ Task<> LogDirectory::verify_log_files() {
   has_lost_file_ = true;
 }
 
+void LogDirectory::set_commit_time(CommitTime commit_time) {
+  const std::scoped_lock lock(mutex_);
+  commit_time_ = commit_time;
+}
+
 Status LogDirectory::mark_files(std::optional<AllocatedFile> new_spare) {
+  CommitTime commit_time;
   std::vector<std::pair<uint64_t, uint64_t>> file_sizes;
   const auto add_file = [&](const AllocatedFile& file) {
     file_sizes.emplace_back(file.file->name.sequence, file.size);
@@ -165,12 +171,14 @@ Status LogDirectory::mark_files(std::optional<AllocatedFile> new_spare) {
     // Its size may include a write that was never durable.
     if (!full_files_.empty()) add_file({full_files_.back().file, kBlockSize});
     std::ranges::for_each(spare_files_, add_file);
+    commit_time = commit_time_;
   }
   if (new_spare) add_file(*new_spare);
   SIDEDB_TRY(measure_free_space());
   SIDEDB_TRY(mark_.update_record([&](FlushRecord& record) {
     record.file_sizes = std::move(file_sizes);
     if (const int64_t time = primary_unix_microseconds_) record.primary_unix_microseconds = time;
+    if (commit_time.position.lsn) record.commit_time = commit_time;
   }));
   return mark_.sync_record();
 }

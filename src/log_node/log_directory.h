@@ -41,8 +41,9 @@ class LogDirectory {
   // Durably changes the flush mark.
   Task<Status> update_mark(std::function<void(FlushRecord&)> change_record);
 
-  // The next maintain_files() stores it in the flush mark. Thread-safe.
+  // The next maintain_files() stores these in the flush mark. Thread-safe.
   void set_primary_time(int64_t unix_microseconds) { primary_unix_microseconds_ = unix_microseconds; }
+  void set_commit_time(CommitTime commit_time);
 
   // See FlushMark::repair_file().
   Task<Status> repair_mark();
@@ -140,6 +141,7 @@ class LogDirectory {
 
   mutable std::mutex mutex_;
   std::map<std::string, uint64_t, std::less<>> metadata_checksums_;  // by file name
+  CommitTime commit_time_;
   std::deque<AllocatedFile> full_files_;
   AllocatedFile current_file_;  // changed only by write_entries()
   uint64_t write_offset_ = 0;   // likewise

@@ -48,10 +48,13 @@ void abandon_later_times(const Level& level, int64_t time, std::vector<Abandoned
 }
 
 // Makes the times from time up to the latest one uncertain, because the clock shows them for the second time.
-void merge_repeated_times(Level& level, Lsn lsn, int64_t time) {
-  RecordInterval merged{lsn, time, level.back().last_time};
+void merge_repeated_times(Level& level, Lsn lsn, int64_t time, DurablePosition durable) {
+  RecordInterval merged{lsn, time, level.back().last_time, durable.lsn, durable.unix_microseconds, durable.lsn};
   for (; !level.empty() && level.back().last_time > time; level.pop_back()) {
     merged.first_time = std::min(merged.first_time, level.back().first_time);
+    if (!level.back().first_durable_lsn) continue;
+    merged.first_durable_lsn = level.back().first_durable_lsn;
+    merged.first_durable_time = level.back().first_durable_time;
   }
   level.push_back(merged);
 }
@@ -63,14 +66,15 @@ void add_to_level(Level& level, int64_t interval_microseconds, const TimedRecord
   if (is_large_step(level, time, current_time)) {
     while (!level.empty() && level.back().last_time > time) level.pop_back();
   } else if (step_microseconds > kMaximumDisorderMicroseconds) {
-    return merge_repeated_times(level, lsn, time);
+    return merge_repeated_times(level, lsn, time, durable);
   }
   const RecordInterval previous = level.empty() ? RecordInterval{} : level.back();
   time = std::max(time, previous.last_time);
   // The records of a gap were written at unknown times since the previous interval.
   const int64_t first_time = previous.lsn == begin_lsn ? time : previous.last_time;
   // An interval includes its end, so that no interval has records on both sides of a multiple of its length.
-  if (!level.empty() && first_time == time &&
+  // A record that starts a term has no DurablePosition, and shares no interval with records that have one.
+  if (!level.empty() && first_time == time && !previous.last_durable_lsn == !durable.lsn &&
       (time - 1) / interval_microseconds == (previous.last_time - 1) / interval_microseconds) {
     level.back() = {lsn,        previous.first_time, time, previous.first_durable_lsn, previous.first_durable_time,
                     durable.lsn};
@@ -83,11 +87,22 @@ void add_to_level(Level& level, int64_t interval_microseconds, const TimedRecord
   level.front().first_time = 0;  // it now stands for all earlier records too
 }
 
-// The end of the records that were durable at time, which is between the records of previous and those of next.
-Lsn find_durable_lsn(const RecordInterval& previous, const RecordInterval& next, int64_t time) {
-  if (!next.first_durable_lsn) return previous.lsn;
-  if (next.first_durable_time <= time) return next.first_durable_lsn;
-  return previous.last_durable_lsn ? previous.last_durable_lsn : previous.lsn;
+// The end of the records that were durable at time, which is between the interval next and the one before it.
+LsnBounds find_durable_end(const Level& level, const Level::const_iterator& next, int64_t time) {
+  const Lsn appended_lsn = std::prev(next)->lsn;
+  const auto later =
+      std::find_if(next, level.end(), [](const auto& interval) { return interval.first_durable_lsn != Lsn(); });
+  if (later != level.end() && later->first_durable_time <= time) {
+    const Lsn lsn = std::min(later->first_durable_lsn, appended_lsn);
+    return {lsn, lsn};
+  }
+  const auto earlier = std::find_if(std::make_reverse_iterator(next), level.rend(),
+                                    [](const auto& interval) { return interval.last_durable_lsn != Lsn(); });
+  if (earlier == level.rend()) return {appended_lsn, appended_lsn};  // as for the records of release 0.2.0
+  // A time after the start of the next term is only an upper bound: the records may have been durable long before.
+  const bool is_time_known =
+      earlier.base() == later || (later != level.end() && later->first_durable_time < earlier.base()->first_time);
+  return {earlier->last_durable_lsn, is_time_known ? earlier->last_durable_lsn : earlier->lsn};
 }
 
 // True if time is in an interval that has times which occurred twice, or records without a time.
@@ -101,8 +116,8 @@ LsnBounds find_in_level(const Level& level, int64_t time) {
   if (level.empty()) return {Lsn(), Lsn::get_maximum()};
   const auto next = std::ranges::upper_bound(level, time, {}, &RecordInterval::last_time);
   if (next == level.end()) return {level.back().lsn, level.back().lsn};
-  const Lsn lower = next == level.begin() ? Lsn() : find_durable_lsn(*std::prev(next), *next, time);
-  return {lower, next->first_time > time ? lower : next->lsn};
+  const LsnBounds bounds = next == level.begin() ? LsnBounds{} : find_durable_end(level, next, time);
+  return {bounds.lower, next->first_time > time ? bounds.upper : next->lsn};
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class RecordTimes {
   // current_time is by this node's clock.
   void add_record(Lsn lsn, uint64_t record_bytes, int64_t time, int64_t current_time = 0, DurablePosition durable = {});
   // A record precedes time only if it was durable by then, because a scan that began then may otherwise lack it. Only
-  // a later record shows that; without one, the time of the append counts.
+  // a later record shows that. If none does for the last records of a term, the bounds differ by those records.
   LsnBounds find_position(int64_t time) const;
 
   // The intervals by second, which may reach beyond the checkpoint that stores them.

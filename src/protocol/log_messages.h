@@ -114,12 +114,19 @@ struct AnnounceIncarnation {
   ClusterId cluster_id;
 };
 
+// The commits up to position have been durable since unix_microseconds, by the primary's clock. Stored on disk.
+struct CommitTime {
+  LogPosition position;
+  int64_t unix_microseconds = 0;
+};
+
 struct LogVote {
   bool is_granted = false;
   LogPosition position;  // the voter's last record boundary, which is durable
   LogNodeState state;
   Lsn start_lsn;                            // of the retained log
   int64_t heartbeat_unix_microseconds = 0;  // the primary's clock in the last heartbeat, also across restarts
+  CommitTime commit_time;                   // from the last heartbeat that had one, also across restarts
 };
 
 struct RequestVote {
@@ -156,6 +163,7 @@ struct SendHeartbeat {
   std::vector<uint64_t> flush_incarnations;
   CandidateReport report;
   int64_t unix_microseconds = 0;
+  int64_t commit_unix_microseconds = 0;  // of commit_lsn; see CommitTime
 };
 
 // Requests to the bulk address.

@@ -1,5 +1,6 @@
 """`--since TIMESTAMP` for a time that occurs twice, and for one at which a commit was not yet durable."""
 
+import contextlib
 import os
 import shutil
 import struct
@@ -101,3 +102,32 @@ def test_a_commit_that_a_scan_could_not_see_yet_follows_the_extract(create_clust
         assert writer.pgconn.get_result() is None
     cluster.run_command("load", "--table=t", "--on-conflict=keep-newer", f"--since={extract_time}", "-", input="k\n1\n")
     assert query_rows(cluster.connect_primary, "TABLE t") == []
+
+
+def test_a_time_at_which_the_last_commit_of_a_failed_primary_was_in_flight_is_refused(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+    with contextlib.closing(cluster.connect_primary()) as writer:
+        writer.execute("BEGIN; DELETE FROM t")
+        flush_lsn = max(node["metrics"]["flush_lsn"] for node in cluster.list_nodes("log_node"))
+        with pause_node(cluster, "log-1"), pause_node(cluster, "log-2"):
+            writer.pgconn.send_query(b"COMMIT")
+            wait_until(lambda: cluster.get_node("log-3")["metrics"]["flush_lsn"] > flush_lsn, "log-3 has the commit")
+            extract_time = datetime.now(UTC)
+            cluster.kill_node("primary-1")
+    wait_until(lambda: query_rows(cluster.connect_scan, "TABLE t") == [], "the log nodes commit the deletion")
+    cluster.start_node("primary-1")
+    options = ["--table=t", "--on-conflict=keep-newer", f"--since={extract_time}"]
+    result = cluster.run_command("load", *options, "-", input="k\n1\n", check=False)
+    assert query_rows(cluster.connect_primary, "TABLE t") == []
+    assert "precede --since" in result.stderr
+
+
+def test_a_time_after_the_last_commit_of_a_primary_stays_exact_across_restarts(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
+    extract_time = read_extract_time(cluster)
+    for _ in range(2):
+        cluster.stop()
+        cluster.start()
+    cluster.run_command("load", "--table=t", "--on-conflict=keep-newer", f"--since={extract_time}", "-", input="k\n1\n")
+    assert query_rows(cluster.connect_primary, "TABLE t") == [(1,)]

@@ -86,6 +86,25 @@ TEST(RecordTimesTest, ARecordPrecedesATimeOnlyIfItWasDurableByThen) {
   }
 }
 
+TEST(RecordTimesTest, TheLastRecordsOfATermAreUncertainUntilTheyAreKnownToBeDurable) {
+  for (const int64_t durable_time : {111 * kSecond, 120 * kSecond + 20}) {
+    RecordTimes times;
+    times.add_record(Lsn(1), 1, 100 * kSecond);
+    times.add_record(Lsn(2), 1, 110 * kSecond, 0, {Lsn(1), 101 * kSecond});
+    times.add_record(Lsn(3), 1, 120 * kSecond + 10);
+    times.add_record(Lsn(4), 1, 120 * kSecond + 30, 0, {Lsn(3), durable_time});
+    const bool is_durable_early = durable_time < 120 * kSecond;
+    EXPECT_EQ(find_bounds(times, 120 * kSecond + 15), is_durable_early ? make_bounds(3, 3) : make_bounds(1, 2));
+    EXPECT_EQ(find_bounds(times, 120 * kSecond + 25), make_bounds(3, 3));
+    RecordTimes restored_times;
+    restored_times.restore_intervals(*times.copy_stored_intervals());
+    for (const RecordTimes* source : {&times, &restored_times}) {
+      EXPECT_EQ(find_bounds(*source, 110 * kSecond), make_bounds(1, is_durable_early ? 1 : 2));
+      EXPECT_EQ(find_bounds(*source, 115 * kSecond), make_bounds(is_durable_early ? 2 : 1, 2));
+    }
+  }
+}
+
 TEST(RecordTimesTest, RepeatedTimesStayUncertainIfOnlyTheirSecondOccurrenceIsReplayed) {
   const auto add_records = [](RecordTimes& times, uint64_t first_lsn) {
     const std::vector<int64_t> seconds = {100, 130, 110, 115, 120, 150};
