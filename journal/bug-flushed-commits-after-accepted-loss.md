@@ -41,6 +41,10 @@ Each page server asks the log nodes for their state twice a second.
 
 **Tests.** `tests/faults/test_accepted_loss.py`, and `test_an_accepted_loss_rewinds_page_servers_that_have_flushed_the_commit`.
 
-**Still open.** A page server derives the end of a term from the size of the next term's first record, which was 8 bytes less in release 0.1.0. If
-the lost commits begin with such a record, the command fails with "the log has no record that ends at LSN". A model tester found it with that
+**Release 0.1.0.** A page server derives the end of a term from the size of the next term's first record, which was 8 bytes less in release 0.1.0. If
+the lost commits begin with such a record, the command failed with "the log has no record that ends at LSN". A model tester found it with that
 release's executable, which the tests do not have.
+The command now takes the log's end of the term if the server's is 8 bytes lower (`RewindPlanTest`).
+
+**Still open.** It still fails if the surviving log also has an uncommitted record of that term (`ExpectedFailureFindsThatEndBeforeAnUncommittedRecord`).
+And it says nothing of page servers that are older than the log's start (`test_the_command_names_page_servers_that_are_older_than_the_start_of_the_log`).

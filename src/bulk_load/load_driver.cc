@@ -102,11 +102,18 @@ Task<Result<std::optional<LoadResult>>> read_published_outcome(LoadContext& cont
   co_return LoadResult{LoadState::kPublished, published->row_count, published->publish_lsn};
 }
 
-// Replaces result by what the label tells, unless that is that the load was not published.
+// Replaces result by what the label tells, unless both say that the load was not published.
 Task<Result<LoadResult>> confirm_outcome(LoadContext& context, Result<LoadResult> result) {
   const Result<std::optional<LoadResult>> outcome = co_await read_published_outcome(context);
   if (outcome && *outcome) co_return **outcome;
-  if (outcome && !context.resources.clients.get_cached_catalog()->find_open_load(context.load)) co_return result;
+  const CatalogPointer catalog = context.resources.clients.get_cached_catalog();
+  if (outcome && result) {
+    // An accepted loss has removed the publish record, or only the label if the log has moved forward.
+    if (catalog->find_recent_publish(context.load) != nullptr) co_return result;
+    result = make_error(ErrorCode::kOutcomeUnknown, "the log has lost its publish record");
+  } else if (outcome && catalog->find_open_load(context.load) == nullptr) {
+    co_return result;
+  }
   Error error = make_error(ErrorCode::kOutcomeUnknown, "load \"{}\" may or may not be published: {}",
                            context.options.label, outcome ? result.get_error().message : outcome.get_error().message);
   error.hint = "Run it again with the same label: it applies at most once.";

@@ -89,7 +89,7 @@ Task<Result<LogPosition>> PageServerRewinder::find_common_position(RpcChannel& l
   std::optional<LogPosition> position;
   for (const auto& [name, server] : servers_) {
     const LogPosition* term_end = find_term_end(server.term_ends, log_end.term);
-    if (server.term_ends.back() > log_end && term_end != nullptr) position = std::min(*term_end, log_end);
+    if (server.term_ends.back() > log_end && term_end != nullptr) position = compute_common_end(*term_end, log_end);
   }
   if (!position) {
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,

@@ -140,9 +140,16 @@ std::optional<LogPosition> find_divergence(const StoredLogSummary& log, const St
   if (position <= term_end) return std::nullopt;
   for (const LogPosition server_end : std::views::reverse(server.term_ends)) {
     if (const LogPosition* log_end = find_term_end(log.term_ends, server_end.term))
-      return std::min(server_end, *log_end);
+      return compute_common_end(server_end, *log_end);
   }
   return term_end;
+}
+
+LogPosition compute_common_end(LogPosition server_end, LogPosition log_end) {
+  // A server assumes that the next term's first record has a time, which those of release 0.1.0 lack. No record is as
+  // short as this difference.
+  if (server_end.lsn.value + sizeof(int64_t) == log_end.lsn.value) return log_end;
+  return std::min(server_end, log_end);
 }
 
 const LogPosition* find_term_end(const std::vector<LogPosition>& term_ends, Term term) {

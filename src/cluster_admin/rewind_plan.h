@@ -34,6 +34,9 @@ Status check_no_shard_is_absent(const RewindTarget& target, const StoredDataSumm
 // in common, it is the latest possible one, and no replica of server is exact there.
 std::optional<LogPosition> find_divergence(const StoredLogSummary& log, const StoredDataSummary& server);
 
+// The last position of one term that both a page server and the log have.
+LogPosition compute_common_end(LogPosition server_end, LogPosition log_end);
+
 // Null if term_ends lacks term.
 const LogPosition* find_term_end(const std::vector<LogPosition>& term_ends, Term term);
 

@@ -1,13 +1,15 @@
 """`sidedb log accept-data-loss` with page servers that have stored commits which the surviving log lacks."""
 
 import shutil
+import signal
 import subprocess
 import time
 
 import pytest
 from support.cluster import wait_until
-from support.loading import get_load_state, start_load
+from support.loading import get_load_state, has_pending_publish, run_load, start_load, wait_for_load
 
+from faults import scenario
 from faults.scenario import list_load_files, pause_node, wait_for_recovery
 from faults.test_log_recovery import (
     SMALL_CLUSTER,
@@ -170,6 +172,29 @@ def test_a_load_without_an_extract_position_may_be_retried_after_an_accepted_los
     assert load.returncode == 75
 
 
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_a_load_whose_publish_record_is_lost_exits_with_75(create_cluster, is_aborted):
+    settings = ["minimum_history_ms=600000", "load_lease_ms=600000", "publish_timeout_ms=25000"]
+    cluster = scenario.start_loaded_cluster(create_cluster, "--page-servers=2", "--standbys=0", settings=settings)
+    with scenario.start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        load.send_signal(signal.SIGSTOP)  # so it reads the primary's response only after the loss
+        cluster.kill_node("log-3")
+        blocker.rollback()
+        wait_until(lambda: get_load_state(cluster, "new") == "published", "the load is published")
+        lose_log_majority(cluster)
+        cluster.run_command("log accept-data-loss")
+        query_rows(cluster.connect_primary, "SELECT 1")
+        if is_aborted:
+            cluster.run_command("loads abort", "new")
+        load.send_signal(signal.SIGCONT)
+        wait_for_load(load, expected_exit_code=75)
+    if not is_aborted:
+        cluster.run_command("loads abort", "new")
+    run_load(cluster, *scenario.list_load_arguments(cluster, "new", scenario.NEW_ROWS))
+    scenario.assert_rows(cluster, scenario.NEW_ROWS)
+
+
 def test_shards_without_a_common_position_are_kept_only_with_force(create_cluster):
     cluster = start_cluster_without_log_3(create_cluster, *SHORT_HISTORY, "flush_interval_ms=3600000")
     execute(cluster, "UPDATE t SET v = -v")
@@ -326,3 +351,27 @@ def test_the_files_of_a_lost_load_are_removed(create_cluster):
     assert list_load_files(cluster)
     cluster.run_command("log accept-data-loss")
     wait_until(lambda: not list_load_files(cluster), "the files are removed", timeout=20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command examines only servers ahead of the log")
+def test_the_command_names_page_servers_that_are_older_than_the_start_of_the_log(create_cluster, tmp_path):
+    settings = ["flush_interval_ms=100", "log_file_bytes=262144"]
+    cluster = create_cluster(*SMALL_CLUSTER, "--standbys=0", settings=settings)
+    execute(cluster, "CREATE TABLE t AS SELECT '' AS note")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    cluster.stop()
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    cluster.start()
+
+    def has_truncated_log():
+        execute(cluster, "UPDATE t SET note = repeat('x', 20000)")
+        return all(node["metrics"]["start_lsn"] > 100000 for node in cluster.list_nodes("log_node"))
+
+    wait_until(has_truncated_log, "the log starts after the position of the backup")
+    cluster.stop()
+    for name in ("page-1", "page-2"):
+        shutil.rmtree(cluster.directory / "data" / name)
+        (backup / name).rename(cluster.directory / "data" / name)
+    start_nodes(cluster, excluded_names=["log-2"])
+    result = cluster.run_command("log accept-data-loss", check=False)
+    assert "page-1" in result.stdout + result.stderr
