@@ -44,7 +44,7 @@ Task<> LogApplier::follow_log() {
 
 Task<> LogApplier::probe_log() {
   for (;; co_await sleep_for(kProbeInterval)) {
-    if (co_await log_reader_->read_latest_lsn(kLogRequestTimeout)) store_.record_log_contact();
+    if (co_await binding_.check_log_end(*log_reader_, kLogRequestTimeout)) store_.record_log_contact();
   }
 }
 

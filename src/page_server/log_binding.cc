@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/election_number.h"
 #include "page_server/checkpoint_rewind.h"
 #include "runtime/disk_stalls.h"
 
@@ -25,13 +26,18 @@ Lsn read_forced_lsn(FileSystem& file_system, const std::string& path) {
   return lsn ? *lsn : Lsn();
 }
 
+std::optional<RecoveryWait> explain_shorter_log(Lsn applied_lsn, Lsn end_lsn) {
+  if (end_lsn >= applied_lsn) return std::nullopt;
+  return RecoveryWait{fmt::format("it has applied LSN {}, but the log ends at LSN {}", applied_lsn, end_lsn)};
+}
+
 // Returns nullopt if the log nodes may just be unavailable.
 Task<std::optional<RecoveryWait>> explain_failure(LogReader& log_reader, Error error, Lsn applied_lsn) {
   if (error.code == ErrorCode::kObjectNotInPrerequisiteState) co_return RecoveryWait{error.message};
   if (error.code != ErrorCode::kTimeout) co_return std::nullopt;
   const Result<Lsn> end_lsn = co_await log_reader.read_latest_lsn(kConfirmationTimeout);
-  if (!end_lsn || *end_lsn >= applied_lsn) co_return std::nullopt;
-  co_return RecoveryWait{fmt::format("it has applied LSN {}, but the log ends at LSN {}", applied_lsn, *end_lsn)};
+  if (!end_lsn) co_return std::nullopt;
+  co_return explain_shorter_log(applied_lsn, *end_lsn);
 }
 
 Task<> restart_after_response(std::string reason) {
@@ -44,13 +50,34 @@ Task<> restart_after_response(std::string reason) {
 LogBinding::LogBinding(ReplicaStore& store, DataDirectory& directory, Executor& checkpoint_pool,
                        ClusterId stored_cluster_id)
     : store_(store), directory_(directory), checkpoint_pool_(checkpoint_pool), cluster_id_(stored_cluster_id) {
+  for (const LogPosition end : store.get_catalog_history().list_term_ends()) earlier_terms_[end.term] = end.lsn;
   update_position(store.get_applied_lsn());
 }
 
 // Every term starts with a catalog change, so the latest catalog has the term of the position.
 void LogBinding::update_position(Lsn applied_lsn) {
-  term_ = store_.get_catalog_history().get_latest_catalog()->term;
+  if (const Term term = store_.get_catalog_history().get_latest_catalog()->term; term != term_.load()) {
+    const std::scoped_lock lock(terms_mutex_);
+    earlier_terms_[term_] = lsn_;
+    term_ = term;
+  }
   lsn_ = std::max(store_.get_catalog_position(), applied_lsn);
+}
+
+bool LogBinding::is_earlier_term_known(const LogIdentity& sender) const {
+  const std::scoped_lock lock(terms_mutex_);
+  const auto next = earlier_terms_.upper_bound(sender.term);
+  if (next == earlier_terms_.begin()) return false;
+  const auto [term, end_lsn] = *std::prev(next);
+  // An accepted loss that moves the log forward begins a term without any record.
+  return sender.term == term || (sender.lsn == end_lsn && get_election_number(sender.term) > get_election_number(term));
+}
+
+Task<bool> LogBinding::check_log_end(LogReader& log_reader, Duration timeout) {
+  const Lsn applied_lsn = lsn_;  // before the request, because both positions advance
+  const Result<Lsn> end_lsn = co_await log_reader.read_latest_lsn(timeout);
+  wait_ = end_lsn ? explain_shorter_log(applied_lsn, *end_lsn) : std::nullopt;
+  co_return end_lsn && !wait_;
 }
 
 Task<> LogBinding::wait_for_confirmation(LogReader& log_reader) {
@@ -81,6 +108,11 @@ Status LogBinding::check_sender(const LogIdentity& sender) const {
   // In one history, a later term has greater LSNs. update_position() stores term_ first, so it is loaded last.
   const Lsn lsn = lsn_;
   const Term term = term_;
+  // A restored log elects terms that are lower than those of the history that it has abandoned.
+  if (sender.term && sender.term < term && !is_earlier_term_known(sender)) {
+    return make_error(ErrorCode::kUnavailable, "page server {} has applied term {}, but does not know term {}",
+                      store_.get_config().name, term, sender.term);
+  }
   if (sender.term <= term || sender.lsn > lsn) return Ok{};
   return make_error(ErrorCode::kUnavailable, "page server {} has applied LSN {} in term {}, but LSN {} is of term {}",
                     store_.get_config().name, lsn, term, sender.lsn, sender.term);
@@ -89,6 +121,7 @@ Status LogBinding::check_sender(const LogIdentity& sender) const {
 void LogBinding::add_to_status(NodeStatus& status) const {
   get_state().add_to_status(status);
   status.wait = wait_;
+  if (wait_) status.is_recovering = true;
   add_disk_stall(status);
 }
 

@@ -19,6 +19,8 @@ class LogBinding {
   Task<> wait_for_confirmation(LogReader& log_reader);
   // Must precede each advance of the store's applied position, and follow the catalog changes up to it.
   void update_position(Lsn applied_lsn);
+  // Returns false if the log is unavailable, or if it ends before the applied position, which the status then reports.
+  Task<bool> check_log_end(LogReader& log_reader, Duration timeout);
 
   // Thread-safe. Fails unless the server may answer a request of sender.
   Status check_sender(const LogIdentity& sender) const;
@@ -33,6 +35,7 @@ class LogBinding {
 
  private:
   FollowerState get_state() const { return {cluster_id_, {term_, lsn_}}; }
+  bool is_earlier_term_known(const LogIdentity& sender) const;
   Error make_restart_error() const;
 
   ReplicaStore& store_;
@@ -41,6 +44,9 @@ class LogBinding {
   std::atomic<ClusterId> cluster_id_;
   std::atomic<Term> term_;
   std::atomic<Lsn> lsn_;
+  mutable std::mutex terms_mutex_;
+  // The terms before term_ since the recovered catalog history, each with the last position that was applied in it.
+  std::map<Term, Lsn> earlier_terms_;
   std::atomic<bool> is_confirmed_ = false;
   bool is_discarding_ = false;
   std::optional<RecoveryWait> wait_;

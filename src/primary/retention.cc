@@ -118,11 +118,14 @@ Task<> Retention::watch_page_servers() {
     const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
     const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
     const PageServerStates servers = shared_.page_servers.get_states();
-    // Only a later primary can have written beyond this one's log. The read lease would then keep history for nothing.
+    // A later primary has probably written beyond this one's log. The read lease would then keep history for nothing.
     const auto is_ahead = [this](const auto& entry) {
       return entry.second.progress && entry.second.progress->applied_lsn > shared_.sequencer.get_visible_lsn();
     };
-    if (!shared_.log.has_lease() && std::ranges::any_of(servers, is_ahead)) co_return;
+    if (!shared_.log.has_lease() && std::ranges::any_of(servers, is_ahead)) {
+      while (!shared_.log.has_lease()) co_await sleep_for(kProgressInterval);
+      continue;
+    }
     if (std::exchange(counted_catalog, catalog)->maps != catalog->maps) holders = count_replicas_by_server(*catalog);
     applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(holders, servers));
     const std::set<NodeName> dead_servers = list_dead_servers(servers);

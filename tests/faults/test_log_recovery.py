@@ -168,6 +168,16 @@ def test_a_log_node_restarts_beside_a_dead_one_whatever_the_order_in_its_cluster
     assert query_rows(cluster.connect_primary, "UPDATE t SET k = 3 RETURNING k") == [(3,)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only running candidates prove that a log is current")
+def test_a_log_node_restarts_beside_a_dead_one_together_with_the_primary(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    for name in ("log-2", "log-1", "primary-1"):
+        cluster.kill_node(name)
+    start_nodes(cluster, excluded_names=["log-2"])
+    time.sleep(5)
+    assert cluster.get_status()["waiting_for"] == []
+
+
 def test_a_log_node_writes_lost_metadata_files_again(create_cluster):
     cluster = start_cluster_with_row(create_cluster, "--log-nodes=1", settings=["scrub_interval_ms=100"])
     directory = get_data_directory(cluster, "log-1")
@@ -325,6 +335,35 @@ def test_a_page_server_that_missed_the_restore_of_its_cluster_is_blocked(create_
         "does not contain"
         in wait_until(lambda: cluster.get_node("page-1")["blocked"], "it is blocked", timeout=30)["reason"]
     )
+
+
+def test_a_page_server_that_was_paused_during_the_restore_of_its_cluster_is_blocked(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster, "--log-nodes=1", "--standbys=0")
+    cluster.stop()
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    cluster.start()
+    cluster.stop()
+    cluster.start()  # in a higher term than the first one after the restore
+    query_rows(cluster.connect_primary, "INSERT INTO t SELECT generate_series(10, 1000) RETURNING k")
+    wait_for_page_servers(cluster, "applied_lsn")
+    with pause_node(cluster, "page-1"):
+        cluster.kill_node("page-2")
+        kill_nodes(cluster, *{node["role"] for node in cluster.get_status()["nodes"]} - {"page_server"})
+        for name in ("log-1", "page-2"):
+            shutil.rmtree(cluster.directory / "data" / name)
+            (backup / name).rename(cluster.directory / "data" / name)
+        start_nodes(cluster)
+        query_rows(cluster.connect_primary, "INSERT INTO t VALUES (2) RETURNING k")
+        cluster.kill_node("page-2")
+    with (
+        cluster.connect_scan(options="-c statement_timeout=2000") as scan,
+        pytest.raises(psycopg.errors.QueryCanceled),
+    ):
+        scan.execute("TABLE t")
+    cluster.start_node("page-2")
+    assert "the log ends at" in wait_until_blocked(cluster, "page-1")["reason"]
+    assert cluster.get_node("page-1")["state"] == "recovering"
+    assert query_rows(cluster.connect_scan, "TABLE t ORDER BY k") == [(1,), (2,)]
 
 
 def test_an_accepted_loss_does_not_adopt_the_history_of_a_server_that_missed_a_restore(create_cluster, tmp_path):
