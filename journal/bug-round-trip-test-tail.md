@@ -17,3 +17,11 @@ the mean and on the other three kinds hold for every seed. A second model review
 that had failed. It is: seed 1 still exceeds an old maximum, and the other nine do not. The share of such seeds did not change with the new
 messages beyond chance, so nothing was tuned for that seed. The old maxima, 12.4 and 9.9, are not those of release 0.2.0, which were 10.9 and 7.5: the difference is
 the cost of [confirming reads under row locks](bug-stale-read-under-row-lock.md).
+
+**The cause of the tail.** A read is confirmed by the first append of another writer after it began, and requests a round of its own only after its
+cache miss. The test's writers commit every 0.5 ms on average, so a rare pause of 3 to 4 ms adds up to one round trip. 9 of 200 seeds had a slow
+transaction. With a trial change that starts a round in each such pause, none of them had. That change was not kept: it is speed work, and
+would send up to 1,700 more requests a second to each log node under a moderate load.
+
+Seed 1 meets the old maxima again, and the test now requires that, so it has every assertion of the original. No fix caused that: later changes
+shifted the random sequence, and seed 6 is now the slow one. Another change of the messages can shift it again.

@@ -25,6 +25,11 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
       shape.settings.log_retention_limit_bytes = kLogRetentionLimitBytes;
       if (adjust_settings_) adjust_settings_(shape.settings);
     });
+    if (starts_primary_last_) {
+      get_machine("primary-1").kill();
+      get_simulation().run_for(2s);
+      get_machine("primary-1").start();
+    }
     ASSERT_TRUE(cluster_->wait_for_event(kPublish, kEventTimeout));
   }
 
@@ -110,6 +115,7 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
   Shard get_event_shard() { return cluster_->get_workload().catalog->find_map(kEventMap)->shards.front(); }
 
   std::function<void(Settings&)> adjust_settings_;
+  bool starts_primary_last_ = false;
   std::optional<SimulatedCluster> cluster_;
 };
 
@@ -291,6 +297,9 @@ TEST_P(DirectedFaultsTest, ServersThatHadOnlyDroppedReplicasKeepALaterLoadAcross
     settings.flush_interval_ms = 120'000;
     settings.page_server_timeout_ms = 60'000;
   };
+  // The first tables would otherwise avoid page servers that are still starting, and no later one would get their
+  // servers.
+  starts_primary_last_ = true;
   start_cluster(8);
   Workload& workload = cluster_->get_workload();
   workload.ddl_probability = 0;

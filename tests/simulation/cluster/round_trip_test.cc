@@ -252,6 +252,7 @@ TEST(BusyRoundTripTest, ClusterConfirmsReadsDuringTheirMissesAndBarelyDelaysMess
   }
   // The other writers arrive at random, so about one seed in 25 has one slower interactive transaction.
   EXPECT_THAT(slow_seeds, testing::SizeIs(testing::Le(1)));
+  EXPECT_THAT(slow_seeds, testing::Not(testing::Contains(1))) << "the maximums were established with seed 1";
 }
 
 TEST_F(RoundTripTest, HotRowIsLockedForOneRoundTripOfTheClientAndNoneOfTheLog) {

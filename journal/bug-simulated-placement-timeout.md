@@ -1,0 +1,8 @@
+# A directed simulation timed out in its set-up
+
+**Found.** By a run of `ServersThatHadOnlyDroppedReplicasKeepALaterLoadAcrossAPowerLoss` with seed 840003.
+
+**Cause.** The test was wrong. It recreates a table until it is on its first servers again. With that seed, the tables were created while most
+page servers were still starting, so one server got a replica of each. New tables go to the least used servers, so never to that one again.
+
+**Fix.** In this test the primary starts 2 s after the page servers. The faults, timeouts and checks are unchanged.
