@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import multiprocessing
+import signal
 import subprocess
 import time
 
@@ -12,6 +13,7 @@ from support.cluster import Cluster, wait_until
 
 from faults.injector.namespaces import Network, can_create_namespaces, enter_private_namespaces
 from faults.injector.nodes import NodeProcesses
+from faults.test_log_recovery import compile_library
 
 pytestmark = pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
 
@@ -125,3 +127,36 @@ def check_vanished_clients(directory):
 
 def test_vanished_clients_lose_their_locks(tmp_path):
     run_in_child_process(check_vanished_clients, tmp_path)
+
+
+def check_vanished_client_that_was_not_reading(directory):
+    with run_machines(directory) as (cluster, network), contextlib.ExitStack() as stack:
+        url = cluster.get_status()["primary_url"]
+        observer = wait_until(lambda: try_connect(url), "SQL works")
+        observer.execute("CREATE TABLE items AS SELECT 1 AS id; SELECT pg_advisory_lock(1)")
+
+        def is_row_unlocked():
+            return bool(observer.execute("SELECT id FROM items FOR SHARE SKIP LOCKED").fetchall())
+
+        query = """BEGIN; DELETE FROM items; SELECT pg_advisory_lock(1);
+            SELECT repeat('x', 1000000) FROM generate_series(1, 100)"""
+        command = [*network.get_command_prefix("client"), "psql", "--no-psqlrc", "--dbname", url, "--command", query]
+        process = stack.enter_context(subprocess.Popen(command))
+        stack.callback(process.kill)
+        wait_until(lambda: not is_row_unlocked(), "the row is locked")
+        process.send_signal(signal.SIGSTOP)
+        observer.execute("SELECT pg_advisory_unlock(1)")
+        time.sleep(20)  # the interval between the probes of the client's full window doubles meanwhile
+        with disconnect_machine(network, "client"):
+            time.sleep(27)
+            assert is_row_unlocked()
+
+
+@pytest.mark.parametrize(
+    "is_old_kernel",
+    [False, pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, reason="window probes are too rare"))],
+)
+def test_a_vanished_client_that_was_not_reading_loses_its_locks(tmp_path, monkeypatch, is_old_kernel):
+    if is_old_kernel:
+        monkeypatch.setenv("LD_PRELOAD", str(compile_library("old_kernel_sockets", tmp_path)))
+    run_in_child_process(check_vanished_client_that_was_not_reading, tmp_path / "cluster")

@@ -1,6 +1,8 @@
 // What a restarted log node can prove about its disk, and what it does when it cannot. Durations are virtual time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "common/election_number.h"
 #include "log_node/log_directory.h"
 #include "simulation/log_damage.h"
 #include "simulation/log_test_fixture.h"
@@ -231,6 +233,24 @@ TEST(LogProofTest, CandidatesProveANodeThatRestartsDuringAnElection) {
     EXPECT_TRUE(cluster.wait_for_commit(10s)) << is_election_won;
     cluster.heal_and_verify();
   }
+}
+
+TEST(LogProofTest, ExpectedFailureNodeRestartsIfTheLastRecordsOfATermReachedNoRemainingNode) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  cluster.get_log_node(2).kill();
+  const Term term = cluster.get_state(0)->term;
+  cluster.simulation.isolate_machine("primary");
+  cluster.simulation.isolate_machine("standby");
+  cluster.run_for(3s);
+  // An election that got only one vote.
+  ASSERT_TRUE(cluster.call_log_node(0, RequestVote{make_term(get_election_number(term) + 1, 0)})->is_granted);
+  cluster.get_log_node(1).kill();
+  cluster.simulation.get_network().heal();
+  cluster.run_for(5s);
+  cluster.get_log_node(1).start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.wait_for_commit(10s)), "wait_for_commit");
+  cluster.heal_and_verify();
 }
 
 TEST(LogProofTest, RunningPrimaryProvesANodeWhoseLastWriteIsUncertain) {

@@ -1,4 +1,5 @@
 // LogReader. Durations are virtual time.
+#include <gtest/gtest-spi.h>
 #include "common/election_number.h"
 #include "simulation/log_test_fixture.h"
 
@@ -64,6 +65,22 @@ TEST_P(LogReaderTest, PinsThePositionBeforeRecordsThatTheVotersOfAnInterruptedEl
     EXPECT_EQ(*lsn, voter.flushed.lsn);
     EXPECT_GE(*lsn, cluster.checker.get_acknowledged_lsn());
   }
+}
+
+TEST_P(LogReaderTest, ExpectedFailurePinsAPositionIfAVoterOfAnInterruptedElectionHadAnUncommittedRecord) {
+  LogCluster& cluster = start_cluster({.has_standby = false});
+  cluster.workload.is_pinning = false;
+  isolate_writer_with_first_log_node(get_machine("primary"));
+  cluster.run_for(300ms);
+  get_machine("primary").kill();
+  cluster.get_log_node(2).kill();
+  cluster.run_for(2s);
+  const RequestVote request{make_term(get_election_number(cluster.get_state(1)->term) + 1, 0)};
+  for (const size_t index : {0, 1}) ASSERT_TRUE(cluster.call_log_node(index, request)->is_granted);
+  heal_network();
+  cluster.run_for(3s);
+  const Result<Lsn> pinned_lsn = cluster.run_reader([](LogReader& reader) { return reader.read_latest_lsn(5s); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pinned_lsn), "pinned_lsn");
 }
 
 TEST_P(LogReaderTest, ReceivesTheLastCommitWhenTheLogGoesIdle) {
