@@ -8,6 +8,8 @@
 
 **Fix.** A format that ends with `Z`, `UTC`, `GMT` or a zero offset gives the offset zero, unless more text follows in the value.
 
-**Not changed.** The tester also noted that `**` in a file name matches one directory level, as in `sh`. Refusing it would break commands that work.
+**Failed attempt.** The first fix compared all text after the last directive. A model tester of the fix showed that it missed `.000Z`.
+
+**Not changed.** Any other literal zone is plain text, as the manual says. The tester also noted that `**` in a file name matches one directory level, as in `sh`. Refusing it would break commands that work.
 
 **Tests.** The `literal` cases in `tests/cluster/test_load_options.py`.

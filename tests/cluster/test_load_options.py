@@ -44,6 +44,8 @@ CASES = {
     "zone_after_compact_time": make_date_case(["%d/%m/%Y %H%M"], "01/02/2024 1030 -0500", ['("2024-02-01 10:30:00")']),
     "zone_in_format": make_date_case(["%Y%m%d%H%M%z"], "202402011030+00:00", ['("2024-02-01 10:30:00")']),
     "literal_z": make_zone_case("%Y-%m-%dT%H:%M:%SZ", "2024-02-01T13:04:05Z", "13:04:05"),
+    "literal_z_after_fraction": make_zone_case("%FT%T.000Z", "2024-02-01T13:04:05.000Z", "13:04:05"),
+    "literal_zero_offset_after_gmt": make_zone_case("%F %T (GMT+00:00)", "2024-02-01 13:04:05 (GMT+00:00)", "13:04:05"),
     "literal_utc_after_date": make_zone_case("%d/%m/%Y UTC", "01/02/2024 UTC", "00:00:00"),
     "offset_after_literal_gmt": make_zone_case("%d/%m/%Y %T GMT", "01/02/2024 13:04:05 GMT+0200", "11:04:05"),
     "literal_that_ends_with_z": make_zone_case("%d/%m/%Y %T XYZ", "01/02/2024 13:04:05 XYZ", "04:04:05"),

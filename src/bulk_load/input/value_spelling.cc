@@ -71,12 +71,17 @@ bool is_suffix_ambiguous(std::string_view format, std::string_view prefix, std::
   return separator.ends_with('.') || (absl::StrContains(separator, '-') && !absl::StrContains(prefix, ':'));
 }
 
-// Whether the text after the last directive of format names UTC, as in %H:%M:%SZ.
+// Whether the text after the last directive of format ends with a name of UTC, as in %T.000Z.
 bool ends_with_literal_utc(std::string_view format) {
   constexpr std::array<std::string_view, 6> kNames = {"Z", "UTC", "GMT", "+00", "+0000", "+00:00"};
   const std::string normalized = absl::AsciiStrToUpper(normalize_directives(format));
-  const std::string_view literal = absl::ClippedSubstr(normalized, normalized.rfind('%') + 2);
-  return std::ranges::count(kNames, absl::StripAsciiWhitespace(literal)) > 0;
+  std::string_view literal = absl::ClippedSubstr(normalized, normalized.rfind('%') + 2);
+  literal = literal.substr(0, literal.find_last_not_of(" )]") + 1);
+  return std::ranges::any_of(kNames, [&](std::string_view name) {
+    if (!literal.ends_with(name)) return false;
+    const std::string_view prefix = literal.substr(0, literal.size() - name.size());
+    return prefix.empty() || name.starts_with('+') || !absl::ascii_isalpha(prefix.back());
+  });
 }
 
 struct DateMatch {
