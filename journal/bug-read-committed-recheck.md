@@ -42,6 +42,9 @@ the planner decides whether its parent is merged. Of the 75 queries, 45 now equa
 that had agreed differs. Two that compare `coalesce()` of a left join's nullable column differ for 36 pairs instead of 12; the rows
 that they now return satisfy the condition. Test: `test_subquery_that_depends_only_on_unions_is_rechecked_with_all_rows`.
 
+A model tester of that fix found three more regressions against 0.2.0, which the same test now covers: a full join that `WHERE` reduces to a left
+join, a left join from a computed row, and an outer reference in a computed row, which had counted as a correlated condition.
+
 **Left.** A union that is joined with a table keeps its row, as any other relation does, in a subquery and in the locking query's own
 `FROM`. So a changed row is skipped, or gets NULLs from an outer join, although another row of the union matches it. Under `LATERAL` it
 keeps the union's row for its old version.

@@ -17,6 +17,7 @@ back to that value wrote an equal entry, and the validation compares entries. Th
 scan. Test: `test_row_behind_a_stale_entry_that_an_undone_write_checked_is_validated`.
 
 **Cost.** One more range read for each parent or value. Without an index on the foreign key, the range is the whole child
-table, so any concurrent write to it fails the commit with `40001`.
+table, so any concurrent write to it fails the commit with `40001`. With an index on part of the key, so does a write to any row with the same
+part, as a model tester of the fix showed. That is needed, because such a row can become a child without a change of its entry.
 
 **Tests.** `test_child_behind_foreign_key_error_is_validated_at_commit` and the four after it.

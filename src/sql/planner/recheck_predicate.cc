@@ -54,10 +54,16 @@ bool is_merged_union(const RowSource& source, ExpressionList required_values = {
                                [&](const auto& value) { return value && rejects_nulls(*value, slots); });
   };
   if (const auto* join = std::get_if<JoinSource>(&source.definition)) {
+    if (join->kind == JoinKind::kFull) {  // it is a left join from a side that alone is required
+      const bool requires_left_row = is_required(list_output_slots(*join->left));
+      if (requires_left_row != is_required(list_output_slots(*join->right)))
+        return is_merged_union(requires_left_row ? *join->left : *join->right, std::move(required_values));
+    }
     const bool ignores_right_row = join->row_list_condition || is_computed_row(*join->right) ||
                                    (join->kind == JoinKind::kLeft && !is_required(list_output_slots(*join->right)));
     if (join->kind != JoinKind::kLeft) required_values.push_back(join->condition);
-    if (ignores_right_row) return is_merged_union(*join->left, std::move(required_values));
+    if (ignores_right_row)
+      return is_computed_row(*join->left) || is_merged_union(*join->left, std::move(required_values));
     return (is_computed_row(*join->left) || is_merged_union(*join->left, required_values)) &&
            is_merged_union(*join->right, required_values);
   }
@@ -93,11 +99,23 @@ bool has_joined_subquery(const QueryBlock& query) {
   });
 }
 
+// Whether source reads outer_slots, other than in the select list of a subquery without FROM and WHERE.
+bool may_have_correlated_condition(const RowSource& source, const SlotSet& outer_slots) {
+  if (const auto* join = std::get_if<JoinSource>(&source.definition)) {
+    return reads_any_slot(join->condition, outer_slots) || may_have_correlated_condition(*join->left, outer_slots) ||
+           may_have_correlated_condition(*join->right, outer_slots);
+  }
+  const auto* subquery = std::get_if<SubquerySource>(&source.definition);
+  if (subquery != nullptr && !subquery->query->source && !subquery->query->predicate) return false;
+  return std::ranges::any_of(source.outer_slots, [&](size_t slot) { return outer_slots.contains(slot); });
+}
+
 // Whether a condition below a join other than an inner one reads the enclosing query.
 bool has_restricted_outer_reference(const QueryBlock& query) {
   if (!query.source) return false;
   if (has_correlated_outer_join(*query.source, query.outer_slots)) return true;
-  return (!query.source->outer_slots.empty() || reads_any_slot(query.predicate, query.outer_slots)) &&
+  return (may_have_correlated_condition(*query.source, query.source->outer_slots) ||
+          reads_any_slot(query.predicate, query.outer_slots)) &&
          has_joined_subquery(query);
 }
 
