@@ -17,7 +17,7 @@ compactor's inputs and reserve. Another model tester showed that a merge of `lar
 before it was offered to the other replica. Without that room it now runs locally (`PageServerSpaceTest`).
 That tester also showed that the check covered only the largest shard, although all rewrites precede the merges that free the old rows.
 It now adds the rows that the rewrites of all shards copy, and those of other published or prepared loads. That sum has no margin, which would demand room for a whole
-table to update a quarter of it.
+table to update a quarter of it. A tester of that fix showed that concurrent checks missed each other, so those of `update` loads take turns.
 
 **Costs and limits.** The estimate is four times the average size of a row, so an `update` of only the largest rows can exceed it. Such a rewrite
 fails, removes its files and is repeated. The replaced rows in a run that does not fit stay until there is room. The check reserves nothing: other

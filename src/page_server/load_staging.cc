@@ -247,14 +247,16 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
   Semaphore::Permit update_permit;
   // A confirmation after the seal must not fail for these reasons, which would cause another seal.
   if (!staged->file_names.contains(file_name)) {
+    const bool is_update = is_open_update_load(*store_.get_view()->catalog, load);
+    // The checks of an update load count the other ones that are prepared.
+    if (is_update) update_permit = co_await update_mutex_.acquire();
     const PreparedLoadPointer prepared = make_prepared_load(*staged, request.manifest);
     SIDEDB_CO_TRY(co_await run_blocking(pool_, [&]() -> Status {
       const ServerViewPointer view = store_.get_view();
       SIDEDB_TRY(check_deferred_run_count(directory_, *view, load));
       return check_space_for_deferred_runs(directory_, *view, *prepared, prepared_loads_);
     }));
-    if (is_open_update_load(*store_.get_view()->catalog, load)) {
-      update_permit = co_await update_mutex_.acquire();
+    if (is_update) {
       SIDEDB_CO_TRY(co_await check_updated_rows(request.manifest, *staged));
     }
   }

@@ -252,6 +252,31 @@ TEST_F(PageServerLoadTest, DiskWithoutRoomForTheRewritesOfAllShardsRefusesALoad)
   EXPECT_TRUE(prepare_update(kRowCount / 2).has_error(ErrorCode::kDiskFull));
 }
 
+TEST_F(PageServerLoadTest, DiskWithRoomForOneRewriteAcceptsOnlyOneOfConcurrentLoads) {
+  value_bytes = 2000;
+  const TestLoad base = begin_load(0, 4000);
+  stage_load(base);
+  publish_load(base);
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes() * 5 / 2);
+  value_bytes = 1;
+  std::vector<PrepareLoad> requests;
+  for (int i = 0; i < 8; ++i) {
+    const TestLoad load = begin_load(0, 4000, ConflictPolicy::kReplace, LoadMode::kUpdate);
+    ASSERT_TRUE(upload_objects(kServerA, load));
+    requests.push_back({load.manifest, log.get_end_lsn()});
+  }
+  const auto statuses = simulation.run_task(simulation.get_machine("client"), [&]() -> Task<std::vector<Status>> {
+    RpcChannel channel(config.find_node(kServerA)->get_bulk_address());
+    std::vector<Task<Status>> calls;
+    calls.reserve(requests.size());
+    for (const PrepareLoad& request : requests) calls.push_back(channel.call(request, 30s));
+    co_return co_await wait_for_all(std::move(calls));
+  });
+  EXPECT_EQ(std::ranges::count_if(statuses, &Status::is_ok), 1);
+  for (const Status& status : statuses) EXPECT_TRUE(status || status.has_error(ErrorCode::kDiskFull));
+}
+
 TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardCollectsTheVersionsOfSmallerRuns) {
   value_bytes = 2000;
   const TestLoad base = begin_load(0, 2000);
