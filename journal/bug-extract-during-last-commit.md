@@ -16,7 +16,12 @@ record, and a time between the append of the previous term's last records and th
 | Refusing every time between the last commit and a failover | That is every extract of an idle cluster before a restart |
 
 **Costs.** If a primary stops within about 0.2 s of its last commit, as a busy one does, the times until the next primary starts are refused. So are
-those between the surviving log's last commit and an accepted loss. Heartbeats, votes and the flush mark have a new trailing field.
+those between the surviving log's last commit and an accepted loss of later ones. Heartbeats, votes and the flush mark have a new trailing field.
 
 **Tests.** `test_a_time_at_which_the_last_commit_of_a_failed_primary_was_in_flight_is_refused`, the test after it, and
 `RecordTimesTest.TheLastRecordsOfATermAreUncertainUntilTheyAreKnownToBeDurable`.
+
+**Second attempt.** A model tester of the fix found that a primary which failed between its first record and its next heartbeat made all times since the
+last commit uncertain. The known time now also applies if only one such record follows (`test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact`).
+
+**Still open.** The remaining refusals break the promise that every whole second has a position (`test_a_time_in_the_outage_of_a_busy_primary_is_exact`).

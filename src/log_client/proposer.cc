@@ -31,9 +31,23 @@ constexpr int kResumeIntervalDivisor = 50;
 // The lease ends this much earlier for the primary than for the log nodes, whose clocks may run faster.
 constexpr int kDriftMarginDivisor = 8;
 
+uint64_t compute_record_size(std::span<const CatalogChange> changes) {
+  std::string record;
+  begin_log_record(record, changes);
+  return record.size();
+}
+
 // The time since which the commits of earlier terms have been durable, once the term's first record is.
 int64_t compute_first_commit_time(const ElectionResult& election) {
-  if (election.previous_commit_time.position == election.start) return election.previous_commit_time.unix_microseconds;
+  const auto [position, unix_microseconds] = election.previous_commit_time;
+  if (position == election.start) return unix_microseconds;
+  // A later term may have ended before any heartbeat. It has no commit if the log has room only for its first record.
+  const CatalogChange change = StartTerm{election.start.term};
+  const uint64_t two_record_bytes = compute_record_size({&change, 1}) + compute_record_size({});
+  if (position.term < election.start.term && position.lsn && position.lsn < election.start.lsn &&
+      election.start.lsn.value - position.lsn.value < two_record_bytes) {
+    return unix_microseconds;
+  }
   return std::max(get_unix_microseconds(), election.previous_unix_microseconds);
 }
 

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import shutil
+import signal
 import struct
+import subprocess
 import time
 from datetime import UTC, datetime
 
@@ -131,3 +133,36 @@ def test_a_time_after_the_last_commit_of_a_primary_stays_exact_across_restarts(c
         cluster.start()
     cluster.run_command("load", "--table=t", "--on-conflict=keep-newer", f"--since={extract_time}", "-", input="k\n1\n")
     assert query_rows(cluster.connect_primary, "TABLE t") == [(1,)]
+
+
+def assert_earlier_deletion_is_overwritten(cluster, extract_time):
+    cluster.start_node("primary-1")
+    query_rows(cluster.connect_primary, "SELECT 1")
+    cluster.run_command("load", "--table=t", "--on-conflict=keep-newer", f"--since={extract_time}", "-", input="k\n1\n")
+    assert query_rows(cluster.connect_primary, "TABLE t") == [(1,)]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no heartbeat has reported the time of the last commit")
+def test_a_time_in_the_outage_of_a_busy_primary_is_exact(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+    process_id = cluster.get_node("primary-1")["pid"]
+    query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
+    os.kill(process_id, signal.SIGKILL)
+    assert_earlier_deletion_is_overwritten(cluster, datetime.now(UTC))
+
+
+def test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+    query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
+    extract_time = read_extract_time(cluster)
+    cluster.kill_node("primary-1")
+    with cluster.connect_scan() as scan:
+        previous_lsn = scan.execute("SELECT sidedb_current_lsn()").fetchone()
+        with subprocess.Popen(cluster.build_command("serve", "--node", "primary-1")) as primary:
+            try:
+                wait_until(
+                    lambda: scan.execute("SELECT sidedb_current_lsn()").fetchone() != previous_lsn, "a term starts"
+                )
+            finally:
+                primary.kill()
+    assert_earlier_deletion_is_overwritten(cluster, extract_time)

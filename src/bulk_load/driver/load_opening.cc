@@ -63,7 +63,7 @@ Task<Result<Lsn>> find_since_lsn(LoadContext& context) {
                  "it is not known which of the commits between LSN {} and LSN {} precede --since", lower, bounds.upper);
   error.hint = fmt::format(
       "Pass --since {} to keep their rows, or --since {} to overwrite them. A whole second of the last 48 hours has an "
-      "exact position.",
+      "exact position, except around a stop of the primary or a step of its clock.",
       lower, bounds.upper);
   co_return error;
 }
