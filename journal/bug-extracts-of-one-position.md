@@ -22,7 +22,8 @@ A model that read the second fix found three more wrong results, each of which w
 - Loads without `--since` were ordered by their clocks, and skipped the check within 10 s. Of eight pipes, the first overwrote the next four.
 - An LSN counted as later than such a load that had started after it was read. Release 0.2.0 had that right.
 - An extract overwrote a later one that had left the catalog's list. The list now evicts the lowest positions, so it shows which may be
-  incomplete, and the page servers check the keys of a timestamp there against all its precedences.
+  incomplete, and the page servers check the keys of a timestamp there against all its precedences. A model tester of that fix showed that an LSN
+  lost to an evicted timestamp, so its keys are checked against the higher ones.
 
 | Rejected, by reasoning | Why |
 | --- | --- |

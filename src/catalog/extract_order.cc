@@ -76,11 +76,15 @@ Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& b
 std::optional<std::pair<Lsn, Lsn>> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load,
                                                              MapId table) {
   std::optional<std::pair<Lsn, Lsn>> range;
-  if (!has_explicit_extract(load.begin) || load.begin.since_unix_microseconds == kTimeOfLsnExtract) return range;
+  if (!has_explicit_extract(load.begin)) return range;
   const std::vector<Extract>& published = catalog.published_extracts;
   // Extracts of this position may have been evicted, with their times.
-  if (published.size() == kMaximumPublishedExtracts && load.extract_lsn <= published.front().lsn)
-    return std::pair(load.extract_lsn, get_last_explicit_precedence(load.extract_lsn));
+  if (published.size() == kMaximumPublishedExtracts && load.extract_lsn <= published.front().lsn) {
+    // An LSN follows them all, so it may overwrite their rows, but must not lose to them.
+    const bool is_lsn = load.begin.since_unix_microseconds == kTimeOfLsnExtract;
+    return std::pair(is_lsn ? Lsn(load.begin.since_lsn.value + 1) : load.extract_lsn,
+                     get_last_explicit_precedence(load.extract_lsn));
+  }
   for (const OtherExtract& other : list_other_extracts(catalog, {&table, 1}, load.extract_lsn)) {
     const Lsn precedence(load.extract_lsn.value + other.offset);
     if (other.unix_microseconds > load.begin.since_unix_microseconds &&

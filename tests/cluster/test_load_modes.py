@@ -57,6 +57,17 @@ def write_input(tmp_path, mode, ids):
     return write_csv(tmp_path / "input.csv", rows, columns)
 
 
+def read_times_of_one_position(connection, count):
+    """Returns an LSN and count times at which it was the end of the log. The primary also appends records by itself."""
+
+    def try_to_read_times():
+        (lsn,) = connection.execute("SELECT sidedb_current_lsn()").fetchone()
+        times = [connection.execute("SELECT clock_timestamp()::text").fetchone()[0] for _ in range(count)]
+        return connection.execute("SELECT sidedb_current_lsn()").fetchone() == (lsn,) and (lsn, times)
+
+    return wait_until(try_to_read_times, "no record is between the times")
+
+
 def read_by_every_path(connection, table):
     """The rows as a range read, index lookups and cached point reads find them."""
     conditions = ["true", *(f"category = {i}" for i in range(50)), *(f"id = {i}" for i in range(0, 4000, 37))]
@@ -182,7 +193,7 @@ def test_extracts_that_cannot_be_ordered_are_refused_only_for_common_keys(cluste
         return [cluster, "--table", table, "--on-conflict=keep-newer", "--since", times[index], *options, path]
 
     primary.execute(f"UPDATE {table} SET generation = 9 WHERE id < 10")
-    times = [primary.execute("SELECT clock_timestamp()::text").fetchone()[0] for _ in range(7)]
+    _, times = read_times_of_one_position(primary, 7)
     for index in (6, 5, 4, 3, 2):
         run_load(*list_arguments(index, [index]))
     run_load(*list_arguments(1, [1], "--mode=delete"))
@@ -193,7 +204,7 @@ def test_extracts_that_cannot_be_ordered_are_refused_only_for_common_keys(cluste
 
 
 def test_an_earlier_timestamp_does_not_overwrite_an_lsn_of_its_position(cluster, primary, table, tmp_path):
-    extract_time, lsn = primary.execute("SELECT clock_timestamp()::text, sidedb_current_lsn()").fetchone()
+    lsn, (extract_time,) = read_times_of_one_position(primary, 1)
     arguments = [cluster, "--table", table, "--on-conflict=keep-newer", "--since"]
     run_load(*arguments, str(lsn), write_csv(tmp_path / "a.csv", generate_items([0], 2)))
     assert "cannot be ordered" in run_failing_load(
@@ -253,7 +264,7 @@ def test_an_extract_does_not_overwrite_one_that_the_catalog_has_evicted(cluster,
     def read_time():
         return primary.execute("SELECT clock_timestamp()::text").fetchone()[0]
 
-    earlier_time, later_time = read_time(), read_time()
+    lsn, (earlier_time, later_time) = read_times_of_one_position(primary, 2)
     run_load(*list_arguments(later_time, 2, [0]))
     other_tables = [f"{table}_{index}" for index in range(32)]
     primary.execute(";".join(f"CREATE TABLE {name} (id int PRIMARY KEY)" for name in other_tables))
@@ -261,6 +272,8 @@ def test_an_extract_does_not_overwrite_one_that_the_catalog_has_evicted(cluster,
     for _ in range(32):
         run_load(cluster, "--on-conflict=keep-newer", "--since", read_time(), *inputs)
 
+    assert "cannot be ordered" in run_failing_load(*list_arguments(lsn, 3, [0]))
+    run_load(*list_arguments(lsn, 3, [2]))
     message = run_failing_load(*list_arguments(earlier_time, 1, [0, 1]))
     assert "cannot be ordered" in message
     run_load(*list_arguments(earlier_time, 1, [1]))

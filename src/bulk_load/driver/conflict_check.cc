@@ -12,7 +12,7 @@ constexpr Duration kLeaseRenewalInterval = 1s;
 constexpr Duration kLeaseRenewalTimeout = 500ms;
 
 Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> concurrency, const Table& table,
-                         Lsn extract_lsn, FindLoadConflict request) {
+                         const OpenLoad& load, FindLoadConflict request) {
   const Semaphore::Permit permit = co_await concurrency->acquire();
   const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
   SIDEDB_CO_TRY(conflict);
@@ -21,10 +21,12 @@ Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> con
     Error error = make_error(ErrorCode::kInvalidParameterValue,
                              "another extract of table \"{}\" has the same log position {} and some of the same keys, "
                              "and this one cannot be ordered with it",
-                             table.name, extract_lsn);
+                             table.name, load.extract_lsn);
     error.hint =
         fmt::format("Nothing was loaded. Load the extracts from this one on in their order, each with --since {}.",
-                    get_last_explicit_precedence(extract_lsn));
+                    get_last_explicit_precedence(load.extract_lsn));
+    // An LSN may be inside a record, so a higher one may follow a commit.
+    if (load.begin.since_unix_microseconds == kTimeOfLsnExtract) error.hint = "Nothing was loaded. Take a new extract.";
     co_return error;
   }
   co_return add_policy_explanation(make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"",
@@ -58,7 +60,7 @@ Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, c
       if (std::ranges::none_of(objects, [&](const LoadObject& object) { return object.range.overlaps(shard.range); })) {
         continue;
       }
-      checks.push_back(check_range(page_client, concurrency, table, load.extract_lsn,
+      checks.push_back(check_range(page_client, concurrency, table, load,
                                    {context.load, table.id, shard.range, seal_lsn, precedences}));
     }
   }
