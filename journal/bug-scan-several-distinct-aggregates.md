@@ -17,4 +17,5 @@ time. Fewer final partitions would have lowered the size of the largest grouping
 **Test.** `test_several_large_distinct_aggregates_spill` in `tests/cluster/test_scan_spilling.py`.
 
 **Later,** a model that read the code found a race on two threads. If one began to spill just after the other's check, the library moved the
-other's rows without clearing its hash table. The table is now cleared. The interval is too short for a test.
+other's rows without clearing its hash table. The table is now cleared. It loses updates only if the moved rows
+are evicted before the next chunk. `DuckDbLibraryTest.GroupingSetsSurviveASpillThatAnotherThreadStarts` pauses a thread and evicts them.

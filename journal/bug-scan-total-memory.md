@@ -29,6 +29,7 @@ The same run then peaked at 916 and 1,007 MiB on its two workers. In 12 minutes 
 256 MiB went from 356 to 526 MiB before the first fix, and from 336 to 398 MiB after it, with a highest sample of 457.
 
 **Left.** That peak is 30 MiB above the documented allowance: the resident size is sampled every 100 ms, and planning cannot spill. It takes
-minutes of load to reach, so it has no test, nor have the first and third fixes. A slow leak is not ruled out.
+minutes of load to reach, so it has no test. In a later run of 192,000 small distributed queries in 18 minutes, two workers with 256 MiB
+stayed between 300 and 352 MiB after their first minutes. Large groupings did [leak](bug-scan-string-extremes-leak.md).
 
-**Test.** `tests/cluster/test_scan_memory_budget.py`, and `test_sort_with_a_large_offset_spills`.
+**Test.** `tests/cluster/test_scan_memory_budget.py`, `test_sort_with_a_large_offset_spills`, `PageReleasingPoolTest` and `QueryResourcesTest`.

@@ -27,6 +27,8 @@
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 #include <duckdb/storage/temporary_memory_manager.hpp>
 
+#include "duckdb_adapter/errors.h"
+
 namespace duckdb {
 
 // The first members of a class that radix_partitioned_hashtable.cpp defines, and that no header has.
@@ -238,6 +240,19 @@ void duckdb::Vector::Flatten(idx_t count) {
     validity.SetInvalid(0);
   }
   kLibraryMethod(this, count);
+}
+
+// A hash aggregate divides by the number of rows in a block, which is 0 if the states of one group exceed it.
+void duckdb::TupleDataLayout::Initialize(vector<LogicalType> types_p, Aggregates aggregates_p,
+                                         TupleDataValidityType validity_type, TupleDataNestednessType nestedness_type) {
+  using Method =
+      void(TupleDataLayout*, vector<LogicalType>, Aggregates, TupleDataValidityType, TupleDataNestednessType);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZN6duckdb15TupleDataLayout10InitializeENS_6vectorINS_11LogicalTypeELb1EEENS1_INS_15AggregateObjectELb1EEENS_"
+      "21TupleDataValidityTypeENS_23TupleDataNestednessTypeE");
+  kLibraryMethod(this, std::move(types_p), std::move(aggregates_p), validity_type, nestedness_type);
+  if (row_width > Storage::DEFAULT_BLOCK_SIZE)
+    sidedb::throw_unsupported_error(fmt::format("an intermediate row of {} bytes in a scan", row_width));
 }
 
 // After a constant vector of hashes, the original leaves state.partition_indices marked as constant. Every later chunk

@@ -35,5 +35,6 @@ void register_join_key_filter_rule(duckdb::ExtensionLoader& loader);
 void register_decimal_arithmetic_rule(duckdb::ExtensionLoader& loader);
 void register_partial_aggregation_rule(duckdb::ExtensionLoader& loader);
 void register_sorted_aggregation_rule(duckdb::ExtensionLoader& loader);
+void register_string_extreme_rule(duckdb::ExtensionLoader& loader);
 
 }  // namespace sidedb

@@ -17,6 +17,7 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <set>
 
+#include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/query_state.h"
 
 namespace sidedb {
@@ -124,8 +125,20 @@ void remove_join_filters_in_recursions(LogicalOperator& plan, bool is_in_recursi
   if (const auto& pushdown = plan.Cast<duckdb::LogicalComparisonJoin>().filter_pushdown) pushdown->probe_info.clear();
 }
 
+// A row of a hash table or a sort must fit in a block of 256 KiB, with up to 16 bytes for each column. Otherwise a hash
+// join divides by zero.
+void check_column_counts(const LogicalOperator& plan) {
+  constexpr size_t kMaximumColumnCount = 16'000;
+  if (plan.types.size() > kMaximumColumnCount)
+    throw_unsupported_error(
+        fmt::format("an intermediate result of more than {} columns in a scan", kMaximumColumnCount));
+  for (const PlanPointer& child : plan.children) check_column_counts(*child);
+}
+
 // A join and the scans that it filters share an object, so they are connected only once the plan has been split.
 void run_last_passes(duckdb::OptimizerExtensionInput& input, PlanPointer& plan) {
+  plan->ResolveOperatorTypes();
+  check_column_counts(*plan);
   if (QueryState::has_state(input.context)) {
     if (const auto rewrite_plan = std::exchange(QueryState::get_state(input.context).rewrite_plan, nullptr))
       rewrite_plan(input.optimizer.binder, plan);

@@ -7,6 +7,7 @@
 #include "runtime/loop_threads.h"
 #include "runtime/rpc.h"
 #include "scan/first_row_query.h"
+#include "scan/page_releasing_pool.h"
 #include "scan/scan_session.h"
 
 namespace sidedb {
@@ -20,27 +21,6 @@ constexpr size_t kMaximumCoordinatingQueries = 32;
 constexpr size_t kExchangeThreadCount = 2;
 constexpr uint32_t kMaximumConnections = 1000;
 constexpr Duration kMemoryCheckInterval = 100ms;
-
-// A thread keeps megabytes of free heap pages for itself, and most threads of a large pool are idle. So each releases
-// its pages after a job that is long enough to have used many.
-class PageReleasingPool final : public Executor {
- public:
-  explicit PageReleasingPool(Executor& pool) : Executor(pool.get_environment()), pool_(pool) {}
-
-  void post(Callback callback) override {
-    pool_.post([job = std::move(callback)]() mutable {
-      const TimePoint start_time = get_monotonic_time();
-      std::exchange(job, nullptr)();
-      if (get_monotonic_time() - start_time >= kLongJobDuration && release_thread_cache != nullptr)
-        release_thread_cache();
-    });
-  }
-
- private:
-  static constexpr Duration kLongJobDuration = 2ms;
-
-  Executor& pool_;
-};
 
 // Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
 class ScanWorker final : public Node {

@@ -97,3 +97,23 @@ def test_sums_of_unconstrained_numerics_spill(create_cluster):
         query = f"SELECT count(*) FROM (SELECT FROM ({rows}) s GROUP BY n HAVING least({', '.join(sums)}) > 1) g"
         assert scan.execute(query).fetchone() == (1_499_997,)
     assert read_peak_mebibytes(cluster) <= 128 + 64 + 100
+
+
+@requires_own_allocator
+def test_unfinished_grouping_frees_its_string_states(cluster):
+    query = """SELECT min(lpad(n::text, 1000)), max(lpad(n::text, 1000)) FROM generate_series(1, 50000) n
+        GROUP BY n LIMIT 1"""
+    with cluster.connect_scan() as scan:
+        for _ in range(12):
+            assert [len(value) for value in scan.execute(query).fetchone()] == [1000, 1000]
+            wait_until(lambda: cluster.get_node("scan-1")["metrics"]["active_queries"] == 0, "the query has ended")
+    assert read_peak_mebibytes(cluster) <= MEMORY_MEBIBYTES + ALLOWANCE_MEBIBYTES
+
+
+@requires_own_allocator
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strings of min() and max() cannot spill")
+def test_string_states_stay_within_the_budget(cluster):
+    groups = "SELECT max(lpad(n::text, 2000)) AS v FROM generate_series(1, 600000) n GROUP BY n"
+    with cluster.connect_scan() as scan:
+        scan.execute(f"SELECT count(v) FROM ({groups}) g")
+    assert read_peak_mebibytes(cluster) <= MEMORY_MEBIBYTES + ALLOWANCE_MEBIBYTES

@@ -40,6 +40,8 @@ DUCKDB_QUERIES = [
     pytest.param(f"SELECT {PIVOT_COLUMNS} FROM crates GROUP BY ROLLUP (dock)", id="many filters in groups"),
     "SELECT mode() WITHIN GROUP (ORDER BY coalesce(slot::float8, 'NaN')) FROM crates",
     "SELECT dock, mode() WITHIN GROUP (ORDER BY slot::real DESC) FILTER (WHERE id < 5) FROM crates GROUP BY dock",
+    "SELECT bucket, min(v), max(v), max(v) FILTER (WHERE id < 50) FROM"
+    " (SELECT *, nullif(repeat(chr(id % 251 + 93), id % 29), '') AS v FROM serials) s GROUP BY ROLLUP (bucket)",
     # LIMIT, OFFSET and DISTINCT ON over ordered input
     "(TABLE serials ORDER BY id DESC LIMIT 9000) UNION ALL (TABLE serials ORDER BY id LIMIT 5) LIMIT 4 OFFSET 8998",
     "SELECT max(id) FROM serials UNION ALL (VALUES (2), (1) UNION ALL SELECT min(id) FROM docks) LIMIT 2",
@@ -391,6 +393,15 @@ def test_filter_of_a_left_join_is_evaluated_only_for_its_rows(connections):
     query = "SELECT count(*) FROM docks d LEFT JOIN serials s ON s.id = d.id WHERE 100 / coalesce(s.id, 0) > 1"
     scan, reference = connections
     assert reference.execute(query).fetchall() == scan.execute(query).fetchall()
+
+
+def test_join_of_more_columns_than_fit_in_a_block(cluster, connections):
+    columns = ", ".join(f"c{index} text" for index in range(1500))
+    with cluster.connect_primary() as primary:
+        primary.execute(f"CREATE TABLE forms (id int PRIMARY KEY, {columns}); INSERT INTO forms VALUES (1)")
+    lengths = ", ".join(f"length(t{index}::text)" for index in range(13))
+    joins = " ".join(f"LEFT JOIN forms t{index + 1} ON t{index + 1}.id = t{index}.id" for index in range(12))
+    assert connections[0].execute(f"SELECT {lengths} FROM forms t0 {joins}").fetchall() == [(1503,) * 13]
 
 
 def test_prepared_statement_returns_to_duckdb_after_a_retry(connections):
