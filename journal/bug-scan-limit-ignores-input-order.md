@@ -46,8 +46,12 @@ that executor confirms a data error.
 ended. Running every statement without a grouping on the row executor: a filter that matches few rows would take 100 times as long.
 
 **Left.** A `LIMIT` over a lateral function still computes all its rows: 270 million took 2.3 s, against 0.3 s for the wrong rows of 0.2.0.
-Two regressions have tests that are expected to fail. A recursion with a sorted start, or with a join below a subquery, keeps a
+Two regressions have tests that are expected to fail. A recursion with a sorted start, or below a subquery with a join or without a condition, keeps a
 grouping from spilling, and a subquery in `WHERE` reads all rows of a recursive series. Neither executor both spills and stops early there.
 Release 0.2.0 did not stop a recursion below a selective filter or a window either.
+
+A model tester of these fixes showed that the first two read all rows of an endless recursion, so they no longer apply after one. As in 0.2.0,
+a correlated `LIMIT` with only an inequality compares all pairs of rows. It stays on DuckDB, because a lookup of ranges in `VALUES` beside a large
+grouping would otherwise fail.
 
 **Test.** Also `test_limit_stops_a_recursion` and the test after it in `tests/cluster/test_scan_shapes.py`.

@@ -15,3 +15,4 @@
 had the remaining nested loops too, and no document promises a hash join. `test_outer_join_with_two_sided_condition_is_hashed` is expected to fail.
 
 A second such tester found the same for `regexp_like` and `~ ANY`, and reading found it for a cast between arrays. They are in that list too.
+A third found the cast to `oid`, and that casts of arrays which cannot fail had become quadratic again. Both are corrected.

@@ -92,6 +92,8 @@ DUCKDB_QUERIES = [
     ),
     "SELECT c.id, d.id FROM (SELECT id, CASE id WHEN 2 THEN 1e30 ELSE 1 END AS amount FROM crates) c"
     " LEFT JOIN docks d ON d.id = c.id AND amount::bigint > 0",
+    "SELECT c.id, d.id FROM (SELECT id, CASE id WHEN 2 THEN 9999999999 ELSE 1 END AS amount FROM crates) c"
+    " LEFT JOIN docks d ON d.id = c.id AND amount::oid > 0",
     # Filters above full joins
     "SELECT c.id, d.id FROM crates c FULL JOIN docks d ON c.dock = coalesce(d.capacity, 0)"
     " WHERE coalesce(c.dock, d.capacity, 0) < 2",
@@ -348,6 +350,8 @@ def expect_timeout(reason):
     "query",
     [
         f"{LONG_SERIES} SELECT n, (SELECT max(id) FROM docks) FROM r LIMIT 3",
+        f"{LONG_SERIES} SELECT (SELECT n FROM r WHERE n > id LIMIT 1) FROM docks ORDER BY id",
+        f"{LONG_SERIES} SELECT count(*) FROM docks WHERE EXISTS (SELECT 1 FROM r WHERE n > id LIMIT 1)",
         "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r)"
         " SELECT n FROM r WHERE n NOT IN (SELECT id FROM docks) LIMIT 3",
         pytest.param(
@@ -393,6 +397,25 @@ def test_filter_of_a_left_join_is_evaluated_only_for_its_rows(connections):
     query = "SELECT count(*) FROM docks d LEFT JOIN serials s ON s.id = d.id WHERE 100 / coalesce(s.id, 0) > 1"
     scan, reference = connections
     assert reference.execute(query).fetchall() == scan.execute(query).fetchall()
+
+
+@expect_timeout("DuckDB joins all pairs of rows before the LIMIT")
+def test_correlated_limit_with_an_inequality_stops_at_its_first_row(connections):
+    scan = connections[0]
+    first_id = "SELECT id FROM (TABLE serials ORDER BY -id) s WHERE id >= n LIMIT 1"
+    with scan.transaction():
+        scan.execute("SET LOCAL statement_timeout = 2000")
+        assert scan.execute(f"SELECT min(({first_id})) FROM generate_series(1, 50000) n").fetchone() == (60000,)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(errors.ProgramLimitExceeded, errors.OutOfMemory),
+    reason="DuckDB computes all rows of the function before the LIMIT",
+)
+def test_limit_stops_a_lateral_function(connections):
+    query = "SELECT n FROM (TABLE serials ORDER BY id) s, LATERAL (SELECT generate_series(id, 100000) n) f LIMIT 2"
+    assert connections[0].execute(query).fetchall() == [(1,), (2,)]
 
 
 def test_join_of_more_columns_than_fit_in_a_block(cluster, connections):

@@ -87,8 +87,9 @@ def test_correlated_limit_over_sorted_rows_lets_a_grouping_spill(small_scan, con
     [
         "(SELECT generate_series(1, 2) ORDER BY 1) UNION ALL SELECT n + 2 FROM r WHERE n < 9",
         "SELECT 1 UNION ALL SELECT i FROM r JOIN generate_series(1, 9) i ON i = n + 1",
+        "SELECT 1 UNION SELECT (n + 1) % 7 FROM r",
     ],
-    ids=["sorted start", "join"],
+    ids=["sorted start", "join", "no condition"],
 )
 def test_limit_over_a_recursion_lets_a_grouping_spill(small_scan, recursion):
     group_count = f"SELECT count(*) FROM ({LARGE_INPUT} GROUP BY i) g"

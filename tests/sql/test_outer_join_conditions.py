@@ -3,13 +3,22 @@
 import pytest
 
 SETUP = """DROP TABLE IF EXISTS tree_nodes; CREATE TABLE tree_nodes AS
-    SELECT g AS id, nullif(g / 2, 3) AS parent_id, 's' || nullif(g % 4, 0) AS status FROM generate_series(1, 200) g"""
+    SELECT g AS id, nullif(g / 2, 3) AS parent_id, 's' || nullif(g % 4, 0) AS status, ARRAY[g % 3] AS codes
+    FROM generate_series(1, 200) g"""
 
 
 @pytest.mark.parametrize("kind", ["LEFT", "RIGHT", "FULL"])
-@pytest.mark.parametrize("condition", ["c.status <> 's1'", "p.status IS NULL AND (c.id < 50 OR c.status = 's1')"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "c.status <> 's1'",
+        "'2' = ANY (c.codes::text[])",
+        "p.status IS NULL AND (c.id < 50 OR c.status = 's1')",
+    ],
+)
 def test_outer_join_with_one_sided_condition_is_hashed(cluster, postgres, kind, condition):
-    query = f"SELECT * FROM tree_nodes c {kind} JOIN tree_nodes p ON p.id = c.parent_id AND {condition} ORDER BY 1, 4"
+    join = f"tree_nodes c {kind} JOIN tree_nodes p ON p.id = c.parent_id AND {condition}"
+    query = f"SELECT * FROM {join} ORDER BY c.id, p.id"
     with postgres.connect() as reference, cluster.connect_primary() as primary, cluster.connect_scan() as scan:
         reference.execute(SETUP)
         primary.execute(SETUP)

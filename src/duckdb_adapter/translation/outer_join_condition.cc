@@ -34,7 +34,7 @@ ExpressionList find_join_keys(const ExpressionList& conjuncts, const JoinSlots& 
 }
 
 // The failures that is_fallible_operation() leaves out: of a pattern or its flags from a column, and of a cast to a
-// wide type or between arrays.
+// wide type, to oid or between arrays.
 bool may_reject_operand(const Expression& expression) {
   const ExpressionList& arguments = expression.arguments;
   if (expression.kind == ExpressionKind::kCast) {
@@ -42,7 +42,13 @@ bool may_reject_operand(const Expression& expression) {
     const TypeId target = expression.type.id;
     const bool may_overflow =
         is_number_type(source) && !is_integer_type(source) && (target == TypeId::kBigint || target == TypeId::kReal);
-    return arguments[0]->reads_slots && (may_overflow || (is_array_type(source) && is_array_type(target)));
+    const TypeId target_element = get_element_type(target);
+    const bool accepts_all_elements =
+        is_string_type(target_element) ||
+        (is_integer_type(get_element_type(source)) && expression.type.modifier < 0 &&
+         (target_element == TypeId::kBigint || target_element == TypeId::kNumeric || is_float_type(target_element)));
+    return arguments[0]->reads_slots &&
+           (may_overflow || target == TypeId::kOid || (is_array_type(target) && !accepts_all_elements));
   }
   if (expression.function == nullptr) return false;
   const std::string_view name = expression.function->name;

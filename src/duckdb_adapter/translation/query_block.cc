@@ -125,12 +125,13 @@ class QueryBlockTranslator {
     const bool needs_input_order = query_.distinct_keys
                                        ? !distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size()
                                        : ordering_.empty() && !(limit + offset).empty() && !has_free_join_order();
+    // DuckDB reads the whole input of a correlated query, and a recursive one may have no end.
+    const bool has_finite_ordered_input = input_.order == OrderState::kStreamed && context_.working_tables.empty();
     // As in a correlated EXISTS (SELECT 1 FROM sorted_view ... LIMIT 1).
-    const bool has_constant_rows = input_.order == OrderState::kStreamed && !has_set_call &&
+    const bool has_constant_rows = has_finite_ordered_input && !has_set_call &&
                                    std::ranges::none_of(targets_, &Expression::reads_slots, &Target::expression);
     if (needs_input_order && order == OrderState::kUnavailable && !has_constant_rows) {
-      if (context_.restores_row_order() && !input_.position && input_.order == OrderState::kStreamed)
-        number_input_rows();
+      if (context_.restores_row_order() && !input_.position && has_finite_ordered_input) number_input_rows();
       if (input_.position) add_sort_column(*input_.position);
       context_.lacks_row_order |= !input_.position;
     }
