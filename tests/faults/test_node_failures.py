@@ -247,3 +247,21 @@ def test_a_node_recovers_from_a_flipped_byte_in_each_of_its_files(create_cluster
     wait_for_recovery(cluster)
     cluster.kill_node(name.replace("1", "2"))
     assert_rows(cluster, OLD_ROWS[1:])
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="an eviction can leave a single copy")
+def test_a_commit_survives_the_loss_of_a_page_server_just_after_an_eviction(create_cluster):
+    settings = ["log_retention_limit_bytes=1048576", "log_file_bytes=262144", "flush_interval_ms=100"]
+    cluster = create_cluster("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0", settings=settings)
+    run_psql(cluster.primary_url, "-c", "CREATE TABLE notes AS SELECT '' AS body")
+
+    def has_truncated_log():
+        run_psql(cluster.primary_url, "-c", "UPDATE notes SET body = repeat('a', 100000)")
+        return all(node["metrics"]["start_lsn"] > 100000 for node in cluster.list_nodes("log_node"))
+
+    cluster.kill_node("page-1")
+    wait_until(has_truncated_log, "the log starts after the position of page-1")
+    destroy_node(cluster, "page-2")
+    cluster.start_node("page-1")
+    with cluster.connect_primary(options="-c statement_timeout=3000") as connection:
+        assert connection.execute("SELECT length(body) FROM notes").fetchall() == [(100000,)]
