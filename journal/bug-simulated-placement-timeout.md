@@ -6,3 +6,6 @@
 page servers were still starting, so one server got a replica of each. New tables go to the least used servers, so never to that one again.
 
 **Fix.** In this test the primary starts 2 s after the page servers. The faults, timeouts and checks are unchanged.
+
+`ShardsOfAPageServerWhoseDiskStaysFullMoveToTheOthers` timed out likewise with seed 930113, before its fault, because its server never got a replica. It
+now starts in the same way.

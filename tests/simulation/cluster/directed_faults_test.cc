@@ -210,8 +210,9 @@ TEST_P(DirectedFaultsTest, FullPageServerDiskStopsLoadsButNotCommits) {
 }
 
 TEST_P(DirectedFaultsTest, ShardsOfAPageServerWhoseDiskStaysFullMoveToTheOthers) {
+  // The first shards may otherwise all be on the other two servers, and then nothing could be evicted.
+  starts_primary_last_ = true;
   start_cluster(3);
-  // The first shards may all be on the other two servers, and then nothing could be evicted.
   const auto has_replica = [&] {
     return std::ranges::any_of(cluster_->get_workload().catalog->maps, [](const auto& entry) {
       return std::ranges::any_of(entry.second->shards,
