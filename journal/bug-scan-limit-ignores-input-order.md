@@ -50,7 +50,7 @@ Two regressions have tests that are expected to fail. A recursion with a sorted 
 grouping from spilling, and a subquery in `WHERE` reads all rows of a recursive series. Neither executor both spills and stops early there.
 Release 0.2.0 did not stop a recursion below a selective filter or a window either.
 
-A model tester of these fixes showed that the first two read all rows of an endless recursion, so they no longer apply after one. As in 0.2.0,
+A model tester of these fixes showed that the first two read all rows of an endless recursion, so they no longer apply to a subquery that may read one. As in 0.2.0,
 a correlated `LIMIT` with only an inequality compares all pairs of rows. It stays on DuckDB, because a lookup of ranges in `VALUES` beside a large
 grouping would otherwise fail.
 

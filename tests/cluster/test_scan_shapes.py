@@ -60,6 +60,8 @@ DUCKDB_QUERIES = [
     "SELECT id, (SELECT s.id FROM (TABLE serials ORDER BY id DESC) s WHERE bucket = c.id LIMIT 1) FROM crates c",
     f"SELECT id, n FROM docks LEFT JOIN LATERAL (SELECT n FROM {DESCENDING} WHERE k = id LIMIT 2 OFFSET 90) f ON true",
     "SELECT id FROM crates WHERE EXISTS (SELECT 1 FROM (VALUES (2), (1), (2)) v (n) WHERE n = dock LIMIT 1 OFFSET 1)",
+    "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 4)"
+    " SELECT count(*) FROM r WHERE EXISTS (SELECT 1 FROM (TABLE docks ORDER BY id) d WHERE id = n LIMIT 1)",
     "SELECT id, s.* FROM (TABLE crates ORDER BY id DESC) c"
     " LEFT JOIN LATERAL (SELECT unnest(tags), generate_series(id, 2, -1)) s ON true LIMIT 4 OFFSET 2",
     "SELECT id, n FROM (TABLE serials ORDER BY -id) s, generate_series(bucket, 0, -1) n"

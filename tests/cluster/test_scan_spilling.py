@@ -97,6 +97,13 @@ def test_limit_over_a_recursion_lets_a_grouping_spill(small_scan, recursion):
     assert small_scan.execute(query).fetchall() == [(1, 4_000_000)]
 
 
+@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="only the row executor would stop the recursion")
+def test_correlated_limit_over_a_recursion_lets_a_grouping_spill(small_scan):
+    recursion = "WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 9)"
+    groups = f"{LARGE_INPUT} WHERE EXISTS (SELECT 1 FROM r WHERE n = i % 2 LIMIT 1) GROUP BY i"
+    assert small_scan.execute(f"{recursion} SELECT count(*) FROM ({groups}) g").fetchone() == (4_000_000,)
+
+
 def test_grouped_string_agg_spills(small_scan):
     groups = "SELECT string_agg(lpad(i::text, 200), '' ORDER BY i) AS s FROM generate_series(1, 1000000) i"
     assert small_scan.execute(f"SELECT max(length(s)) FROM ({groups} GROUP BY i % 100000) g").fetchone() == (2000,)

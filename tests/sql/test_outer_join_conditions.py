@@ -12,7 +12,7 @@ SETUP = """DROP TABLE IF EXISTS tree_nodes; CREATE TABLE tree_nodes AS
     "condition",
     [
         "c.status <> 's1'",
-        "'2' = ANY (c.codes::text[])",
+        "'2' = ANY (c.codes::text[]) AND c.id::oid > 9",
         "p.status IS NULL AND (c.id < 50 OR c.status = 's1')",
     ],
 )

@@ -47,8 +47,8 @@ bool may_reject_operand(const Expression& expression) {
         is_string_type(target_element) ||
         (is_integer_type(get_element_type(source)) && expression.type.modifier < 0 &&
          (target_element == TypeId::kBigint || target_element == TypeId::kNumeric || is_float_type(target_element)));
-    return arguments[0]->reads_slots &&
-           (may_overflow || target == TypeId::kOid || (is_array_type(target) && !accepts_all_elements));
+    return arguments[0]->reads_slots && (may_overflow || (source == TypeId::kBigint && target == TypeId::kOid) ||
+                                         (is_array_type(target) && !accepts_all_elements));
   }
   if (expression.function == nullptr) return false;
   const std::string_view name = expression.function->name;

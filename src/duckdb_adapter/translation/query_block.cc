@@ -126,7 +126,8 @@ class QueryBlockTranslator {
                                        ? !distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size()
                                        : ordering_.empty() && !(limit + offset).empty() && !has_free_join_order();
     // DuckDB reads the whole input of a correlated query, and a recursive one may have no end.
-    const bool has_finite_ordered_input = input_.order == OrderState::kStreamed && context_.working_tables.empty();
+    const bool may_read_recursion = !context_.working_tables.empty() && window_input_.has_parallel_input();
+    const bool has_finite_ordered_input = input_.order == OrderState::kStreamed && !may_read_recursion;
     // As in a correlated EXISTS (SELECT 1 FROM sorted_view ... LIMIT 1).
     const bool has_constant_rows = has_finite_ordered_input && !has_set_call &&
                                    std::ranges::none_of(targets_, &Expression::reads_slots, &Target::expression);
