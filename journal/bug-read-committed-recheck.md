@@ -43,7 +43,8 @@ that had agreed differs. Two that compare `coalesce()` of a left join's nullable
 that they now return satisfy the condition. Test: `test_subquery_that_depends_only_on_unions_is_rechecked_with_all_rows`.
 
 A model tester of that fix found three more regressions against 0.2.0, which the same test now covers: a full join that `WHERE` reduces to a left
-join, a left join from a computed row, and an outer reference in a computed row, which had counted as a correlated condition.
+join, a left join from a computed row, and an outer reference in a computed row, which had counted as a correlated condition. The fix for full
+joins first missed a computed row on the required side, which another model tester found.
 
 **Left.** A union that is joined with a table keeps its row, as any other relation does, in a subquery and in the locking query's own
 `FROM`. So a changed row is skipped, or gets NULLs from an outer join, although another row of the union matches it. Under `LATERAL` it

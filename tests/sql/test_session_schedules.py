@@ -215,6 +215,7 @@ def test_semi_join_is_rechecked_with_the_row_that_matched(sessions, condition, e
         ("NOT EXISTS (SELECT FROM children FULL JOIN {0} u ON parent = code WHERE size * 20 = value)", 0),
         ("NOT EXISTS (SELECT FROM children FULL JOIN {0} u ON parent = code WHERE parent * 20 = value)", 1),
         ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) a LEFT JOIN {0} u ON code = n WHERE n = value)", 0),
+        ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) a FULL JOIN {0} u ON code = n WHERE n = value)", 0),
         ("value IN (SELECT n FROM {0} u, (SELECT value AS n) a WHERE code IN (SELECT parent FROM children))", 1),
         ("value IN (SELECT id * 10 FROM {0} u JOIN {0} v USING (id))", 1),
         ("value IN (SELECT id * 10 FROM {0} u LEFT JOIN children USING (id))", 1),

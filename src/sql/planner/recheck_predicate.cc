@@ -56,8 +56,9 @@ bool is_merged_union(const RowSource& source, ExpressionList required_values = {
   if (const auto* join = std::get_if<JoinSource>(&source.definition)) {
     if (join->kind == JoinKind::kFull) {  // it is a left join from a side that alone is required
       const bool requires_left_row = is_required(list_output_slots(*join->left));
+      const RowSource& required_side = requires_left_row ? *join->left : *join->right;
       if (requires_left_row != is_required(list_output_slots(*join->right)))
-        return is_merged_union(requires_left_row ? *join->left : *join->right, std::move(required_values));
+        return is_computed_row(required_side) || is_merged_union(required_side, std::move(required_values));
     }
     const bool ignores_right_row = join->row_list_condition || is_computed_row(*join->right) ||
                                    (join->kind == JoinKind::kLeft && !is_required(list_output_slots(*join->right)));
