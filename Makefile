@@ -14,7 +14,8 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := true
 # Abseil's headers poison hash table slots that its library, which is built without sanitizers, does not unpoison.
 # A report exits with 66, as under ThreadSanitizer, because tests expect the default of 1 from a refused command.
-export ASAN_OPTIONS ?= allow_user_poisoning=0:exitcode=66
+# Fault tests preload libraries, which then precede the sanitizer's runtime.
+export ASAN_OPTIONS ?= allow_user_poisoning=0:exitcode=66:verify_asan_link_order=0
 export UBSAN_OPTIONS ?= print_stacktrace=1:exitcode=66
 export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/support/thread_sanitizer_suppressions.txt
 export SIDEDB_SANITIZER := $(SANITIZER)
