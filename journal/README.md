@@ -92,11 +92,13 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`node add --dir` ignored the cluster's port range](bug-added-node-ports.md)
 - [Advisory locks were outside the memory budget](bug-advisory-lock-memory.md)
 - [Concurrent groupings returned a group twice, crashed, or did not spill](bug-aggregate-partition-counts.md)
-- [A backup that is copied over the directories is not restored](bug-backup-copied-over-directories.md)
+- [A backup that was copied over the directories was not restored](bug-backup-copied-over-directories.md)
 - [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
 - [A canceled unique index kept rejecting rows](bug-canceled-index-rejects-rows.md)
+- [postgres.js never prepared an outdated statement again](bug-changed-result-after-bind.md)
 - [ALTER COLUMN TYPE used the wrong context](bug-column-type-changes.md)
 - [Four commands differed from their documentation](bug-command-line-differences.md)
+- [A transaction committed after its client had received 25P04](bug-commit-after-transaction-timeout.md)
 - [`--since TIMESTAMP` overwrote later commits](bug-commit-time-before-validation.md)
 - [The primary missed a commit that a scan had returned](bug-commit-visible-to-scans-first.md)
 - [DROP INDEX CONCURRENTLY never ended beside overlapping transactions](bug-concurrent-index-drop-never-ends.md)
@@ -113,6 +115,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A scan COPY loaded another table than the one that it had checked](bug-copy-table-by-name.md)
 - [A copy of a cluster used the added nodes of its original](bug-copy-uses-added-nodes.md)
 - [A correlated volatile query ran once for equal outer values](bug-correlated-volatile-query.md)
+- [sidedb_current_lsn() was later than its own snapshot](bug-current-lsn-follows-snapshot.md)
 - [SCROLL and WITH HOLD cursors ignored a SET between fetches](bug-cursor-computed-at-declare.md)
 - [COMMIT and ROLLBACK without BEGIN left cursors open](bug-cursor-outlives-implicit-transaction.md)
 - [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
@@ -123,11 +126,18 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Files that were deleted under a running page server went unnoticed](bug-deleted-segment.md)
 - [Printed expressions changed their meaning](bug-deparsed-expressions.md)
 - [A page server with lost commits was confirmed by a truncated log](bug-diverged-server-behind-truncated-log.md)
+- [A drain waited for a sealed load without saying so](bug-drain-waits-for-load.md)
 - [Snapshots lost a dropped index or table whose shard had moved](bug-dropped-staging-map.md)
 - [An index run was merged endlessly under a long snapshot](bug-endless-index-merge.md)
+- [The controller can move the same shards back and forth without end](bug-endless-rebalancing.md)
+- [An eviction just before the loss of a disk loses shards](bug-eviction-leaves-one-copy.md)
 - [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
+- [`--since TIMESTAMP` undid the last commits of a term](bug-extract-during-last-commit.md)
+- [`--since TIMESTAMP` undid commits that were not yet durable at that time](bug-extract-misses-undurable-commit.md)
+- [An earlier extract overwrote a later one on a quiet log](bug-extracts-of-one-position.md)
 - [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
 - [One far-future clock reading stopped tombstone collection](bug-far-future-clock.md)
+- [The files of a load outlived the accepted loss of its record](bug-files-of-lost-load.md)
 - [After the loss of a log majority, whole shards were lost](bug-flushed-commits-after-accepted-loss.md)
 - [Another segment's block or file passed the checksums](bug-foreign-block.md)
 - [Full log disks were never truncated](bug-full-log-disks.md)
@@ -136,25 +146,37 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A grant showed a relation's earlier definition](bug-grant-shows-earlier-definition.md)
 - [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
 - [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
+- [A node whose disk hung was shown as `up`](bug-hung-disk-shown-as-up.md)
+- [An online index build beside TRUNCATE reported an internal id](bug-index-build-of-dropped-rows.md)
+- [A repeated `accept-data-loss --force` omitted its warning](bug-interrupted-force-warning.md)
 - [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
 - [keep-newer overwrote the commits during a stream](bug-keep-newer-stream.md)
 - [Can a role make another role's load be skipped?](bug-label-of-another-role.md)
 - [DDL on a large table ignored the session's time zone](bug-large-table-ddl-time-zone.md)
 - [With a large catalog, no standby took over](bug-large-transfer-timeout.md)
 - [An update load evaluated CHECK constraints in UTC](bug-load-check-time-zone.md)
+- [`sidedb load` could stall commits through its temporary files](bug-load-command-dirty-pages.md)
 - [A load skipped a link without a target](bug-load-dangling-link.md)
+- [A load of a Delta Lake directory included removed rows](bug-load-delta-directory.md)
 - [A file that was rewritten during its decoding was published as a mixture](bug-load-file-rewritten.md)
 - [Files on several loaders lost their order](bug-load-imported-file-order.md)
 - [Loads stored other values than their input had](bug-load-input-misread.md)
+- [Loads misread JSON intervals and decimal commas in arrays, and refused two writers](bug-load-intervals-and-arrays.md)
+- [A literal Z in --date-format was shifted by --time-zone](bug-load-literal-utc.md)
 - [Loads misread empty and bracketed option values](bug-load-option-values.md)
 - [Loads repeated sequence values beside ALTER SEQUENCE](bug-load-repeats-sequence-values.md)
+- [A load exited with 0 after its publish record was lost](bug-load-reports-lost-publish.md)
+- [Three small differences of loads from their documentation](bug-load-small-differences.md)
 - [Loads refused valid input](bug-load-valid-input-refused.md)
+- [Loads waited far too long for a paused or full page server](bug-load-waits-for-page-server.md)
 - [Row and table locks differed from PostgreSQL](bug-lock-differences.md)
 - [A long queue for one lock stalled the primary](bug-lock-queue-stalls-primary.md)
 - [Nodes kept state from before an accepted loss](bug-log-checkpoint-after-accepted-loss.md)
 - [A recovering log node never freed its full disk](bug-log-repair-on-full-disk.md)
 - [Printing arrays of long numbers ignored timeouts](bug-long-number-conversion-timeout.md)
+- [Commands exited with 0 although their output was lost](bug-lost-command-output.md)
 - [Files that were lost under a running log node went unnoticed](bug-lost-log-files.md)
+- [Transactions filled a disk that had no room for a whole shard](bug-merges-on-half-full-disk.md)
 - [The migration steps depended on the source's output formats](bug-migration-output-formats.md)
 - [Settings were misread or wrongly refused](bug-misread-settings.md)
 - [`cluster down` left a node running, and `cluster start` started nothing](bug-missed-node-processes.md)
@@ -168,9 +190,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Nodes that outlived a restore kept the abandoned history](bug-nodes-outlive-restore.md)
 - [A page server that was over half full could not be rebuilt](bug-old-files-block-rebuild.md)
 - [ON CONFLICT DO NOTHING failed beside an index that was being dropped](bug-on-conflict-ignores-pending-index.md)
+- [TRUNCATE and DROP could ignore an open portal](bug-open-portal-check-uses-old-plan.md)
 - [IN, BETWEEN and equal expressions differed from PostgreSQL](bug-operand-types-and-equal-expressions.md)
 - [A transaction with much DDL aborted the primary](bug-oversized-ddl-record.md)
+- [A transaction cannot read a large table that it has rewritten](bug-own-rewrite-after-snapshot.md)
 - [Page servers exceeded their memory budget in three ways](bug-page-server-memory.md)
+- [A page server that was paused during a restore served the abandoned rows](bug-page-server-paused-during-restore.md)
 - [Removing a page server failed DDL, or was refused after its drain](bug-page-server-removal.md)
 - [`log accept-data-loss` damaged page servers that it rewound](bug-page-server-rewind.md)
 - [Partial partitions stopped maintenance](bug-partial-partitions.md)
@@ -178,10 +203,13 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A pinned scan lost its privileges on a dropped table](bug-pinned-scan-dropped-grants.md)
 - [A pipeline lost all but its last index](bug-pipeline-discards-index.md)
 - [A client with a long pipeline kept its locks after it disconnected](bug-pipelined-client-disconnect.md)
+- [A later error in a pipeline undid DISCARD ALL](bug-pipelined-discard-rolled-back.md)
 - [Window keys and array conversions ignored timeouts](bug-planning-ignores-timeout.md)
 - [Bind with Flush took no snapshot, and Execute refused a SCROLL cursor](bug-portal-snapshot-and-scroll.md)
 - [Prepared statements kept the old types of their literals](bug-prepared-literal-types.md)
+- [A transaction on the primary failed with `72000`](bug-primary-snapshot-too-old.md)
 - [A primary that reached no page server was never replaced](bug-primary-without-page-servers.md)
+- [A load was published seconds after its command was killed](bug-publish-outlives-driver.md)
 - [A load waited without end beside overlapping transactions](bug-publish-starvation.md)
 - [A waiting publish held its table locks](bug-publish-table-locks.md)
 - [A publish waited for unrelated inserts and loads](bug-publish-unrelated-waits.md)
@@ -205,10 +233,13 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`update` loads grew a row until the primary could not read it](bug-row-growth.md)
 - [Some aggregates had wrong results on scans](bug-scan-aggregate-translation.md)
 - [A long cast in a scan ignored cancel and timeout](bug-scan-cast-ignores-cancel.md)
+- [Closing a scan raced with its running tasks](bug-scan-close-races-with-tasks.md)
+- [Collecting aggregates and wide sorts did not spill](bug-scan-collecting-aggregates.md)
 - [A correlated aggregate under IN was NULL in scans](bug-scan-correlated-total.md)
 - [Scan cursors computed rows that were never fetched](bug-scan-cursor-computes-ahead.md)
 - [Scan cursors ignored a SET between their fetches](bug-scan-cursor-ignores-settings.md)
 - [A regular expression with an empty group did not match in scans](bug-scan-empty-regex-group.md)
+- [A filter above a full join lost rows](bug-scan-full-join-filter.md)
 - [Groupings failed instead of spilling](bug-scan-grouping-memory.md)
 - [A held scan cursor used the settings of later transactions](bug-scan-held-cursor-settings.md)
 - [Idle cursors took the memory of other scans, and exceeded every budget](bug-scan-idle-cursor-memory.md)
@@ -221,8 +252,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [An outer join on a key ran as a nested loop](bug-scan-quadratic-outer-join.md)
 - [An outer range join that ended early never returned](bug-scan-range-join-hang.md)
 - [A recursive scan that met a NaN failed with an internal error](bug-scan-recursion-nan.md)
+- [A join in a recursive query lost matches](bug-scan-recursive-join-filter.md)
 - [Several large DISTINCT aggregates failed instead of spilling](bug-scan-several-distinct-aggregates.md)
+- [Grouping sets over an outer join returned uninitialized memory](bug-scan-shared-null-mask.md)
+- [A grouping that ended early leaked the strings of min() and max()](bug-scan-string-extremes-leak.md)
 - [A scan worker used three times its memory_bytes](bug-scan-total-memory.md)
+- [Rows of more than 256 KiB of fixed-size columns killed a scan worker](bug-scan-wide-join.md)
 - [Window frames of scans had negative sizes, or missed infinite peers](bug-scan-window-frames.md)
 - [An idle scan worker kept gigabytes of free memory](bug-scan-worker-keeps-free-memory.md)
 - [Scans could not pin a position after an interrupted election](bug-scans-after-interrupted-election.md)
@@ -231,6 +266,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A foreign key error was not a recorded read](bug-serializable-foreign-key-error.md)
 - [Session statements differed from PostgreSQL](bug-session-statement-differences.md)
 - [`node remove` killed another page server](bug-shared-data-directory.md)
+- [A directed simulation timed out in its set-up](bug-simulated-placement-timeout.md)
 - [Slow log disks prevented elections and recovery](bug-slow-log-syncs.md)
 - [Stale index entries failed a one-row query](bug-stale-entries-exceed-row-budget.md)
 - [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
@@ -240,9 +276,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Views of release 0.1.0 failed after the upgrade](bug-stored-views-after-upgrade.md)
 - [A subquery without an alias shifted the statements after it](bug-subquery-alias-offsets.md)
 - [Under systemd, bulk work competed with transactions as an equal](bug-systemd-scheduling-groups.md)
+- [The budget of bulk work accepted a p99 of more than twice the idle one](bug-tail-target-above-promise.md)
+- [Frequent TRUNCATEs beside a snapshot stalled the page servers](bug-truncates-stall-page-servers.md)
 - [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
 - [A grant or password took effect before it was durable](bug-undurable-grant.md)
 - [Errors in values that PostgreSQL never computes](bug-unneeded-value-errors.md)
+- [A query that was never prepared failed beside ADD COLUMN](bug-unprepared-query-beside-ddl.md)
 - [A role without privileges could block its own revocation](bug-unprivileged-schema-lock.md)
 - [Scans of unreadable shards waited too long, or failed too widely](bug-unreadable-shard-errors.md)
 - [Test changes and fixes without a second review](bug-unreviewed-test-changes.md)
@@ -253,4 +292,5 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [VALIDATE CONSTRAINT missed an orphan that changed its key](bug-validation-misses-moved-orphan.md)
 - [pg_get_viewdef failed or changed the meaning of a view](bug-view-definition-text.md)
 - [A view of a whole row depended on every column](bug-whole-row-view-dependency.md)
+- [RANGE frames with an offset in months differed near the end of a month](bug-window-frame-month-offset.md)
 - [Invalid window frames had the wrong SQLSTATE](bug-window-frame-sqlstate.md)

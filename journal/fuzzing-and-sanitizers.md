@@ -142,3 +142,6 @@ tests run afterwards, so that the two suites cannot delay each other. With 2 wor
 | Distributed scans under TSan, with an instrumented DuckDB and several threads | 358 passed, and one reached its statement timeout. One real race, at the close of a scan, is fixed. The reports in `ResultEncoder` come from the uninstrumented `absl::Notification`. A second batch did not finish. |
 | Cluster tests under ASan and UBSan, on an overloaded machine and with SIGINT ignored | Stopped at about 93%, with about 10 failures whose output was lost before it was read. An earlier search of the nodes' logs found no report. |
 | C++ tests under ASan and UBSan | Stopped after about 240 of 1,344, without a failure. |
+
+All cluster tests then ran under ASan and UBSan on commit 6b6159a: 2,444 passed and 17 failed. Sixteen of those preload a library, which
+ASan's check of the library order refused; they pass without that check. The other one reaches the planning limit of 10 s.
