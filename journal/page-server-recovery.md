@@ -97,7 +97,8 @@ The primary lists the shards in its report requests, and evicts each one whose r
 2 s. Neither side stores anything, so a failover only repeats work. The verification is not paced by sleeps, because the
 log grows meanwhile. If it fails, the log is kept beyond its limit: we prefer stopping commits to discarding the last copy
 of committed rows. Moves and replacements needed no change, since a replica is dropped only for one that has verified each
-file that it copied; `SilentServerIsNotReplacedByACopyOfACorruptPage` checks that.
+file that it copied; `SilentServerIsNotReplacedByACopyOfACorruptPage` checks that. Since [a later fix](bug-eviction-leaves-one-copy.md), an
+eviction needs two verified survivors.
 
 ## Compaction and history
 

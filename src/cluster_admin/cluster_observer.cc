@@ -1,5 +1,6 @@
 #include "cluster_admin/cluster_observer.h"
 
+#include "protocol/placement_messages.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {
@@ -45,15 +46,30 @@ std::vector<NodeConfig> list_responsive_page_servers(const ClusterSummary& summa
   return servers;
 }
 
+// Without an active primary, it returns all of servers.
+Task<std::vector<NodeConfig>> exclude_lagging_servers(const ClusterSummary& summary, std::vector<NodeConfig> servers) {
+  std::vector<NodeConfig> primaries;
+  std::ranges::copy_if(summary.nodes, std::back_inserter(primaries), [&](const NodeConfig& node) {
+    const Result<NodeStatus>& status = summary.statuses.at(node.name);
+    return (node.role == Role::kPrimary || node.role == Role::kStandby) && status && status->is_active;
+  });
+  const auto answers = co_await collect_answers(primaries, ListLaggingServers{});
+  for (const auto& [primary, lagging_servers] : answers) {
+    std::erase_if(servers, [&](const NodeConfig& server) { return lagging_servers.contains(server.name); });
+  }
+  co_return servers;
+}
+
 // A shard that is split or moved between the reports and their evaluation can seem to lack a replica, so it then counts
 // again.
 Task<Result<PlacementSummary>> count_shards(const ClusterSummary& summary, LogReader& log_reader) {
   SIDEDB_CO_ASSIGN(PlacementSummary placement,
                    co_await log_reader.summarize_placement(summary.commit_lsn, {}, kLogTimeout));
   const std::vector<NodeConfig> page_servers = list_responsive_page_servers(summary);
+  const std::vector<NodeConfig> current_servers = co_await exclude_lagging_servers(summary, page_servers);
   for (size_t attempt = 0; attempt < kMaximumCountAttempts; ++attempt) {
     const Lsn catalog_lsn = placement.catalog_lsn;
-    auto servers = co_await collect_answers(page_servers, ListIncompleteReplicas{catalog_lsn});
+    auto servers = co_await collect_answers(current_servers, ListIncompleteReplicas{catalog_lsn});
     Lsn report_lsn = catalog_lsn;
     for (const auto& [name, server] : servers) report_lsn = std::max(report_lsn, server.applied_lsn);
     SIDEDB_CO_ASSIGN(placement, co_await log_reader.summarize_placement(report_lsn, std::move(servers), kLogTimeout));

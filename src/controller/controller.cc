@@ -75,6 +75,7 @@ class Controller final : public Node {
     server_.add_handler<PrepareShards>([this](PrepareShards request) { return prepare_shards(std::move(request)); });
     SIDEDB_TRY(server_.listen(config_.get_rpc_address()));
     spawn(run_rounds());
+    spawn(watch_lagging_servers());
     return Ok{};
   }
 
@@ -168,6 +169,14 @@ class Controller final : public Node {
     if (get_monotonic_time() < next_heartbeat_time_) return;
     next_heartbeat_time_ = get_monotonic_time() + kIdleInterval;
     start_task(primary_.call(SendControllerHeartbeat{epoch_}, kRequestTimeout, kRequestTimeout));
+  }
+
+  Task<> watch_lagging_servers() {
+    for (;; co_await sleep_for(kIdleInterval)) {
+      if (!is_active()) continue;
+      const auto servers = co_await primary_.call(ListLaggingServers{}, kRequestTimeout, kRequestTimeout);
+      if (servers) monitor_.set_lagging_servers(*servers);
+    }
   }
 
   Task<> claim_role_if_vacant() {

@@ -15,6 +15,10 @@ void PageServerMonitor::reset_timeouts() {
   for (auto& [name, connection] : connections_) connection.last_response = get_monotonic_time();
 }
 
+void PageServerMonitor::set_lagging_servers(const std::set<NodeName>& servers) {
+  for (auto& [name, view] : views_) view.is_lagging = servers.contains(name);
+}
+
 Task<> PageServerMonitor::poll_servers(Lsn minimum_lsn) {
   update_membership();
   std::vector<Future<>> expected_responses;
@@ -65,10 +69,8 @@ Task<Status> PageServerMonitor::fetch_changes(Connection& connection, PageServer
     if (changes.is_reset) view.replicas.clear();
     for (const ShardId shard : changes.removed) view.replicas.erase(shard);
     for (ReplicaReport& replica : changes.changed) view.replicas[replica.shard] = std::move(replica);
-    const auto [applied_lsn, flushed_lsn] = changes.progress;
     view.is_disk_full = changes.is_disk_full;
-    view.applied_lsn = applied_lsn;
-    view.unflushed_log_bytes = std::max(applied_lsn, flushed_lsn).value - flushed_lsn.value;
+    view.applied_lsn = changes.progress.applied_lsn;
     if (changes.has_more) continue;
     view.dropped_replicas = std::move(changes.dropped_replicas);
     co_return Ok{};

@@ -19,6 +19,7 @@ class PageServerMonitor {
 
   // Restarts every server's timeout, after a period in which this node could not observe them.
   void reset_timeouts();
+  void set_lagging_servers(const std::set<NodeName>& servers);
 
  private:
   struct Connection {

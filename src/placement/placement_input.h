@@ -21,7 +21,7 @@ struct PageServerView {
   Liveness liveness = Liveness::kSilent;
   Lsn applied_lsn;
   absl::btree_map<ShardId, ReplicaReport> replicas;  // as of applied_lsn, if the server is responsive
-  uint64_t unflushed_log_bytes = 0;
+  bool is_lagging = false;                           // see ListLaggingServers
   Location location;
   bool is_draining = false;
   std::vector<DroppedReplica> dropped_replicas;

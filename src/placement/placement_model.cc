@@ -5,7 +5,7 @@ namespace sidedb {
 int ShardModel::compute_colocation_cost(const ServerModel& server, const ServerModel* excluded) const {
   int cost = 0;
   for (const ServerModel* replica : replicas) {
-    if (replica == &server || replica == excluded || replica->is_dead()) continue;
+    if (replica == &server || replica == excluded || has_failed_on(*replica)) continue;
     cost += sidedb::compute_colocation_cost(server.view.location, replica->view.location);
   }
   return cost;

@@ -38,9 +38,10 @@ struct ShardModel {
   double rate = 0;
 
   bool is_complete_on(const ServerModel& server) const { return server.view.find_complete_report(shard->id); }
-  // True if server has no complete replica, and will not get one by itself.
+  // True if server has no complete replica, and will not get one by itself, or if it retains too much of the log.
   bool has_failed_on(const ServerModel& server) const {
-    return server.is_dead() || (server.is_responsive() && server.view.is_disk_full && !is_complete_on(server));
+    return server.is_dead() || server.view.is_lagging ||
+           (server.is_responsive() && server.view.is_disk_full && !is_complete_on(server));
   }
   // Between server and the replicas other than itself and excluded.
   int compute_colocation_cost(const ServerModel& server, const ServerModel* excluded = nullptr) const;

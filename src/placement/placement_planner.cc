@@ -126,7 +126,10 @@ class PlacementPlanner {
   void continue_join(const ShardModel& shard) {
     ServerModel& server = *shard.joining;
     ServerModel* source = shard.replicas.size() >= map_->map.replica_count ? &choose_source(shard) : nullptr;
-    const bool is_unneeded = shard.complete_count >= map_->map.replica_count;
+    const auto is_healthy = [&](const ServerModel* replica) {
+      return shard.is_complete_on(*replica) && !replica->view.is_lagging;
+    };
+    const bool is_unneeded = std::ranges::count_if(shard.replicas, is_healthy) >= map_->map.replica_count;
     // Another replica has failed since the join began, or a zone has returned.
     const int cost = shard.compute_colocation_cost(server, source);
     const bool is_misplaced = shard.report && cost > 0 && cost > find_least_colocation_cost(shard, source);
@@ -176,9 +179,8 @@ class PlacementPlanner {
   }
 
   bool can_follow_log(const ShardModel& shard, const ServerModel& server) const {
-    // Above the limit the primary would evict it at once: its disk is full or too slow.
-    return !server.is_dead() && std::ranges::count(shard.replicas, &server) == 0 &&
-           server.view.unflushed_log_bytes <= input_.settings.log_retention_limit_bytes;
+    // The primary would evict a lagging server at once.
+    return !server.is_dead() && !server.view.is_lagging && std::ranges::count(shard.replicas, &server) == 0;
   }
 
   // Among source and the servers that could replace it. Silent servers count, so a short outage of a zone is awaited.
@@ -215,7 +217,7 @@ class PlacementPlanner {
       const bool is_incomplete = shard.complete_count < shard.replicas.size() && !shard.is_complete_on(*server);
       int cost = shard.compute_colocation_cost(*server);
       if (shard.joining) cost += compute_colocation_cost(server->view.location, shard.joining->view.location);
-      return std::tuple(server->is_dead(), is_incomplete, server->view.is_draining, cost,
+      return std::tuple(server->is_dead(), is_incomplete, server->view.is_lagging, server->view.is_draining, cost,
                         get_load_rank(shard, *server));
     });
   }

@@ -14,6 +14,7 @@ void PageServerHealth::record_responses(const std::map<NodeName, Result<ServerPr
   const std::scoped_lock lock(mutex_);
   for (auto& [server, state] : states_) state.is_responsive = false;
   for (const auto& [server, response] : responses) {
+    states_.try_emplace(server);
     if (response) states_[server] = {true, *response};
   }
 }

@@ -48,6 +48,7 @@ class Primary final : public PrimaryNode {
         [this](ProposeChange request) { return propose_change(std::move(request)); });
     rpc_server_.add_handler<ProposePlacement>(
         [this](ProposePlacement request) { return propose_change(std::move(request)); });
+    rpc_server_.add_handler<ListLaggingServers>([this](ListLaggingServers) { return list_lagging_servers(); });
     rpc_server_.add_handler<ReportBulkUsage>(
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
     rpc_server_.add_handler<ListHotKeys>([this](ListHotKeys request) { return list_hot_keys(request); });
@@ -160,6 +161,11 @@ class Primary final : public PrimaryNode {
   Task<Result<HotKeySlice>> list_hot_keys(ListHotKeys request) const {
     if (!is_active_) co_return make_standby_error();
     co_return engine_->list_hot_keys(request);
+  }
+
+  Task<Result<std::set<NodeName>>> list_lagging_servers() const {
+    if (!is_active_ || !log_->has_lease()) co_return make_standby_error();
+    co_return engine_->list_lagging_servers();
   }
 
   Task<Result<uint64_t>> accept_heartbeat(SendControllerHeartbeat request) {

@@ -57,25 +57,32 @@ Lsn compute_truncation_lsn(const ReplicaCounts& holders, const PageServerStates&
   return truncation_lsn;
 }
 
-// In ascending order.
-std::vector<ShardId> list_shards_with_replica(const Catalog& catalog, const std::set<NodeName>& servers) {
+// The verified replicas that must remain after an eviction, so that the shard still survives the loss of a disk.
+ptrdiff_t get_required_copy_count(const ShardMap& map) { return std::min<ptrdiff_t>(map.replica_count, 2); }
+
+// Those with a replica on lagging_servers and enough other replicas, in ascending order.
+std::vector<ShardId> list_evictable_shards(const Catalog& catalog, const std::set<NodeName>& lagging_servers) {
+  const auto is_lagging = [&](const NodeName& server) { return lagging_servers.contains(server); };
   std::vector<ShardId> shards;
   for (const auto& [id, map] : catalog.maps) {
     for (const Shard& shard : map->shards) {
-      if (std::ranges::find_first_of(shard.replicas, servers) != shard.replicas.end()) shards.push_back(shard.id);
+      const ptrdiff_t lagging_count = std::ranges::count_if(shard.replicas, is_lagging);
+      if (lagging_count > 0 && std::ssize(shard.replicas) - lagging_count >= get_required_copy_count(*map)) {
+        shards.push_back(shard.id);
+      }
     }
   }
   std::ranges::sort(shards);
   return shards;
 }
 
-// Changes that remove lagging_servers from the shards. A replica stays unless another one keeps up, is complete and has
-// verified its files, because it might have the only intact copy of a page. An old disk proves that it is complete only
-// after the last publish.
+// Changes that remove lagging_servers from the shards. A replica stays, until the controller replaces it, unless enough
+// others keep up, are complete and have verified their files. An old disk proves that it is complete only after the
+// last publish.
 std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set<NodeName>& lagging_servers,
                                           const std::map<NodeName, Result<ServerReport>>& reports) {
   const auto is_lagging = [&](const NodeName& server) { return lagging_servers.contains(server); };
-  std::set<ShardId> safe_shards;
+  std::map<ShardId, ptrdiff_t> verified_counts;
   for (const auto& [server, report] : reports) {
     if (!report || is_lagging(server)) continue;
     for (const ReplicaReport& replica : report->replicas) {
@@ -83,7 +90,7 @@ std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set
       const Shard* shard = map != nullptr ? map->find_shard(replica.shard) : nullptr;
       if (replica.is_verified && shard != nullptr && shard->has_replica(server) &&
           report->progress.applied_lsn >= std::max(shard->version, map->last_publish_lsn)) {
-        safe_shards.insert(shard->id);
+        ++verified_counts[shard->id];
       }
     }
   }
@@ -92,7 +99,9 @@ std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set
     for (const Shard& shard : map->shards) {
       ChangeReplicas change{id, shard.id, shard.version, shard.replicas, shard.joining};
       size_t evicted_count = std::erase_if(change.joining, is_lagging);
-      if (safe_shards.contains(shard.id)) evicted_count += std::erase_if(change.replicas, is_lagging);
+      if (verified_counts[shard.id] >= get_required_copy_count(*map)) {
+        evicted_count += std::erase_if(change.replicas, is_lagging);
+      }
       if (evicted_count > 0) changes.emplace_back(std::move(change));
     }
   }
@@ -141,7 +150,7 @@ Task<> Retention::watch_page_servers() {
     const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, dead_servers, commit_lsn, shared_.settings);
     shared_.log.set_truncation_lsn(truncation_lsn);
     if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
-      co_await evict_lagging_servers(*catalog, servers);
+      co_await evict_lagging_servers(*catalog);
     }
   }
 }
@@ -184,17 +193,21 @@ Lsn Retention::compute_oldest_snapshot() const {
   return oldest_lsn;
 }
 
-Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers) {
-  if (get_monotonic_time() < next_eviction_time_) co_return;
-  next_eviction_time_ = get_monotonic_time() + kEvictionInterval;
+std::set<NodeName> Retention::list_lagging_servers() const {
   const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
   std::set<NodeName> lagging_servers;
-  for (const auto& [server, replica_count] : count_replicas_by_server(catalog)) {
-    const std::optional<ServerProgress> progress = find_progress(servers, server);
-    const Lsn flushed_lsn = progress ? progress->flushed_lsn : shared_.log.get_initial_truncation_lsn();
+  for (const auto& [server, state] : shared_.page_servers.get_states()) {
+    const Lsn flushed_lsn = state.progress ? state.progress->flushed_lsn : shared_.log.get_initial_truncation_lsn();
     if (exceeds_retention_limit(flushed_lsn, commit_lsn, shared_.settings)) lagging_servers.insert(server);
   }
-  const GetServerReport request{.shards_to_verify = list_shards_with_replica(catalog, lagging_servers)};
+  return lagging_servers;
+}
+
+Task<> Retention::evict_lagging_servers(const Catalog& catalog) {
+  if (get_monotonic_time() < next_eviction_time_) co_return;
+  next_eviction_time_ = get_monotonic_time() + kEvictionInterval;
+  const std::set<NodeName> lagging_servers = list_lagging_servers();
+  const GetServerReport request{.shards_to_verify = list_evictable_shards(catalog, lagging_servers)};
   const auto reports = co_await loop_.page_client->read_server_reports(request, kProgressTimeout);
   const std::vector<CatalogChange> changes = plan_evictions(catalog, lagging_servers, reports);
   for (auto first = changes.begin(); first != changes.end();) {

@@ -11,6 +11,9 @@ class Retention {
   // Starts the background tasks.
   Retention(SharedState& shared, LoopState& loop, ConflictCheckers& checkers);
 
+  // See ListLaggingServers.
+  std::set<NodeName> list_lagging_servers() const;
+
  private:
   Task<> watch_page_servers();
   Task<> drop_recent_versions();
@@ -21,7 +24,7 @@ class Retention {
   // Those that have not been responsive at any call within page_server_timeout_ms.
   std::set<NodeName> list_dead_servers(const PageServerStates& servers);
   Lsn compute_oldest_snapshot() const;
-  Task<> evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers);
+  Task<> evict_lagging_servers(const Catalog& catalog);
 
   SharedState& shared_;
   LoopState& loop_;

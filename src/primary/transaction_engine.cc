@@ -145,6 +145,10 @@ Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposePlacement 
   co_return co_await components_->wait_until_durable(components_->append_placement(request));
 }
 
+std::set<NodeName> TransactionEngine::list_lagging_servers() const {
+  return components_->retention.list_lagging_servers();
+}
+
 Task<> TransactionEngine::warm_cache(std::vector<HotKey> keys) {
   return sidedb::warm_cache(components_->shared, components_->maintenance_loop, std::move(keys));
 }

@@ -32,6 +32,7 @@ class TransactionEngine {
   // For the maintenance loop.
   Task<Result<ProposalResult>> propose_change(ProposeChange request);
   Task<Result<ProposalResult>> propose_change(ProposePlacement request);
+  std::set<NodeName> list_lagging_servers() const;
   Task<> warm_cache(std::vector<HotKey> keys);
   // Thread-safe.
   HotKeySlice list_hot_keys(const ListHotKeys& request) const;

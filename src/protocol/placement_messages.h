@@ -1,5 +1,7 @@
-// The RPC by which the controller changes shard maps, on the primary's RPC address. A standby answers kNotPrimary.
+// The RPCs by which the controller changes shard maps, on the primary's RPC address. A standby answers kNotPrimary.
 #pragma once
+
+#include <set>
 
 #include "protocol/primary_messages.h"
 
@@ -11,6 +13,12 @@ struct ProposePlacement {
   using Response = ProposalResult;
   std::vector<CatalogChange> changes;  // only SplitShard and ChangeReplicas; without any, the record is empty
   Lsn controller_epoch;
+};
+
+// The page servers whose flushed position, as the primary knows it, is over log_retention_limit_bytes behind.
+struct ListLaggingServers {
+  static constexpr std::string_view kMethod = "primary.list_lagging_servers";
+  using Response = std::set<NodeName>;
 };
 
 }  // namespace sidedb

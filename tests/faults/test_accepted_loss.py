@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from support.cluster import wait_until
+from support.cluster import run_program, wait_until
 from support.loading import get_load_state, has_pending_publish, run_load, start_load, wait_for_load
 
 from faults import scenario
@@ -271,6 +271,8 @@ def test_a_diverged_page_server_behind_the_start_of_the_log_is_blocked(create_cl
     shutil.rmtree(cluster.directory / "data/page-2")
     cluster.start_node("page-2")
     cluster.run_command("log accept-data-loss")
+    # The log is retained for page-1 until its replicas have been replaced.
+    run_program(cluster.executable, "node", "add", "--role", "page_server", "--dir", cluster.directory)
 
     def has_truncated_log():
         query_rows(cluster.connect_primary, "UPDATE u SET note = repeat('x', 20000) RETURNING k")

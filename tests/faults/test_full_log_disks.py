@@ -11,6 +11,7 @@ import pytest
 from support.cluster import REPOSITORY, run_cluster, run_program, wait_until
 
 from faults.injector.namespaces import can_create_namespaces
+from faults.scenario import destroy_node, wait_for_recovery
 
 DISK_BYTES = 100 << 20
 ROW_BYTES = 100_000
@@ -42,12 +43,16 @@ def try_insert(cluster, row_count):
         return try_statement(connection, "COMMIT")
 
 
-def fill_and_release_log(directory):
-    """Needs a mount namespace of its own."""
+def mount_log_disks(directory):
     for name in LOG_NODES:
         run_program(
             "mount", "--mkdir", "--types=tmpfs", f"--options=size={DISK_BYTES}", "tmpfs", directory / "data" / name
         )
+
+
+def fill_and_release_log(directory):
+    """Needs a mount namespace of its own."""
+    mount_log_disks(directory)
     options = ("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0")
     with run_cluster(directory, *options, settings=["flush_interval_ms=100"]) as cluster:
         with cluster.connect_primary() as connection:
@@ -81,6 +86,30 @@ def fill_and_release_log(directory):
         wait_until(lambda: try_insert(cluster, 100), "the log is truncated")
         with cluster.connect_primary() as connection:
             assert connection.execute("SELECT count(*) FROM documents").fetchone() == (row_count + 100,)
+
+
+def replace_server_beside_full_log(directory):
+    """Needs a mount namespace of its own."""
+    mount_log_disks(directory)
+    options = ("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0")
+    settings = ["flush_interval_ms=100", "log_retention_limit_bytes=4194304"]
+    with run_cluster(directory, *options, settings=settings) as cluster, cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE documents (body text)")
+        row_count = 0
+        for replace_server in (
+            lambda: cluster.start_node("page-1"),
+            lambda: run_program(cluster.executable, "node", "add", "--role", "page_server", "--dir", directory),
+        ):
+            wait_for_recovery(cluster)
+            destroy_node(cluster, "page-1")
+            maximum_row_count = row_count + DISK_BYTES // ROW_BYTES
+            while try_insert(cluster, 2):
+                row_count += 2
+                assert row_count < maximum_row_count, "the log that page-1 needs was truncated"
+            replace_server()
+            wait_until(lambda: try_insert(cluster, 100), "the log is truncated")
+            row_count += 100
+        assert connection.execute("SELECT count(*) FROM documents").fetchone() == (row_count,)
 
 
 def recover_node_on_full_disk(directory, fault):
@@ -148,8 +177,15 @@ def test_a_recovering_log_node_releases_the_files_that_fill_its_disk(tmp_path, f
     run_in_mount_namespace(tmp_path, fault)
 
 
+@pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
+def test_commits_resume_after_the_replacement_of_a_page_server_whose_log_fills_the_disks(tmp_path):
+    run_in_mount_namespace(tmp_path, "lost page server")
+
+
 if __name__ == "__main__":
-    if len(sys.argv) > 2:
+    if sys.argv[2:] == ["lost page server"]:
+        replace_server_beside_full_log(Path(sys.argv[1]))
+    elif len(sys.argv) > 2:
         recover_node_on_full_disk(Path(sys.argv[1]), sys.argv[2])
     else:
         fill_and_release_log(Path(sys.argv[1]))

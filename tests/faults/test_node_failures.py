@@ -194,7 +194,8 @@ def test_a_commit_with_a_slow_validation_has_the_time_at_which_it_became_visible
 
 def test_the_lag_of_a_dead_page_server_counts_across_a_failover(create_cluster):
     settings = ["log_retention_limit_bytes=4194304", "log_file_bytes=262144", "flush_interval_ms=100"]
-    cluster = create_cluster("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0", settings=settings)
+    settings.append("replica_count=3")
+    cluster = create_cluster("--page-servers=3", "--loaders=0", "--scan-workers=0", "--standbys=0", settings=settings)
     insert = "INSERT INTO notes SELECT repeat('a', 100000) FROM generate_series(1, 30)"
     run_psql(cluster.primary_url, "-c", "CREATE TABLE notes (body text)")
     cluster.kill_node("page-1")
@@ -222,12 +223,7 @@ def test_an_empty_directory_releases_the_log_that_a_corrupt_replica_retains(crea
         run_psql(cluster.primary_url, "-c", "INSERT INTO notes (body) VALUES (repeat('a', 100000))")
         return cluster.get_node("log-1")["metrics"]["start_lsn"]
 
-    def has_evicted_replicas():
-        write_and_get_log_start()
-        return any("evicted page-1" in path.read_text() for path in cluster.directory.glob("logs/*.log"))
-
-    wait_until(has_evicted_replicas, "the replicas with an intact peer are evicted")
-    assert max(write_and_get_log_start() for _ in range(30)) <= failure_lsn
+    assert max(write_and_get_log_start() for _ in range(50)) <= failure_lsn
     cluster.start_node("page-1")
     wait_until(lambda: write_and_get_log_start() > failure_lsn, "the log is truncated")
     with contextlib.closing(SqlConnection(cluster.scan_url, timeout=3)) as connection, pytest.raises(SqlError):
@@ -249,19 +245,18 @@ def test_a_node_recovers_from_a_flipped_byte_in_each_of_its_files(create_cluster
     assert_rows(cluster, OLD_ROWS[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="an eviction can leave a single copy")
-def test_a_commit_survives_the_loss_of_a_page_server_just_after_an_eviction(create_cluster):
+@pytest.mark.parametrize("page_server_count", [2, 3])
+def test_a_commit_survives_the_loss_of_a_page_server_while_its_peer_lags(create_cluster, page_server_count):
     settings = ["log_retention_limit_bytes=1048576", "log_file_bytes=262144", "flush_interval_ms=100"]
-    cluster = create_cluster("--page-servers=2", "--loaders=0", "--scan-workers=0", "--standbys=0", settings=settings)
+    options = (f"--page-servers={page_server_count}", "--loaders=0", "--scan-workers=0", "--standbys=0")
+    cluster = create_cluster(*options, settings=settings)
     run_psql(cluster.primary_url, "-c", "CREATE TABLE notes AS SELECT '' AS body")
-
-    def has_truncated_log():
-        run_psql(cluster.primary_url, "-c", "UPDATE notes SET body = repeat('a', 100000)")
-        return all(node["metrics"]["start_lsn"] > 100000 for node in cluster.list_nodes("log_node"))
-
-    cluster.kill_node("page-1")
-    wait_until(has_truncated_log, "the log starts after the position of page-1")
-    destroy_node(cluster, "page-2")
-    cluster.start_node("page-1")
-    with cluster.connect_primary(options="-c statement_timeout=3000") as connection:
+    lagging_name, lost_name = (node["name"] for node in cluster.list_nodes("page_server") if node["replicas"])
+    cluster.kill_node(lagging_name)
+    with cluster.connect_primary() as connection:
+        for _ in range(40):
+            connection.execute("UPDATE notes SET body = repeat('a', 100000); SELECT pg_sleep(0.15)")
+    destroy_node(cluster, lost_name)
+    cluster.start_node(lagging_name)
+    with cluster.connect_primary(options="-c statement_timeout=20000") as connection:
         assert connection.execute("SELECT length(body) FROM notes").fetchall() == [(100000,)]

@@ -86,6 +86,12 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
     return poll_until([&] { return cluster_->find_degradation().empty(); }, timeout);
   }
 
+  void expect_truncation_beyond_retention_limit() {
+    const Workload& workload = cluster_->get_workload();
+    const Lsn expected_start_lsn(workload.history.observed_lsn.value + 2 * kLogRetentionLimitBytes);
+    EXPECT_TRUE(get_simulation().run_until([&] { return workload.log_start_lsn > expected_start_lsn; }, 120s));
+  }
+
   // Corrupts the oldest page of the event table on server, which no client reads, while its peer is down and has not
   // been evicted yet. Expects that the peer stays a replica.
   void expect_no_removal_beside_corrupt_page(const NodeName& server, const NodeName& peer) {
@@ -210,7 +216,7 @@ TEST_P(DirectedFaultsTest, FullPageServerDiskStopsLoadsButNotCommits) {
 }
 
 TEST_P(DirectedFaultsTest, ShardsOfAPageServerWhoseDiskStaysFullMoveToTheOthers) {
-  // The first shards may otherwise all be on the other two servers, and then nothing could be evicted.
+  // The first shards may otherwise all be on the other two servers, and then nothing could move.
   starts_primary_last_ = true;
   start_cluster(3);
   const auto has_replica = [&] {
@@ -221,7 +227,7 @@ TEST_P(DirectedFaultsTest, ShardsOfAPageServerWhoseDiskStaysFullMoveToTheOthers)
   };
   ASSERT_TRUE(get_simulation().run_until(has_replica, kEventTimeout));
   get_machine("page_server-1").get_disk().set_capacity(0);
-  ASSERT_TRUE(cluster_->wait_for_event(kEviction, kEventTimeout));
+  ASSERT_TRUE(get_simulation().run_until(std::not_fn(has_replica), kEventTimeout));
   EXPECT_TRUE(poll_until([&] { return cluster_->summarize().under_replicated_shard_count == 0; }, kEventTimeout));
   EXPECT_TRUE(cluster_->wait_for_event(kPublish, kEventTimeout));
 }
@@ -235,12 +241,33 @@ TEST_P(DirectedFaultsTest, ClusterRecoversAfterEveryDiskWasFullAcrossAPowerLoss)
   get_simulation().run_for(10s);
 }
 
-TEST_P(DirectedFaultsTest, DeadPageServerWithoutASpareStopsNeitherCommitsNorTruncation) {
-  start_cluster(2);
+TEST_P(DirectedFaultsTest, DeadThirdReplicaWithoutASpareStopsNeitherCommitsNorTruncation) {
+  adjust_settings_ = [](Settings& settings) { settings.replica_count = 3; };
+  start_cluster(3);
   get_machine("page_server-1").cut_power();
-  const Workload& workload = cluster_->get_workload();
-  const Lsn expected_start_lsn(workload.history.observed_lsn.value + 2 * kLogRetentionLimitBytes);
-  EXPECT_TRUE(get_simulation().run_until([&] { return workload.log_start_lsn > expected_start_lsn; }, 120s));
+  expect_truncation_beyond_retention_limit();
+}
+
+TEST_P(DirectedFaultsTest, PageServerThatOnlyThePrimaryCannotReachStopsNeitherCommitsNorTruncation) {
+  start_cluster(3);
+  get_simulation().get_network().block_link("primary-1", get_event_shard().replicas.front());
+  expect_truncation_beyond_retention_limit();
+}
+
+TEST_P(DirectedFaultsTest, LaggingServerWithoutASpareRestoresTheLostDiskOfItsPeer) {
+  start_cluster(2);
+  ASSERT_TRUE(wait_for_full_redundancy(kEventTimeout));
+  get_machine("page_server-1").cut_power();
+  EXPECT_TRUE(cluster_->wait_for_retained_log(2, 120s));
+  replace_disk("page_server-2");
+}
+
+TEST_P(DirectedFaultsTest, ReplicasOfAResponsiveServerBeyondTheRetentionLimitDoNotCountInTheStatus) {
+  start_cluster(2);
+  get_simulation().get_network().block_link("primary-1", "page_server-1");
+  ASSERT_TRUE(cluster_->wait_for_retained_log(3, 180s));
+  const ClusterSummary summary = cluster_->summarize();
+  EXPECT_EQ(summary.under_replicated_shard_count, summary.shard_count);
 }
 
 TEST_P(DirectedFaultsTest, LaggingReplicaIsNotEvictedBesideAnUndetectedCorruptPage) {

@@ -244,9 +244,10 @@ class FaultInjector {
   bool may_lose_data(Role role) const {
     if (unrepaired_roles_.contains(role)) return false;
     if (role == Role::kLogNode) return lost_role_ != role && !workload_.history.log.empty();
-    // An eviction gives up a copy, so none may be about to happen.
-    return role != Role::kPageServer || (workload_.catalog->count_under_replicated_shards() == 0 &&
-                                         !has_replica_on_lost_machine() && is_eviction_distant());
+    // An eviction gives up one of three copies, and two of those may be lost at once.
+    return role != Role::kPageServer ||
+           (workload_.catalog->count_under_replicated_shards() == 0 && !has_replica_on_lost_machine() &&
+            (cluster_.get_settings().replica_count == 2 || is_eviction_distant()));
   }
 
   // A table that is created while too few page servers answer is also placed on silent ones.

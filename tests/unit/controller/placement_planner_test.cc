@@ -120,6 +120,25 @@ TEST_F(PlacementPlannerTest, LastReplicaIsCopiedFromAServerThatCannotWrite) {
   EXPECT_TRUE(get_shards().front().has_joining_replica("page-02"));
 }
 
+TEST_F(PlacementPlannerTest, LaggingReplicaIsReplacedWithinItsZone) {
+  create_cluster(4);
+  assign_locations(&Location::zone, 2);
+  separated_field_ = &Location::zone;
+  servers_.at("page-01").is_lagging = true;
+  EXPECT_EQ(run_until_stable(), 2);
+  EXPECT_EQ(get_shards().front().replicas, (std::vector<NodeName>{"page-00", "page-03"}));
+}
+
+TEST_F(PlacementPlannerTest, LaggingReplicaMovesToADrainingServerButNotToALaggingOne) {
+  create_cluster(3);
+  servers_.at("page-00").is_lagging = servers_.at("page-02").is_lagging = true;
+  EXPECT_EQ(run_until_stable(), 0);
+  servers_.at("page-02").is_lagging = false;
+  servers_.at("page-02").is_draining = true;
+  EXPECT_EQ(run_until_stable(), 2);
+  EXPECT_EQ(get_shards().front().replicas, (std::vector<NodeName>{"page-01", "page-02"}));
+}
+
 TEST_F(PlacementPlannerTest, SpreadsSingleCopies) {
   create_cluster(3, 1);
   split_table(uint64_t{1} << 30);

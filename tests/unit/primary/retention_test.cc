@@ -15,7 +15,7 @@ size_t count_replicas(const Catalog& catalog, const NodeName& server) {
                                [&](const auto& map) { return map.second->shards[0].has_replica(server); });
 }
 
-TEST(RetentionTest, StoppedServerHoldsTheLogUntilItIsEvictedBesideACompleteReplica) {
+TEST(RetentionTest, StoppedServerHoldsTheLogUntilItIsEvictedBesideTwoCompleteReplicas) {
   simulate_engine(
       [](EngineFixture& fixture) -> Task<> {
         FakeCluster& cluster = fixture.get_cluster();
@@ -33,6 +33,23 @@ TEST(RetentionTest, StoppedServerHoldsTheLogUntilItIsEvictedBesideACompleteRepli
         co_await sleep_for(2s);
         EXPECT_EQ(count_replicas(*cluster.get_catalog(), "page-1"), 0);
         EXPECT_EQ(cluster.truncation_lsn.load(), cluster.get_end_lsn());
+      },
+      {.replica_count = 3, .log_retention_limit_bytes = 100'000});
+}
+
+TEST(RetentionTest, OneOfTwoReplicasIsReportedAsLaggingAndKeepsTheLog) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        FakeCluster& cluster = fixture.get_cluster();
+        co_await write_kilobytes(fixture, 1);
+        const Lsn flushed_lsn = cluster.get_end_lsn();
+        cluster.stop_page_server("page-1");
+        co_await write_kilobytes(fixture, 10);
+        EXPECT_THAT(fixture.get_engine().list_lagging_servers(), testing::IsEmpty());
+        co_await write_kilobytes(fixture, 200);
+        EXPECT_THAT(fixture.get_engine().list_lagging_servers(), testing::ElementsAre("page-1"));
+        EXPECT_EQ(cluster.get_catalog()->count_under_replicated_shards(), 0);
+        EXPECT_EQ(cluster.truncation_lsn.load(), flushed_lsn);
       },
       {.log_retention_limit_bytes = 100'000});
 }
@@ -74,7 +91,7 @@ TEST(RetentionTest, LastReplicasAreNeverEvicted) {
       {.log_retention_limit_bytes = 100'000});
 }
 
-TEST(RetentionTest, ReplicaIsNotEvictedWhileTheOtherOneIsUnresponsive) {
+TEST(RetentionTest, ReplicaIsNotEvictedWhileAnotherOneIsUnresponsive) {
   simulate_engine(
       [](EngineFixture& fixture) -> Task<> {
         FakeCluster& cluster = fixture.get_cluster();
@@ -85,7 +102,7 @@ TEST(RetentionTest, ReplicaIsNotEvictedWhileTheOtherOneIsUnresponsive) {
         co_await write_kilobytes(fixture, 80);
         EXPECT_EQ(cluster.get_catalog()->find_map(kFirstTable)->shards[0].replicas, replicas);
       },
-      {.log_retention_limit_bytes = 100'000});
+      {.replica_count = 3, .log_retention_limit_bytes = 100'000});
 }
 
 TEST(RetentionTest, ReadOfAVersionDroppedUnderMemoryPressureWaitsForReplay) {
