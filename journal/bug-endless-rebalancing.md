@@ -4,7 +4,9 @@
 
 **Cause.** The planner accounts for a running move only when it reaches that move's map. So the new moves of earlier maps overshoot, and are then reversed.
 
-**Not fixed.** A trial change accounted for all running moves first. That seed then made 5 copies instead of 804. But the 200 seeds of `ClusterCoverageTest`
-no longer reached a load that reuses work, probably because the random sequences shifted, and there was no time to settle that.
+**Fix.** The planner accounts for the running moves of all maps before it plans a new one.
 
-**Test.** `PlacementPlannerTest.ExpectedFailureNewMovesAccountForTheRunningMovesOfLaterTables` shows the needless moves, though not an endless series.
+**First attempt.** With the same change, the 200 seeds of `ClusterCoverageTest` no longer reached a load that reuses work: the random faults had hit that only by
+chance. The injector now has a fault that restarts the drivers after they have saved their progress, and 33 seeds reach it.
+
+**Test.** `PlacementPlannerTest.ConvergesIfTheMovesOfSeveralTablesStartInDifferentRounds`.

@@ -36,16 +36,30 @@ class PlacementPlanner {
       : input_(input), model_(input), hot_rate_(static_cast<double>(input.settings.hot_shard_requests_per_second)) {}
 
   std::vector<CatalogChange> plan_changes() && {
+    // New moves must see the outcome of the running ones of all maps, or they overshoot and are reversed.
+    for (const MapModel& map : model_.get_maps()) continue_joins(map);
     for (const MapModel& map : model_.get_maps()) plan_map(map);
     return std::move(changes_);
   }
 
  private:
-  void plan_map(const MapModel& map) {
+  void continue_joins(const MapModel& map) {
+    if (std::ranges::none_of(map.shards, &ShardModel::joining)) return;
     map_ = &map;
     model_.select_map(map);
     for (const ShardModel& shard : map.shards) {
       if (shard.joining) continue_join(shard);
+    }
+    for (const ServerModel& server : model_.get_servers())
+      expected_map_weights_[map.id].push_back(server.load.map_weight);
+  }
+
+  void plan_map(const MapModel& map) {
+    map_ = &map;
+    model_.select_map(map);
+    if (const auto weights = expected_map_weights_.find(map.id); weights != expected_map_weights_.end()) {
+      for (size_t index = 0; ServerModel& server : model_.get_servers())
+        server.load.map_weight = weights->second[index++];
     }
     least_load_ = find_least_load();
     for (const ShardModel& shard : map.shards) {
@@ -250,7 +264,8 @@ class PlacementPlanner {
   const bool has_several_locations_ = std::ranges::any_of(input_.servers, [this](const auto& server) {
     return server.second.location != input_.servers.begin()->second.location;
   });
-  const MapModel* map_ = nullptr;  // the one being planned
+  const MapModel* map_ = nullptr;                              // the one being planned
+  std::map<MapId, std::vector<double>> expected_map_weights_;  // by server, for the maps with joining replicas
   ServerLoad least_load_;
   size_t start_count_ = 0;
   std::vector<CatalogChange> changes_;

@@ -46,6 +46,8 @@ class FaultInjector {
         damage_log_tail();
       } else if (events_.draw_chance(0.06)) {
         freeze_primary();
+      } else if (events_.draw_chance(0.04)) {
+        interrupt_loads();
       } else {
         wait_for_sensitive_moment();
         inject_transient_fault(draw_element(cluster_.list_machines()));
@@ -131,6 +133,20 @@ class FaultInjector {
     simulation_.get_machine(name).freeze();
     simulation_.isolate_machine(name);
     events_.schedule(events_.draw_duration(1500ms, 4s), [this, name] { cluster_.restore_machine(name); }, this);
+    heal_later();
+  }
+
+  // Delays a seal until the driver has saved its progress, and then restarts the drivers, so that the load is resumed.
+  void interrupt_loads() {
+    if (!cluster_.wait_for_event(ProtocolEvent::kSealRequest, kEventTimeout)) return;
+    const std::array drivers = {"driver-1", "driver-2"};
+    for (const char* driver : drivers) simulation_.get_network().block_link(driver, workload_.catalog->primary);
+    simulation_.run_for(400ms);
+    for (const char* driver : drivers) {
+      count_fault("kill", driver);
+      simulation_.get_machine(driver).kill();
+      restore_later(simulation_.get_machine(driver));
+    }
     heal_later();
   }
 

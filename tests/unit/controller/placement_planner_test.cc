@@ -1,6 +1,5 @@
 #include "placement/placement_planner.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -288,20 +287,23 @@ TEST_F(PlacementPlannerTest, SpreadsTablesOfOneShardEach) {
   for (const auto& [name, view] : servers_) EXPECT_GE(count_replicas(name), 4) << name;
 }
 
-TEST_F(PlacementPlannerTest, ExpectedFailureNewMovesAccountForTheRunningMovesOfLaterTables) {
-  std::mt19937 generator(11);
-  create_cluster(3);
-  for (uint32_t id = 2; id <= 5; ++id) {
-    apply_changes({PutTable{{.id = MapId(id), .name = std::to_string(id)}, {"page-00", "page-01"}, 2}});
+TEST_F(PlacementPlannerTest, ConvergesIfTheMovesOfSeveralTablesStartInDifferentRounds) {
+  for (uint32_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 generator(seed);
+    catalog_ = std::make_shared<Catalog>();
+    create_cluster(3);
+    for (uint32_t id = 2; id <= 5; ++id) {
+      apply_changes({PutTable{{.id = MapId(id), .name = std::to_string(id)}, {"page-00", "page-01"}, 2}});
+    }
+    for (const auto& [id, map] : catalog_->maps) {
+      shard_sizes_[map->shards.front().id] =
+          settings_.minimum_shard_bytes + generator() % settings_.minimum_shard_bytes;
+    }
+    const Shard shard = catalog_->find_map(MapId(5))->shards.front();
+    apply_changes({ChangeReplicas{MapId(5), shard.id, shard.version, shard.replicas, {"page-02"}}});
+    EXPECT_LE(run_until_stable(), 2 * catalog_->maps.size());
   }
-  for (const auto& [id, map] : catalog_->maps) {
-    shard_sizes_[map->shards.front().id] = settings_.minimum_shard_bytes + generator() % settings_.minimum_shard_bytes;
-  }
-  const Shard shard = catalog_->find_map(MapId(5))->shards.front();
-  apply_changes({ChangeReplicas{MapId(5), shard.id, shard.version, shard.replicas, {"page-02"}}});
-  // A move takes two changes, and no shard needs more than one move.
-  const size_t change_count = run_until_stable();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(change_count, 2 * catalog_->maps.size()), "change_count");
 }
 
 TEST_F(PlacementPlannerTest, SpreadsHotShardsThatShareAServer) {
