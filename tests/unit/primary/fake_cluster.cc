@@ -109,7 +109,7 @@ class FakeCluster::Client final : public PageClient {
   Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease lease, Duration) override {
     co_await sleep_randomly(kMaximumDelay);
     cluster_.read_lease_lsn = lease.lsn;
-    const Lsn applied_lsn = cluster_.apply_watermark_.get_lsn();
+    const Lsn applied_lsn = cluster_.are_servers_ahead ? Lsn::get_maximum() : cluster_.apply_watermark_.get_lsn();
     std::map<NodeName, Result<ServerProgress>> responses;
     const std::scoped_lock lock(cluster_.mutex_);
     for (const NodeName& server : list_page_servers()) {

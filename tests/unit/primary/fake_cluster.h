@@ -48,6 +48,7 @@ class FakeCluster final : public LogWriter {
   std::atomic<bool> is_apply_paused = false;
   std::atomic<bool> are_reads_paused = false;  // the response is computed first, then delayed
   std::atomic<bool> are_replicas_complete = true;
+  std::atomic<bool> are_servers_ahead = false;  // they report a position beyond the end of the log
   std::atomic<bool> sends_key_filters = true;
   std::atomic<bool> is_lease_valid = true;
   std::atomic<Lsn> truncation_lsn;

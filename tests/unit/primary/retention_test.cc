@@ -161,5 +161,22 @@ TEST(RetentionTest, LogIsTruncatedWhileACatalogChangeIsNotDurable) {
   });
 }
 
+TEST(RetentionTest, ReadLeaseAndTruncationResumeAfterAServerWasAheadDuringALapseOfTheLease) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    FakeCluster& cluster = fixture.get_cluster();
+    cluster.is_lease_valid = false;
+    cluster.are_servers_ahead = true;
+    co_await sleep_for(1s);
+    cluster.read_lease_lsn = Lsn();
+    co_await sleep_for(1s);
+    EXPECT_EQ(cluster.read_lease_lsn.load(), Lsn());
+    cluster.is_lease_valid = true;
+    cluster.are_servers_ahead = false;
+    co_await write_kilobytes(fixture, 1);
+    EXPECT_EQ(cluster.read_lease_lsn.load(), cluster.get_end_lsn());
+    EXPECT_EQ(cluster.truncation_lsn.load(), cluster.get_end_lsn());
+  });
+}
+
 }  // namespace
 }  // namespace sidedb
