@@ -366,6 +366,23 @@ def test_a_page_server_that_was_paused_during_the_restore_of_its_cluster_is_bloc
     assert query_rows(cluster.connect_scan, "TABLE t ORDER BY k") == [(1,), (2,)]
 
 
+def test_a_page_server_that_kept_running_during_the_restore_of_its_cluster_is_blocked(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    cluster.stop()
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    cluster.start()
+    query_rows(cluster.connect_primary, "INSERT INTO t SELECT generate_series(10, 1000) RETURNING k")
+    wait_for_page_servers(cluster, "applied_lsn")
+    cluster.kill_node("page-2")
+    kill_nodes(cluster, *{node["role"] for node in cluster.get_status()["nodes"]} - {"page_server"})
+    for name in ("log-1", "log-2", "log-3", "page-2"):
+        shutil.rmtree(cluster.directory / "data" / name)
+        (backup / name).rename(cluster.directory / "data" / name)
+    start_nodes(cluster)
+    assert "the log ends at" in wait_until_blocked(cluster, "page-1")["reason"]
+    assert cluster.get_node("page-1")["state"] == "recovering"
+
+
 def test_an_accepted_loss_does_not_adopt_the_history_of_a_server_that_missed_a_restore(create_cluster, tmp_path):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["flush_interval_ms=100"])
     cluster.stop()
