@@ -8,4 +8,4 @@ An equal pause of the page servers or of the log nodes does not cause it. The si
 **Decision.** The limit stays, and is documented. A lease that lasted for the primary's whole term would make a page server that is cut off
 from the primary, but follows the log, keep every version until its disk is full.
 
-**Test.** `test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows`.
+**Test.** `test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows`. Its variant that permits no error is expected to fail, as it does with release 0.2.0.

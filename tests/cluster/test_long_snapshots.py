@@ -66,7 +66,11 @@ def test_snapshots_retain_only_their_own_versions_of_hot_rows(create_cluster):
         primary_reader.execute("ROLLBACK")
 
 
-def test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows(create_cluster):
+EXPIRED_LEASE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused primary's read lease expires")
+
+
+@pytest.mark.parametrize("may_fail", [True, pytest.param(False, marks=EXPIRED_LEASE)])
+def test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows(create_cluster, may_fail):
     settings = ["minimum_history_ms=100", "read_lease_ms=1000", "flush_interval_ms=200"]
     cluster = create_cluster("--page-servers=2", "--standbys=0", "--loaders=0", "--scan-workers=0", settings=settings)
     with cluster.connect_primary() as writer, cluster.connect_primary() as reader:
@@ -86,5 +90,6 @@ def test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows(cr
             assert reader.execute("TABLE t").fetchall() == [(1, 1), (2, 2)]
         except errors.Error as error:
             assert error.sqlstate == "72000"
+            assert may_fail, "the snapshot was lost"
         reader.execute("ROLLBACK")
         assert reader.execute("TABLE t").fetchall() == [(1, -1), (2, -2)]
