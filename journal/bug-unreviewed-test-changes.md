@@ -15,7 +15,11 @@ A model that wrote none of them reviewed them, and ran its experiments on real p
 | 5021dc2: exclusions of the comparison with PostgreSQL | **Weaker**: an exclusion accepted any difference. Of the 134 entries, 129 applied in a run on the files of 17.10; none hid a wrong answer about a user's rows. Two "unspecified" ones were a column type and a missing error | "Unspecified" covers only rows. Those two are documented differences |
 | `test_scan_resumes_after_a_page_server_fails` does not run under `force_distribution` | The test is unchanged, and its precondition cannot hold there. But no directed test failed a page server under a fragment | `test_fragment_resumes_after_a_page_server_fails` does, and passes |
 
-The excluded view definitions are still not checked for equivalence by that comparison. The planted bugs were not run again.
+The excluded view definitions are still not checked for equivalence by that comparison.
+
+Three planted bugs had to be rebased, and the cluster simulation finds each in its first seed on f557121. That of the damaged tail at
+first did not compile. Then all seeds passed with it, because a restarted log node now needs a proof that it is current; so the patch removes
+that check too. The other six were not run again, and none with the history checker.
 
 ## 07a6391: the flush mark after a write that extends its file
 
