@@ -6,7 +6,7 @@
 with a `memory_bytes` of 512 MiB held 10 GiB.
 
 **Cause.** DuckDB's state of those aggregates owns a heap block. A hash aggregate destroys a state when it returns the group, and
-never if the query ends first. Its other aggregates that scans use allocate from an arena.
+never if the query ends first.
 
 **Fix.** `string_extremes.cc` replaces both functions in groupings. Their blocks are also in a list, which is freed with the query.
 The same 24 queries leave 593 MiB.
@@ -18,6 +18,6 @@ resident, probably in the pages of idle threads.
 **Cost.** 32 bytes and a mutex for each stored string of more than 12 bytes, and an allocation each time a group's value changes.
 
 **Left.** The strings do not count toward `memory_bytes` while the query runs: `test_string_states_stay_within_the_budget` is expected to
-fail. From the code, a sum of numerics that is too long for its state leaks in the same way.
+fail. [Two kinds of sums](bug-scan-sum-state-leaks.md) leaked in the same way.
 
 **Test.** `test_unfinished_grouping_frees_its_string_states`.

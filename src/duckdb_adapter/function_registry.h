@@ -22,6 +22,7 @@ constexpr const char* kSortKeyFunction = "sidedb_sort_key";  // value, type OID
 constexpr const char* kAddDaysFunction = "sidedb_add_days";
 constexpr const char* kSubtractDaysFunction = "sidedb_subtract_days";
 constexpr const char* kTruncateToMonthFunction = "sidedb_truncate_to_month";
+constexpr const char* kMergeAverageFunction = "sidedb_merge_average";  // sum, count
 
 // DuckDB's core functions must have been loaded.
 void register_key_functions(duckdb::ExtensionLoader& loader);
@@ -35,6 +36,6 @@ void register_join_key_filter_rule(duckdb::ExtensionLoader& loader);
 void register_decimal_arithmetic_rule(duckdb::ExtensionLoader& loader);
 void register_partial_aggregation_rule(duckdb::ExtensionLoader& loader);
 void register_sorted_aggregation_rule(duckdb::ExtensionLoader& loader);
-void register_string_extreme_rule(duckdb::ExtensionLoader& loader);
+void register_state_pool_rule(duckdb::ExtensionLoader& loader);
 
 }  // namespace sidedb

@@ -1,87 +1,19 @@
-// An optimizer rule for min() and max() of strings in groups. DuckDB's states own heap blocks, but a hash aggregate
-// that ends early, after a LIMIT, an error or a cancel request, keeps its unread states. Here the query also owns the
-// blocks.
-#include <array>
-#include <duckdb/main/config.hpp>
-#include <duckdb/optimizer/optimizer_extension.hpp>
-#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
-#include <duckdb/planner/operator/logical_aggregate.hpp>
-#include <mutex>
+// min() and max() of strings, with their values in a StatePool. DuckDB's own states would leak theirs.
+#include <cstring>
 
-#include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/state_pool.h"
 
 namespace sidedb {
 namespace {
 
 using duckdb::string_t;
 
-// Copies of strings. The destructor frees those that remain. Thread-safe.
-class StringPool {
- public:
-  StringPool() = default;
-  StringPool(const StringPool&) = delete;
-  ~StringPool() {
-    for (BlockList& list : lists_) {
-      for (BlockHeader* block = list.sentinel.next; block != &list.sentinel;)
-        free_block(std::exchange(block, block->next));
-    }
-  }
-
-  string_t copy_string(const string_t& value) {
-    if (value.IsInlined()) return value;
-    static std::atomic<size_t> thread_count = 0;
-    thread_local const size_t kThreadIndex = thread_count++;
-    BlockList& list = lists_[kThreadIndex % lists_.size()];
-    const size_t size_bytes = sizeof(BlockHeader) + value.GetSize();
-    // With operator new, the pages can stay resident after another thread has freed the blocks.
-    auto* const block = reinterpret_cast<BlockHeader*>(duckdb::Allocator::DefaultAllocate(nullptr, size_bytes));
-    char* const bytes = reinterpret_cast<char*>(block + 1);
-    std::memcpy(bytes, value.GetData(), value.GetSize());
-    const std::scoped_lock lock(list.mutex);
-    *block = {&list.sentinel, list.sentinel.next, &list.mutex, size_bytes};
-    block->previous->next = block->next->previous = block;
-    return {bytes, static_cast<uint32_t>(value.GetSize())};
-  }
-
-  // value is a result of copy_string(), whose pool still exists.
-  static void free_string(const string_t& value) {
-    if (value.IsInlined()) return;
-    BlockHeader* const block = reinterpret_cast<BlockHeader*>(value.GetPointer()) - 1;
-    {
-      const std::scoped_lock lock(*block->mutex);
-      block->previous->next = block->next;
-      block->next->previous = block->previous;
-    }
-    free_block(block);
-  }
-
- private:
-  // A node of a circular list. The string's bytes follow it.
-  struct BlockHeader {
-    BlockHeader* previous;
-    BlockHeader* next;
-    std::mutex* mutex;
-    size_t size_bytes;
-  };
-  struct alignas(64) BlockList {
-    std::mutex mutex;
-    BlockHeader sentinel{&sentinel, &sentinel, &mutex, 0};
-  };
-
-  static void free_block(BlockHeader* block) {
-    duckdb::Allocator::DefaultFree(nullptr, reinterpret_cast<duckdb::data_ptr_t>(block), block->size_bytes);
-  }
-
-  std::array<BlockList, 32> lists_;  // several, so that threads seldom share a mutex
-};
-
-// Each hash table has a copy, so the pool outlives its states.
-struct PoolReference final : duckdb::FunctionData {
-  duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<PoolReference>(*this); }
-  bool Equals(const FunctionData& other) const override { return pool == other.Cast<PoolReference>().pool; }
-
-  std::shared_ptr<StringPool> pool = std::make_shared<StringPool>();
-};
+string_t copy_string(const string_t& value, StatePool& pool) {
+  if (value.IsInlined()) return value;
+  char* const bytes = static_cast<char*>(pool.allocate_block(value.GetSize()));
+  std::memcpy(bytes, value.GetData(), value.GetSize());
+  return {bytes, static_cast<uint32_t>(value.GetSize())};
+}
 
 struct ExtremeState {
   string_t value;
@@ -114,12 +46,12 @@ struct StringExtreme {
   }
   template <typename State>
   static void Destroy(State& state, duckdb::AggregateInputData& /*input*/) {
-    if (state.has_value) StringPool::free_string(state.value);
+    if (state.has_value && !state.value.IsInlined()) StatePool::free_block(state.value.GetPointer());
   }
 
   static void add_value(ExtremeState& state, const string_t& value, duckdb::AggregateInputData& input) {
     if (state.has_value && !Comparison()(value, state.value)) return;
-    const string_t copy = input.bind_data->Cast<PoolReference>().pool->copy_string(value);
+    const string_t copy = copy_string(value, *input.bind_data->Cast<PoolReference>().pool);
     Destroy(state, input);
     state = {copy, true};
   }
@@ -137,27 +69,11 @@ void replace_function(duckdb::BoundAggregateExpression& call) {
   call.bind_info = duckdb::make_uniq<PoolReference>();
 }
 
-void replace_string_extremes(duckdb::OptimizerExtensionInput& input,
-                             duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
-  for (auto& child : plan->children) replace_string_extremes(input, child);
-  // An aggregate without groups destroys its states, and does so after its PoolReference.
-  if (plan->type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY ||
-      plan->Cast<duckdb::LogicalAggregate>().groups.empty())
-    return;
-  for (const auto& expression : plan->expressions) {
-    auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
-    if (call.return_type.InternalType() != duckdb::PhysicalType::VARCHAR) continue;
-    if (call.function.name == "min") replace_function<std::less<>>(call);
-    if (call.function.name == "max") replace_function<std::greater<>>(call);
-  }
-}
-
 }  // namespace
 
-void register_string_extreme_rule(duckdb::ExtensionLoader& loader) {
-  duckdb::OptimizerExtension rule;
-  rule.optimize_function = replace_string_extremes;
-  duckdb::DBConfig::GetConfig(loader.GetDatabaseInstance()).optimizer_extensions.push_back(rule);
+void pool_string_extreme(duckdb::BoundAggregateExpression& call) {
+  if (call.function.name == "min") return replace_function<std::less<>>(call);
+  replace_function<std::greater<>>(call);
 }
 
 }  // namespace sidedb

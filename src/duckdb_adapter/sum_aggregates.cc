@@ -37,8 +37,8 @@ struct [[gnu::packed, gnu::aligned(8)]] IntegerSum {
   int64_t row_count = 0;
 
   // Fewer than 2^63 values of 64 bits cannot overflow.
-  void add_value(int64_t value) { sum += value; }
-  void add_state(const IntegerSum& other) { sum += other.sum; }
+  void add_value(int64_t value, const AggregateInputData& /*data*/) { sum += value; }
+  void add_state(const IntegerSum& other, const AggregateInputData& /*data*/) { sum += other.sum; }
   Numeric get_sum(int32_t scale) const { return Numeric(sum, scale); }
 };
 
@@ -50,7 +50,7 @@ struct [[gnu::packed, gnu::aligned(8)]] WideSum {
   Int128 high = 0;
   int64_t row_count = 0;
 
-  void add_value(duckdb::hugeint_t value) {
+  void add_value(duckdb::hugeint_t value, const AggregateInputData& /*data*/) {
     low += value.lower;
     middle += value.upper;
   }
@@ -61,7 +61,7 @@ struct [[gnu::packed, gnu::aligned(8)]] WideSum {
     middle += (low_product >> 64) + static_cast<uint64_t>(high_product);
     high += high_product >> 64;
   }
-  void add_state(const WideSum& other) {
+  void add_state(const WideSum& other, const AggregateInputData& /*data*/) {
     low += other.low;
     middle += other.middle;
     high += other.high;
@@ -87,8 +87,12 @@ struct NumericSum {
   InlineNumeric sum;
   int64_t row_count = 0;
 
-  void add_value(const duckdb::string_t& value) { sum.add_value(decode_exact_numeric(get_view(value))); }
-  void add_state(const NumericSum& other) { sum.add_value(other.sum.get_value()); }
+  void add_value(const duckdb::string_t& value, const AggregateInputData& data) {
+    sum.add_value(decode_exact_numeric(get_view(value)), data);
+  }
+  void add_state(const NumericSum& other, const AggregateInputData& data) {
+    sum.add_value(other.sum.get_value(), data);
+  }
   Numeric get_sum(int32_t /*scale*/) const { return sum.get_value(); }
 };
 
@@ -101,13 +105,14 @@ struct InputScale : duckdb::FunctionData {
 };
 
 template <typename Input, typename StateFunction>
-[[gnu::always_inline]] inline void add_rows(Vector& input, idx_t row_count, StateFunction get_state) {
+[[gnu::always_inline]] inline void add_rows(Vector& input, const AggregateInputData& data, idx_t row_count,
+                                            StateFunction get_state) {
   duckdb::UnifiedVectorFormat format;
   input.ToUnifiedFormat(row_count, format);
   const auto* values = reinterpret_cast<const Input*>(format.data);
   const auto add_row = [&](idx_t row, idx_t index) {
     auto& state = get_state(row);
-    state.add_value(values[index]);
+    state.add_value(values[index], data);
     ++state.row_count;
   };
   if (!format.sel->IsSet() && format.validity.AllValid()) {
@@ -121,12 +126,11 @@ template <typename Input, typename StateFunction>
 }
 
 template <typename State, typename Input>
-void update_groups(Vector inputs[], AggregateInputData& /*data*/, idx_t /*input_count*/, Vector& states,
-                   idx_t row_count) {
+void update_groups(Vector inputs[], AggregateInputData& data, idx_t /*input_count*/, Vector& states, idx_t row_count) {
   Vector flat_states(states);
   flat_states.Flatten(row_count);
   auto* const* pointers = duckdb::FlatVector::GetData<State*>(flat_states);
-  add_rows<Input>(inputs[0], row_count, [=](idx_t row) -> State& { return *pointers[row]; });
+  add_rows<Input>(inputs[0], data, row_count, [=](idx_t row) -> State& { return *pointers[row]; });
 }
 
 // The halves of the values are added apart, which one chunk cannot overflow.
@@ -160,22 +164,22 @@ bool try_add_vector(Vector& input, idx_t row_count, IntegerSum& total) {
 }
 
 template <typename State, typename Input>
-void update_total(Vector inputs[], AggregateInputData& /*data*/, idx_t /*input_count*/, duckdb::data_ptr_t state,
+void update_total(Vector inputs[], AggregateInputData& data, idx_t /*input_count*/, duckdb::data_ptr_t state,
                   idx_t row_count) {
   if constexpr (std::is_same_v<State, IntegerSum>) {
     if (try_add_vector<Input>(inputs[0], row_count, *reinterpret_cast<State*>(state))) return;
   }
   State total = *reinterpret_cast<State*>(state);  // a local variable stays in registers
   const absl::Cleanup store_total = [&] { *reinterpret_cast<State*>(state) = total; };
-  add_rows<Input>(inputs[0], row_count, [&](idx_t) -> State& { return total; });
+  add_rows<Input>(inputs[0], data, row_count, [&](idx_t) -> State& { return total; });
 }
 
 template <typename State>
-void combine_states(Vector& sources, Vector& targets, AggregateInputData& /*data*/, idx_t state_count) {
+void combine_states(Vector& sources, Vector& targets, AggregateInputData& data, idx_t state_count) {
   State** source_states = duckdb::FlatVector::GetData<State*>(sources);
   State** target_states = duckdb::FlatVector::GetData<State*>(targets);
   for (idx_t i = 0; i < state_count; ++i) {
-    target_states[i]->add_state(*source_states[i]);
+    target_states[i]->add_state(*source_states[i], data);
     target_states[i]->row_count += source_states[i]->row_count;
   }
 }
@@ -195,7 +199,8 @@ Value compute_result(const State& state, SumResult aggregate, int32_t scale, con
 
 template <typename State, SumResult Kind>
 void finalize_states(Vector& states, AggregateInputData& data, Vector& result, idx_t state_count, idx_t offset) {
-  const int32_t scale = data.bind_data ? data.bind_data->Cast<InputScale>().scale : 0;
+  const bool has_input_scale = !std::is_same_v<State, NumericSum> && data.bind_data;
+  const int32_t scale = has_input_scale ? data.bind_data->Cast<InputScale>().scale : 0;
   const bool is_constant = states.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
   const auto* const* pointers = reinterpret_cast<const State* const*>(states.GetData());
   result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);

@@ -1,4 +1,4 @@
-// The representation of Numeric, for its implementation files only.
+// The representation of Numeric, for its implementation files and InlineNumeric only.
 #pragma once
 
 #include <boost/multiprecision/cpp_int.hpp>

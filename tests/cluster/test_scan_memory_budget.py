@@ -111,6 +111,27 @@ def test_unfinished_grouping_frees_its_string_states(cluster):
 
 
 @requires_own_allocator
+def test_unfinished_grouping_frees_its_long_sums(cluster):
+    query = "SELECT sum(n + 1e40), avg(n + 1e40) FROM generate_series(1, 500000) n GROUP BY n LIMIT 1"
+    with cluster.connect_scan() as scan:
+        for _ in range(12):
+            total, average = scan.execute(query).fetchone()
+            assert total == average > 10**40
+            wait_until(lambda: cluster.get_node("scan-1")["metrics"]["active_queries"] == 0, "the query has ended")
+    assert read_peak_mebibytes(cluster) <= MEMORY_MEBIBYTES + ALLOWANCE_MEBIBYTES
+
+
+def test_unfinished_grouping_frees_the_inputs_of_ordered_sums(create_cluster):
+    settings = ["scan_worker.thread_count=2", f"scan_worker.memory_bytes={256 << 20}"]
+    cluster = create_cluster("--scan-workers=1", settings=settings)
+    query = "SELECT sum((n % 20)::float8 ORDER BY n) FROM generate_series(0, 99999) n GROUP BY n / 20 LIMIT 1"
+    with cluster.connect_scan() as scan:
+        for _ in range(40):
+            assert scan.execute(query).fetchone() == (190,)
+            wait_until(lambda: cluster.get_node("scan-1")["metrics"]["active_queries"] == 0, "the query has ended")
+
+
+@requires_own_allocator
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strings of min() and max() cannot spill")
 def test_string_states_stay_within_the_budget(cluster):
     groups = "SELECT max(lpad(n::text, 2000)) AS v FROM generate_series(1, 600000) n GROUP BY n"

@@ -26,7 +26,6 @@ using duckdb::idx_t;
 using duckdb::LogicalType;
 using duckdb::Vector;
 
-constexpr const char* kMergeAverageFunction = "sidedb_merge_average";
 constexpr std::string_view kPlainStateAggregates[] = {"count_star", "count",    "sum",     "avg",     "min",
                                                       "max",        "bool_and", "bool_or", "bit_and", "bit_or"};
 
@@ -164,8 +163,8 @@ struct AverageParts {
 };
 
 struct AverageMerge {
-  static void add_part(AverageParts& state, const Numeric& sum, int64_t row_count) {
-    state.sum.add_value(sum);
+  static void add_part(AverageParts& state, const Numeric& sum, int64_t row_count, const AggregateInputData& data) {
+    state.sum.add_value(sum, data);
     state.row_count += row_count;
   }
 
@@ -177,12 +176,12 @@ struct AverageMerge {
     state.sum.destroy_value();
   }
   template <typename Sum, typename Count, typename State, typename Self>
-  static void Operation(State& state, const Sum& sum, const Count& row_count, duckdb::AggregateBinaryInput& /*input*/) {
-    add_part(state, decode_exact_numeric(get_view(sum)), row_count);
+  static void Operation(State& state, const Sum& sum, const Count& row_count, duckdb::AggregateBinaryInput& input) {
+    add_part(state, decode_exact_numeric(get_view(sum)), row_count, input.input);
   }
   template <typename State, typename Self>
-  static void Combine(const State& source, State& target, AggregateInputData& /*data*/) {
-    add_part(target, source.sum.get_value(), source.row_count);
+  static void Combine(const State& source, State& target, AggregateInputData& data) {
+    add_part(target, source.sum.get_value(), source.row_count, data);
   }
   template <typename Output, typename State>
   static void Finalize(State& state, Output& /*output*/, duckdb::AggregateFinalizeData& data) {
