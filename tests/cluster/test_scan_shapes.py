@@ -394,11 +394,12 @@ def test_limit_over_a_lateral_function_does_not_sort_all_rows(connections, targe
     assert "ORDER_BY" not in plan.partition("TOP_N")[2]
 
 
-@pytest.mark.xfail(strict=True, raises=errors.DivisionByZero, reason="DuckDB's planner evaluates the filter for NULL")
 def test_filter_of_a_left_join_is_evaluated_only_for_its_rows(connections):
     query = "SELECT count(*) FROM docks d LEFT JOIN serials s ON s.id = d.id WHERE 100 / coalesce(s.id, 0) > 1"
     scan, reference = connections
     assert reference.execute(query).fetchall() == scan.execute(query).fetchall()
+    with pytest.raises(errors.DivisionByZero):
+        scan.execute(query.replace("s.id = d.id", "s.id = -d.id"))
 
 
 @expect_timeout("DuckDB joins all pairs of rows before the LIMIT")
