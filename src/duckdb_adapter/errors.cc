@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include "duckdb_adapter/query_engine.h"
 #include "sql/parser/parse_nodes.h"
 
 namespace sidedb {
@@ -54,12 +55,13 @@ Error convert_error(const duckdb::ErrorData& error) {
   const size_t line_end = message.find('\n');
   if (code == ErrorCode::kOutOfMemory) {
     // The rest of DuckDB's message recommends settings that cannot be changed here.
-    return {
-        code,
-        message.substr(0, line_end),
-        {},
-        "Raise memory_bytes or lower thread_count of the scan workers: a grouping that spills needs at least 32 MiB "
-        "per thread."};
+    return add_reason(
+        {code,
+         message.substr(0, line_end),
+         {},
+         "Raise memory_bytes or lower thread_count of the scan workers: a grouping that spills needs at least 32 MiB "
+         "per thread."},
+        kBuffersExhausted);
   }
   // Later lines quote the translated statement.
   return {code, message.substr(0, line_end)};

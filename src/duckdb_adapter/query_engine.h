@@ -10,6 +10,7 @@
 #include <functional>
 #include "catalog/name_resolution.h"
 #include "catalog/privileges.h"
+#include "common/error_reason.h"
 #include "duckdb_adapter/distribution/exchange_buffer.h"
 #include "duckdb_adapter/distribution/stages.h"
 #include "duckdb_adapter/table_source.h"
@@ -24,6 +25,9 @@ Error make_read_only_error(std::string_view operation);
 
 // For QueryRequest::add_setting_dependency: the result depends on the offsets of the time zone, but not on its name.
 constexpr std::string_view kTimeZoneRules = "the rules of TimeZone";
+
+// With kOutOfMemory: the blocks that all running queries have pinned fill memory_bytes.
+constexpr ErrorReason kBuffersExhausted{"evict_blocks"};
 
 struct DecimalScan;
 class MemoryPool;

@@ -33,6 +33,7 @@ constexpr Duration kLsnPollInterval = 20ms;
 constexpr Duration kSlowClientDelay = 200ms;
 // Beyond this many rows without an order, the two executors are unlikely to begin with the same ones.
 constexpr uint64_t kMaximumUnorderedReplayRowCount = 100'000;
+constexpr size_t kMaximumMemoryRetryCount = 3;
 // A row limit of at least this stands for FETCH ALL.
 constexpr uint64_t kMinimumUnboundedRowLimit = uint64_t{1} << 50;
 
@@ -602,9 +603,24 @@ class ScanSession final : public BaseSession {
     if (status.has_error(ErrorCode::kOutOfMemory) && statement.has_collecting_aggregate) {
       request.dispatcher = nullptr;
       request.spills_aggregate_inputs = true;
-      query = create_query(std::move(request));
+      query = create_query(request);
       const Status retry_status = co_await run_query_call(*query, start);
-      if (!retry_status.has_error(ErrorCode::kFeatureNotSupported)) status = retry_status;
+      if (retry_status.has_error(ErrorCode::kFeatureNotSupported)) co_return status.get_error();
+      status = retry_status;
+    }
+    // Each query that spills pins some buffers, and which one finds none left is chance. Those that did start again one
+    // at a time, so that fewer run at once.
+    Semaphore::Permit turn;
+    for (size_t count = 0; count < kMaximumMemoryRetryCount; ++count) {
+      const bool is_alone = services_.metrics.active_queries == 1 && services_.fragments.metrics.active_fragments == 0;
+      if (status || !has_reason(status.get_error(), kBuffersExhausted) || is_alone) break;
+      query.reset();
+      if (!turn) {
+        SIDEDB_CO_ASSIGN(turn,
+                         co_await run_interruptibly(wait_for_thread(services_.memory_retry, services_.queue_timeout)));
+      }
+      query = create_query(request);
+      status = co_await run_query_call(*query, start);
     }
     SIDEDB_CO_TRY(status);
     co_return query;

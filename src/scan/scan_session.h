@@ -17,6 +17,7 @@ struct ScanServices {
   Executor& query_pool;            // for all blocking calls of queries
   Semaphore& query_threads;        // with coordinator_threads, one unit for each thread of query_pool
   Semaphore& coordinator_threads;  // for the long calls of distributed queries
+  Semaphore& memory_retry;         // held by the one query that starts again after kBuffersExhausted
   Duration queue_timeout;          // the longest wait for query_threads
   MemoryPool& session_memory;
   ScanMetrics& metrics;

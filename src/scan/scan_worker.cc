@@ -111,6 +111,7 @@ class ScanWorker final : public Node {
             query_pool_,
             query_threads_,
             coordinator_threads_,
+            memory_retry_,
             config_.settings.scan_queue_timeout_ms * 1ms,
             wire_server_.get_memory_pool(),
             metrics_,
@@ -146,6 +147,7 @@ class ScanWorker final : public Node {
   Executor& exchange_pool_;
   Semaphore query_threads_{kMaximumRunningQueries};
   Semaphore coordinator_threads_{kMaximumCoordinatingQueries};
+  Semaphore memory_retry_{1};
   ScanMetrics metrics_;
   FragmentMetrics fragment_metrics_;
   ReadLease lease_;

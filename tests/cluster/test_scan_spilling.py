@@ -1,5 +1,7 @@
 """Groupings are right when only some of their inputs spill."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster
@@ -51,6 +53,19 @@ def test_several_large_distinct_aggregates_spill(create_cluster, thread_count):
         sets = ", ".join(f"'a key of set {index}: ' || i" for index in range(6))
         groups = f"SELECT count(*) AS n FROM ({rows}) u GROUP BY GROUPING SETS ({sets})"
         assert scan.execute(f"SELECT count(*), min(n), max(n) FROM ({groups}) g").fetchone() == (1_800_000, 2, 2)
+
+
+def test_concurrent_groupings_spill(create_cluster):
+    settings = ["thread_count=2", f"memory_bytes={128 << 20}", "scan_queue_timeout_ms=600000"]
+    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.{setting}" for setting in settings])
+
+    def count_groups(_):
+        groups = "SELECT DISTINCT lpad(i::text, 100) FROM generate_series(1, 500000) i"
+        with cluster.connect_scan() as scan:
+            return scan.execute(f"SELECT count(*) FROM ({groups}) g").fetchone()
+
+    with ThreadPoolExecutor(12) as pool:
+        assert list(pool.map(count_groups, range(12))) == [(500_000,)] * 12
 
 
 def test_sort_with_a_large_offset_spills(create_cluster):

@@ -1,0 +1,19 @@
+# Queries that spill alone failed beside each other
+
+**Found by** a model tester of analytic SQL.
+
+**Effect.** With 40 sessions on two workers of 256 MiB, 20 of 68 large joins, windows and groupings failed with 53200. None of 42 failed with
+the 4 GiB that `sidedb cluster up` chose on the same machine.
+
+**Cause.** A query that spills still pins tens of megabytes for each thread, and a worker runs 16 or more queries at once.
+
+**Fix.** As fragments already did, a query that finds no buffer left while others run starts again, up to three times. Only one such query runs
+at a time, so their number falls to what fits.
+
+**Rejected.** Giving the query the whole worker would be certain, but small queries would wait behind one that may never fit.
+
+**Cost.** On a busy worker, a query that never fits runs four times before it fails, and other retries wait for it.
+
+**Left.** A query that has sent rows cannot start again, and new queries can take the memory three times in a row.
+
+**Test.** `test_concurrent_groupings_spill`.
