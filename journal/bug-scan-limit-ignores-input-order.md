@@ -46,12 +46,32 @@ that executor confirms a data error.
 ended. Running every statement without a grouping on the row executor: a filter that matches few rows would take 100 times as long.
 
 **Left.** A `LIMIT` over a lateral function still computes all its rows: 270 million took 2.3 s, against 0.3 s for the wrong rows of 0.2.0.
-Two regressions have tests that are expected to fail. A recursion with a sorted start, or below a subquery with a join or without a condition, keeps a
-grouping from spilling, and a subquery in `WHERE` reads all rows of a recursive series. Neither executor both spills and stops early there.
-Release 0.2.0 did not stop a recursion below a selective filter or a window either.
+The next section has the remaining regressions.
 
 A model tester of these fixes showed that the first two read all rows of an endless recursion, so they no longer apply to a subquery that may read one. As in 0.2.0,
 a correlated `LIMIT` with only an inequality compares all pairs of rows. It stays on DuckDB, because a lookup of ranges in `VALUES` beside a large
 grouping would otherwise fail.
 
 **Test.** Also `test_limit_stops_a_recursion` and the test after it in `tests/cluster/test_scan_shapes.py`.
+
+## A LIMIT over a recursion still kept groupings from spilling
+
+**Found by** a model tester of the previous fixes.
+
+| Cause | Fix |
+| --- | --- |
+| DuckDB's `LIMIT` finishes only at the first row beyond it, which a selective filter over an endless recursion never passes | Over a recursion, it finishes with its last row. That was the obstacle to the change rejected above |
+| The sort above a subquery in the select list counted as reading the whole recursion | It does not if it follows the outermost `LIMIT`, of at most 10,000 rows |
+| Several threads reorder the rows of a recursion with a sorted start | Without a join, a subquery or `UNION`, it runs on one thread |
+
+The change was checked with 216 statements, most of them from earlier model testers, on PostgreSQL 17, release 0.2.0 and the builds before and after it.
+Its first version also trusted an inner `LIMIT`, and never ended for `LIMIT 1000000000` below `LIMIT 2`.
+
+**Rejected.** Starting again on DuckDB after the row executor's 53200: over a cyclic recursion, the statement would fill the disk instead of failing.
+Moving every recursive series with a subquery in `WHERE` to the row executor: a short calendar that is compared with a large table would become 100 times slower.
+
+**Left.** Release 0.2.0 ran three shapes that have tests which are expected to fail. A subquery in `WHERE`, or a correlated `LIMIT`, over a
+recursion that may have no end keeps a grouping from spilling. A subquery in `WHERE` reads all rows of a recursive series with a condition.
+A `LIMIT` over a lateral function is still slower than in that release.
+
+**Test.** `test_limit_over_a_recursion_lets_a_grouping_spill` and `test_limit_stops_a_recursion`.

@@ -15,6 +15,7 @@
 #include <duckdb/execution/join_hashtable.hpp>
 #include <duckdb/execution/operator/aggregate/physical_hash_aggregate.hpp>
 #include <duckdb/execution/operator/aggregate/physical_ungrouped_aggregate.hpp>
+#include <duckdb/execution/operator/helper/physical_streaming_limit.hpp>
 #include <duckdb/execution/operator/join/physical_iejoin.hpp>
 #include <duckdb/execution/radix_partitioned_hashtable.hpp>
 #include <duckdb/main/database.hpp>
@@ -68,6 +69,11 @@ class SortGlobalSinkState : public GlobalSinkState {
   atomic<idx_t> sorted_tuples;
   bool external;
   bool any_combined;
+};
+// Likewise, from physical_streaming_limit.cpp.
+class StreamingLimitGlobalState : public GlobalOperatorState {
+ public:
+  atomic<idx_t> current_offset;
 };
 // NOLINTNEXTLINE(readability-identifier-naming): the library's name
 void MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& global_state, RadixHTLocalSinkState& local_state);
@@ -456,6 +462,25 @@ bool duckdb::PipelineExecutor::TryFlushCachingOperators(ExecutionBudget& chunk_b
     should_flush_current_idx = true;
   }
   return false;
+}
+
+// The original finishes only at the first row beyond the limit, which a filter over an endless recursion may never
+// pass. After HAVE_MORE_OUTPUT it gets the same input again, and finishes then.
+duckdb::OperatorResultType duckdb::PhysicalStreamingLimit::Execute(ExecutionContext& context, DataChunk& input,
+                                                                   DataChunk& chunk, GlobalOperatorState& gstate,
+                                                                   OperatorState& state) const {
+  using Method = OperatorResultType(const PhysicalStreamingLimit*, ExecutionContext&, DataChunk&, DataChunk&,
+                                    GlobalOperatorState&, OperatorState&);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZNK6duckdb22PhysicalStreamingLimit7ExecuteERNS_16ExecutionContextERNS_9DataChunkES4_RNS_"
+      "19GlobalOperatorStateERNS_13OperatorStateE");
+  const OperatorResultType outcome = kLibraryMethod(this, context, input, chunk, gstate, state);
+  if (outcome == OperatorResultType::FINISHED || limit_val.Type() != LimitNodeType::CONSTANT_VALUE ||
+      context.pipeline->GetSource()->type != PhysicalOperatorType::RECURSIVE_CTE)
+    return outcome;
+  const idx_t offset = offset_val.Type() == LimitNodeType::UNSET ? 0 : offset_val.GetConstantValue();
+  const idx_t row_count = static_cast<StreamingLimitGlobalState&>(gstate).current_offset;
+  return row_count >= limit_val.GetConstantValue() + offset ? OperatorResultType::HAVE_MORE_OUTPUT : outcome;
 }
 
 // Before it returns the unmatched rows, each thread of an outer range join spins until the others have returned their

@@ -53,6 +53,13 @@ DUCKDB_QUERIES = [
     "SELECT * FROM (SELECT unnest(array_agg(-id ORDER BY id)) FROM serials WHERE bucket = 1 GROUP BY bucket) s LIMIT 3",
     "SELECT * FROM (SELECT generate_series(capacity, 9000) FROM crates JOIN docks USING (id)) s LIMIT 2 OFFSET 5000",
     "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1 OFFSET 1) FROM crates ORDER BY id",
+    "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT dock FROM r JOIN crates ON id = n)"
+    " SELECT n, (SELECT capacity FROM docks WHERE id = n) FROM r LIMIT 3",
+    f"WITH RECURSIVE r (n, k) AS (SELECT n, 0 FROM {DESCENDING} UNION ALL SELECT n, k + 1 FROM r WHERE k < n % 3)"
+    " TABLE r LIMIT 5 OFFSET 550000",
+    "SELECT k, sum(v), avg(v), sum(-v) FILTER (WHERE n < 200), sum(n / 7::float8 ORDER BY -n), sum(k::real ORDER BY k)"
+    " FROM (SELECT id AS n, bucket % 5 AS k, CASE id WHEN 7 THEN 'NaN' ELSE (id % 3 - 1) * 1e57 + id / 4.0 END AS v"
+    " FROM serials WHERE id < 9000) s GROUP BY k",
     "WITH RECURSIVE r (n) AS (VALUES (7), (1) UNION ALL SELECT n + 1 FROM r WHERE n < 99) TABLE r LIMIT 5 OFFSET 4",
     "SELECT * FROM (SELECT * FROM (VALUES (3), (1)) v (id) JOIN (TABLE docks ORDER BY id) d USING (id)) s LIMIT 9",
     "SELECT n, m FROM ((SELECT id FROM serials ORDER BY -id LIMIT 9) UNION ALL SELECT id FROM docks) u (n),"
@@ -211,7 +218,7 @@ DUCKDB_QUERIES = [
 
 ROW_EXECUTOR_QUERIES = [
     "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT dock FROM r JOIN crates ON id = n)"
-    " SELECT n, (SELECT capacity FROM docks WHERE id = n) FROM r LIMIT 3",
+    " SELECT n FROM r WHERE n IN (SELECT id FROM docks) LIMIT 3",
     "SELECT (SELECT sum(c.id ORDER BY d.id) FROM docks d) FROM crates c",
     "SELECT (SELECT sum(coalesce(d.id * NULL, c.id)) FROM docks d) FROM crates c",
     "SELECT id, (SELECT count(*) FROM docks WHERE id = c.dock GROUP BY c.tags) FROM crates c",
@@ -360,10 +367,9 @@ def expect_timeout(reason):
             f"{LONG_SERIES} SELECT n FROM r WHERE n NOT IN (SELECT id FROM docks) LIMIT 3",
             marks=expect_timeout("the sort above the subquery's join reads all rows"),
         ),
-        pytest.param(
-            f"{LONG_SERIES} SELECT n FROM r WHERE n = 4 LIMIT 1",
-            marks=expect_timeout("DuckDB's filter holds its rows until it has a vector of them"),
-        ),
+        f"{LONG_SERIES} SELECT n FROM r WHERE n = 4 LIMIT 1",
+        "WITH RECURSIVE r (n) AS (SELECT 3 UNION ALL SELECT dock FROM r JOIN crates ON id = n)"
+        " SELECT n, (SELECT max(id) FROM docks) FROM r WHERE n > 1 LIMIT 1 OFFSET 1",
         pytest.param(
             f"{LONG_SERIES} SELECT n, sum(n) OVER (ROWS 1 PRECEDING) FROM r LIMIT 3",
             marks=pytest.mark.xfail(

@@ -96,7 +96,6 @@ def test_correlated_limit_over_sorted_rows_lets_a_grouping_spill(small_scan, con
     assert small_scan.execute(f"SELECT count(*) FROM ({groups}) g").fetchone() == (1_000_000,)
 
 
-@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="only the row executor keeps this order")
 @pytest.mark.parametrize(
     "recursion",
     [
@@ -110,6 +109,13 @@ def test_limit_over_a_recursion_lets_a_grouping_spill(small_scan, recursion):
     group_count = f"SELECT count(*) FROM ({LARGE_INPUT} GROUP BY i) g"
     query = f"WITH RECURSIVE r (n) AS ({recursion}) SELECT n, ({group_count}) FROM r LIMIT 1"
     assert small_scan.execute(query).fetchall() == [(1, 4_000_000)]
+
+
+@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="only the row executor would stop the recursion")
+def test_limit_over_a_filtered_recursion_lets_a_grouping_spill(small_scan):
+    recursion = "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT (n + 1) % 7 FROM r)"
+    query = f"{recursion} SELECT n FROM r WHERE n < (SELECT count(*) FROM ({LARGE_INPUT} GROUP BY i) g) LIMIT 1"
+    assert small_scan.execute(query).fetchall() == [(1,)]
 
 
 @pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="only the row executor would stop the recursion")
