@@ -267,7 +267,8 @@ TEST_P(DirectedFaultsTest, ReplicasOfAResponsiveServerBeyondTheRetentionLimitDoN
   get_simulation().get_network().block_link("primary-1", "page_server-1");
   ASSERT_TRUE(cluster_->wait_for_retained_log(3, 180s));
   const ClusterSummary summary = cluster_->summarize();
-  EXPECT_EQ(summary.under_replicated_shard_count, summary.shard_count);
+  ASSERT_TRUE(summary.shard_count);
+  EXPECT_GE(summary.under_replicated_shard_count, summary.shard_count);  // it includes pinned dropped shards
 }
 
 TEST_P(DirectedFaultsTest, LaggingReplicaIsNotEvictedBesideAnUndetectedCorruptPage) {
