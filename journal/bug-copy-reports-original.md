@@ -11,3 +11,6 @@ original.
 original's page server through a copy.
 
 **Test.** `test_a_copy_of_a_running_cluster_starts_no_node`.
+
+**Still open.** A model tester of the operator's tools found that `cluster start` on a copy starts a node that is down in the original, and that node joins the original
+(`test_a_copy_does_not_start_a_node_that_is_down_in_its_running_original`). Probing the ports of all stopped nodes was not tried: it could fail a node that starts at that moment.
