@@ -26,6 +26,9 @@ bool has_any_term(const LogNodeStates& states) {
   return std::ranges::any_of(states, [](const auto& state) { return state && state->term; });
 }
 
+// Such a node remembers incarnations that upgraded nodes have discarded, which would look like their rollback.
+bool is_of_earlier_release(const std::optional<LogNodeState>& state) { return state && state->location_hash == 0; }
+
 std::string_view describe_disk(const LogNodeState& state) {
   if (!state.is_intact) return state.term ? "is damaged or rolled back" : "is empty";
   if (state.has_uncertain_tail) return "may lack its last write";
@@ -82,6 +85,7 @@ Task<Result<LogNodeStates>> DiskValidator::query_peers(Request request) {
   }
   responses[node_index_] = acceptor_.get_state();
   LogNodeStates states = responses;
+  std::ranges::replace_if(states, is_of_earlier_release, std::nullopt);
   remove_foreign_states(states, get_stored_identity(*states[node_index_]));
   if (!is_rolled_back_ && std::ranges::any_of(states, [this](const auto& state) { return shows_rollback(state); })) {
     if (initial_state_.is_intact) spdlog::warn("the log's disk is older than peers remember; it will be rebuilt");
@@ -113,6 +117,8 @@ RecoveryWait DiskValidator::describe_wait(const LogNodeStates& responses, const 
     (states[index] ? damaged_nodes : wait.awaited_nodes).push_back(name);
     if (states[index]) {
       wait.reason += fmt::format(", that of {} {}", name, describe_disk(*states[index]));
+    } else if (is_of_earlier_release(responses[index])) {
+      wait.reason += fmt::format(", {} runs an earlier release", name);
     } else if (responses[index]) {
       wait.reason += fmt::format(", that of {} belongs to another cluster", name);
       ++foreign_count;

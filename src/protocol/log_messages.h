@@ -106,7 +106,8 @@ struct AcceptDataLoss {
 
 // The response follows the durable write of incarnation.
 struct AnnounceIncarnation {
-  static constexpr std::string_view kMethod = "log.announce_incarnation";
+  // Releases up to 0.2.0 call another method, and must be refused: the upgrade discards their incarnations.
+  static constexpr std::string_view kMethod = "log.announce_incarnation_v2";
   static constexpr bool kIsForAnyCluster = true;  // the handler checks cluster_id, which is from the sender's disk
   using Response = LogNodeState;
   uint32_t node_index = 0;

@@ -353,6 +353,37 @@ TEST(LogProofTest, DirectoryOfALaterReleaseIsRefusedUnchanged) {
   EXPECT_TRUE(log_node.get_disk().copy_image() == image);
 }
 
+// Reports no location_hash, and the incarnations that an upgrade discards.
+struct EarlierReleaseNode : Node {
+  explicit EarlierReleaseNode(const Address& address) {
+    server.add_handler<GetLogNodeState>([](GetLogNodeState) -> Task<Result<LogNodeState>> {
+      co_return LogNodeState{.is_recovering = true, .incarnations = std::vector<uint64_t>(3, uint64_t{100} << 32)};
+    });
+    SIDEDB_CHECK(server.listen(address));
+  }
+
+  RpcServer server;
+};
+
+TEST(LogProofTest, PeerOfAnEarlierReleaseIsAwaitedAndShowsNoRollback) {
+  LogCluster cluster(1);
+  ASSERT_TRUE(cluster.wait_for_commit());
+  for (SimulatedMachine* machine : cluster.list_machines()) machine->kill();
+  NodeConfig& node = cluster.config.nodes.front();
+  node.host = "earlier-release";
+  SimulatedMachine& peer = cluster.simulation.add_machine(node.host, [&]() -> Task<Result<std::unique_ptr<Node>>> {
+    co_return std::make_unique<EarlierReleaseNode>(node.get_rpc_address());
+  });
+  for (const size_t index : {1, 2}) cluster.get_log_node(index).start();
+  cluster.run_for(2s);
+  EXPECT_THAT(get_wait(cluster, 1).reason, HasSubstr("log-0 runs an earlier release"));
+  peer.kill();
+  node.host = node.name;
+  for (SimulatedMachine* machine : cluster.list_machines()) machine->kill();
+  for (SimulatedMachine* machine : cluster.list_machines()) machine->start();
+  EXPECT_TRUE(cluster.wait_for_commit());
+}
+
 TEST(LogProofTest, NodeWithoutPeersWaitsForAnOperatorAfterAnyDamage) {
   for (const TailDamage damage : kTailDamages) {
     LogCluster cluster(1, {.log_node_count = 1});
