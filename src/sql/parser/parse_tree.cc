@@ -167,7 +167,10 @@ Result<ParseResultPointer> parse_with_separate_sources(EditedQuery query,
   visit_statement_nodes(*root, [&](const ParseNode& node) {
     if (node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT) attach_sources(node.update_stmt);
     if (node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT) attach_sources(node.insert_stmt->on_conflict_clause);
-    if (node.node_case == PG_QUERY__NODE__NODE_MERGE_WHEN_CLAUSE) attach_sources(node.merge_when_clause);
+    // The target_list of MERGE's INSERT has column names without values.
+    if (node.node_case == PG_QUERY__NODE__NODE_MERGE_WHEN_CLAUSE &&
+        node.merge_when_clause->command_type == PG_QUERY__CMD_TYPE__CMD_UPDATE)
+      attach_sources(node.merge_when_clause);
   });
   return root;
 }
