@@ -124,7 +124,8 @@ Task<Ok> MessageChannel::read_in_background() {
 }
 
 void MessageChannel::start_probe() {
-  if (!is_writing_ && (!probe_write_ || probe_write_->is_ready())) probe_write_ = start_task(write_probe());
+  if (is_writing_ || is_receiving_copy_data_) return;
+  if (!probe_write_ || probe_write_->is_ready()) probe_write_ = start_task(write_probe());
 }
 
 // The protocol allows a ParameterStatus message at any time, and this parameter never changes.

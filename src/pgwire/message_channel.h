@@ -26,6 +26,8 @@ class MessageChannel {
 
   // Reads in the background while the connection is not reading, so that is_closed() notices a disconnected client.
   void start_background_read();
+  // lib/pq rejects a ParameterStatus message during COPY FROM STDIN, so no probe is sent while is_receiving is true.
+  void set_receiving_copy_data(bool is_receiving) { is_receiving_copy_data_ = is_receiving; }
   // After it, reads and writes fail. fatal_error is sent instead of the buffered output, unless a write is pending.
   // A second call gives up on sending it, unless the client is still sending a refused message.
   void close(std::optional<Error> fatal_error = std::nullopt);
@@ -68,6 +70,7 @@ class MessageChannel {
   bool is_reading_ = false;
   bool is_writing_ = false;
   bool is_closed_ = false;
+  bool is_receiving_copy_data_ = false;
 };
 
 }  // namespace sidedb

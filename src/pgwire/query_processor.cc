@@ -174,6 +174,7 @@ Task<Status> QueryProcessor::flush_output() {
 }
 
 Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
+  channel_.set_receiving_copy_data(true);
   if (!channel_.get_output().empty()) SIDEDB_CO_TRY(co_await flush_output());
   while (true) {
     if (is_time_slice_expired()) co_await yield_to_foreground();
@@ -187,6 +188,7 @@ Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
     if (message->type == FrontendType::kFlush || message->type == FrontendType::kSync) continue;
     SIDEDB_CO_TRY(monitor_.check_interrupt());
     if (message->type == FrontendType::kCopyData) co_return message->body;
+    channel_.set_receiving_copy_data(false);
     if (message->type == FrontendType::kCopyDone) co_return std::nullopt;
     if (message->type == FrontendType::kCopyFail) {
       SIDEDB_CO_ASSIGN(const std::string_view cause, decode_query(message->body));
@@ -432,6 +434,7 @@ void QueryProcessor::report_error(const Error& error) {
 }
 
 void QueryProcessor::append_ready_for_query() {
+  channel_.set_receiving_copy_data(false);
   is_skipping_until_sync_ = false;
   const TransactionStatus status = handler_.get_transaction_status();
   if (status == TransactionStatus::kIdle) portals_.close_transaction_portals();

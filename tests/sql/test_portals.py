@@ -1,5 +1,6 @@
 """Portals in exchanges that libpq does not offer."""
 
+import contextlib
 import socket
 
 import pytest
@@ -73,6 +74,34 @@ def test_waiting_statement_with_a_long_pipeline_ends_only_with_its_client(cluste
         else:
             holder.execute("SELECT pg_sleep(1), pg_advisory_unlock(2)")
             assert list_integers(exchange_messages(client)) == [7]
+
+
+def start_blocked_copy(holder, client):
+    """Sends a COPY that waits for the transaction of `holder`, with more data than the server reads ahead."""
+    holder.execute("DROP TABLE IF EXISTS copied_rows; CREATE TABLE copied_rows (id int PRIMARY KEY, padding text)")
+    holder.execute("BEGIN; INSERT INTO copied_rows VALUES (0)")
+    client.pgconn.exec_(b"COPY copied_rows FROM STDIN")
+    rows = [(b"d", b"%d\t%s\n" % (row_id, b"x" * 20)) for row_id in range(11_000)]
+    with socket.fromfd(client.fileno(), socket.AF_INET, socket.SOCK_STREAM) as duplicate:
+        duplicate.settimeout(120)
+        duplicate.sendall(encode_messages(*rows))
+
+
+def test_waiting_copy_sends_no_parameter_status(cluster):
+    with cluster.connect_primary() as holder, contextlib.closing(cluster.connect_primary(sslmode="disable")) as client:
+        start_blocked_copy(holder, client)
+        holder.execute("SELECT pg_sleep(1.5); ROLLBACK")
+        assert exchange_messages(client, (b"c", b"")) == [(b"C", b"COPY 11000\0")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the connection is not tested during COPY")
+def test_waiting_copy_ends_with_its_client(cluster):
+    with cluster.connect_primary() as holder:
+        with contextlib.closing(cluster.connect_primary(sslmode="disable")) as client:
+            client.execute("SELECT pg_advisory_lock(3)")
+            start_blocked_copy(holder, client)
+        holder.execute("SELECT pg_sleep(2)")
+        assert holder.execute("SELECT pg_try_advisory_xact_lock(3)").fetchone() == (True,)
 
 
 @pytest.mark.parametrize("endpoint", ["primary", "scan", "postgres"])
