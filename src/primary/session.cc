@@ -376,6 +376,7 @@ Task<Status> Session::lock_table(MapId table, TableLockMode mode, LockWaitPolicy
   const TracedWait wait(owner_.get_trace(), DelayCause::kTableLock);
   SIDEDB_CO_ASSIGN(const bool is_acquired, co_await locks_.acquire_lock(table, mode, LockScope::kTransaction, policy));
   if (!is_acquired) co_return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on relation");
+  observe_latest_commit();
   // A statement that took its snapshot before the lock must see what the previous holder committed.
   if (snapshot_) begin_statement();
   co_return Ok{};
@@ -399,7 +400,9 @@ Status Session::change_catalog(CatalogChange change) {
 
 Task<Result<bool>> Session::acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) {
   const TracedWait wait(owner_.get_trace(), DelayCause::kTableLock);
-  co_return co_await locks_.acquire_lock(lock.key, get_lock_mode(lock), scope, policy);
+  const Result<bool> is_acquired = co_await locks_.acquire_lock(lock.key, get_lock_mode(lock), scope, policy);
+  observe_latest_commit();
+  co_return is_acquired;
 }
 
 bool Session::release_advisory_lock(AdvisoryLock lock) {
@@ -461,6 +464,8 @@ std::string Session::generate_hidden_key() {
   }
   return key;
 }
+
+void Session::observe_latest_commit() { transaction_.observe_lsn(shared_.sequencer.get_visible_lsn()); }
 
 Lsn Session::get_current_lsn() {
   // A later position would let keep-newer undo the commits that an extract at the snapshot lacks. The commit watermark

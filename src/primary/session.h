@@ -92,6 +92,7 @@ class Session final : public EngineSession {
   Result<Sequence> get_sequence_state(SequenceId sequence) override;
   std::string generate_hidden_key() override;
   Lsn get_current_lsn() override;
+  void observe_latest_commit() override;
 
  private:
   struct Savepoint {

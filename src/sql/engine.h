@@ -240,6 +240,9 @@ class EngineSession {
   virtual std::string generate_hidden_key() = 0;
   // That of the snapshot, which has every commit acknowledged before it. Like a row, it is shown only once durable.
   virtual Lsn get_current_lsn() = 0;
+  // Makes wait_until_durable() cover every commit so far. A commit releases its locks before it is durable, so call it
+  // after acquiring a lock that the client asked for: a scan under that lock must see the previous holder's commit.
+  virtual void observe_latest_commit() {}
 };
 
 }  // namespace sidedb

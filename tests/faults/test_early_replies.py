@@ -67,3 +67,31 @@ def test_reply_waits_for_the_commit_that_an_update_has_read(cluster_with_stall_f
             while result := connection.pgconn.get_result():
                 assert result.status != psycopg.pq.ExecStatus.FATAL_ERROR, result.error_message
         assert not has_early_reply
+
+
+@pytest.mark.parametrize(
+    ("held_lock", "requested_lock"),
+    [
+        ("SELECT", "LOCK t IN EXCLUSIVE MODE"),
+        ("LOCK t", "LOCK t IN ACCESS SHARE MODE"),
+        ("SELECT pg_advisory_xact_lock(1)",) * 2,
+        ("SELECT FROM t WHERE k = 1 FOR UPDATE",) * 2,
+    ],
+)
+def test_reply_to_a_lock_request_waits_for_the_commit_of_the_previous_holder(
+    cluster_with_stall_file, held_lock, requested_lock
+):
+    cluster, stall_file = cluster_with_stall_file
+    with cluster.connect_primary() as writer, cluster.connect_primary() as exporter, cluster.connect_scan() as scan:
+        writer.execute(f"BEGIN; {held_lock}; INSERT INTO t VALUES (2)")
+        stall_file.touch()
+        writer.pgconn.send_query(b"COMMIT")
+        exporter.pgconn.send_query(f"BEGIN; {requested_lock}".encode())
+        has_early_reply = bool(select.select([exporter.fileno()], [], [], 1)[0])
+        stall_file.unlink()
+        while result := exporter.pgconn.get_result():
+            assert result.status != psycopg.pq.ExecStatus.FATAL_ERROR, result.error_message
+        assert not has_early_reply
+        assert scan.execute("SELECT count(*) FROM t").fetchone() == (2,)
+        while result := writer.pgconn.get_result():
+            assert result.status == psycopg.pq.ExecStatus.COMMAND_OK, result.error_message

@@ -161,6 +161,7 @@ class LockNode : public PlanNode {
       }
       SIDEDB_CO_ASSIGN(newest, std::move(locked_row));
     }
+    if (reference_.lock_mode == TableLockMode::kRowShare) engine.observe_latest_commit();
     if (!newest) {
       engine.release_row_locks_after(initial_lock_count);
       co_return Flow::kContinue;

@@ -46,6 +46,7 @@ Task<Result<ExecutionResult>> execute_lock_statement(SessionState& session, cons
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, relations)) {
     SIDEDB_CO_TRY(co_await lock_table_by_name(session, *node->range_var, get_lock_mode(statement), policy));
   }
+  session.engine.observe_latest_commit();
   co_return ExecutionResult{"LOCK TABLE"};
 }
 
