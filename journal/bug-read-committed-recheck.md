@@ -46,18 +46,4 @@ A model tester of that fix found three more regressions against 0.2.0, which the
 join, a left join from a computed row, and an outer reference in a computed row, which had counted as a correlated condition. The fix for full
 joins first missed a computed row on the required side, which another model tester found.
 
-**Left.** A union that is joined with a table keeps its row, as any other relation does, in a subquery and in the locking query's own
-`FROM`. So a changed row is skipped, or gets NULLs from an outer join, although another row of the union matches it. Under `LATERAL` it
-keeps the union's row for its old version.
-A subquery that does not run as a join reads both sides again, as in 0.2.0. It may return a matching row that PostgreSQL skips. That rule
-first covered only a correlation in `ON`, and a model tester of clients showed that one in `WHERE` skipped rows which 0.2.0 had returned.
-Of 2,740 rechecks from that tester's generator, 116 now differ from PostgreSQL as 0.2.0 does. One more differs where 0.2.0 agreed: it returns a
-matching row of a query shape for which PostgreSQL skips even an unchanged one.
-`test_union_in_a_join_is_rechecked_with_all_its_rows` and `test_union_in_from_is_read_again_for_a_changed_row` are expected to fail.
-
-| Alternative | Outcome |
-| --- | --- |
-| Read the union and the table again | Built and undone. Of the first 38 queries it corrected one that the fix above does not, and made three differ that had agreed |
-| Read only the union again | Not built. It needs a second instance of the union inside each kind of join, and the planner cannot copy a bound query |
-| Follow PostgreSQL in the locking query's `FROM` | Rejected. If two rows of the union match, 17.10 returns the first one twice and loses the second, even after an update that changes no value |
-| Fail with `40001` | Rejected. Applications do not retry under `READ COMMITTED`, and the documents promise that error there only beyond a limit |
+A union that is joined with a table has [its own entry](bug-joined-union-recheck.md), which also lists the remaining differences.

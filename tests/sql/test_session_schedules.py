@@ -89,10 +89,10 @@ def start_waiting_statement(executor, connection, statement):
     return pending
 
 
-def fetch_changed_row(sessions, clauses):
+def fetch_changed_row(sessions, clauses, with_clause=""):
     """The result of a locking query on `cells` whose row (1, 10) becomes (1, 20) after the snapshot."""
     writer, reader, _ = sessions
-    reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT * FROM cells {clauses} FOR UPDATE OF cells")
+    reader.execute(f"BEGIN; DECLARE c CURSOR FOR {with_clause} SELECT * FROM cells {clauses} FOR UPDATE OF cells")
     writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
     return reader.execute("FETCH c").fetchall()
 
@@ -191,6 +191,13 @@ def test_anti_join_keeps_its_result_after_a_lock_wait(sessions, executor, clause
         ("EXISTS (SELECT FROM (SELECT 10 n UNION ALL SELECT 20) u, children WHERE n = value AND id >= cells.id)", 1),
         ("value IN (SELECT n FROM children LEFT JOIN (SELECT cells.id * 10 n UNION ALL SELECT 20) u ON true)", 1),
         ("value IN (SELECT n FROM unnest(ARRAY[id * 10, 20]) n)", 0),
+        ("id IN (SELECT n FROM unnest(ARRAY[id]) n LEFT JOIN parents ON code = n WHERE size * 10 >= value)", 0),
+        ("value IN (SELECT n FROM (SELECT value AS n) computed LEFT JOIN parents ON true)", 1),
+        ("value IN (SELECT n FROM (SELECT value AS n) computed FULL JOIN parents ON true)", 1),
+        (
+            "NOT EXISTS (SELECT FROM parents FULL JOIN (SELECT 20 AS n) c ON n = code WHERE coalesce(n, size) = value)",
+            0,
+        ),
         ("id IN (SELECT max(size) FROM parents WHERE code * 10 = value)", 1),
         ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) computed WHERE n = value)", 0),
     ],
@@ -229,42 +236,108 @@ def test_subquery_that_depends_only_on_unions_is_rechecked_with_all_rows(session
 
 
 @pytest.mark.parametrize(
-    "connect",
+    ("condition", "expected_row_count"),
     [
-        pytest.param(
-            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joined union keeps its row")
-        ),
-        "postgres",
+        ("value IN (SELECT u.id * 10 FROM {} u JOIN children ON parent = 1)", 1),
+        ("value IN (SELECT u.id * 10 FROM {} u JOIN parents USING (id))", 0),
+        ("value IN (SELECT u.id * 10 FROM {} u JOIN parents USING (id) WHERE u.code >= cells.id)", 0),
+        ("EXISTS (SELECT FROM children LEFT JOIN {} u ON code >= parent WHERE size * 10 = value)", 1),
+        ("EXISTS (SELECT FROM {} u, parents p WHERE p.id * 10 BETWEEN value AND value)", 0),
+        ("id IN (SELECT DISTINCT id FROM (SELECT id FROM {} u WHERE id * 10 = value UNION ALL SELECT 3) v)", 1),
     ],
-    indirect=True,
 )
-def test_union_in_a_join_is_rechecked_with_all_its_rows(sessions):
-    subquery = "SELECT p.id * 10 FROM (TABLE parents UNION ALL TABLE parents) p JOIN children ON parent = 1"
-    writer, reader, _ = sessions
-    reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT FROM cells WHERE id = 1 AND value IN ({subquery}) FOR UPDATE")
-    writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
-    assert reader.execute("FETCH c").rowcount == 1
+def test_union_in_a_join_is_rechecked_with_all_its_rows(sessions, condition, expected_row_count):
+    condition = condition.format("(TABLE parents UNION ALL TABLE parents)")
+    assert len(fetch_changed_row(sessions, f"WHERE id = 1 AND {condition}")) == expected_row_count
 
 
-@pytest.mark.parametrize(
-    "connect",
-    [
-        pytest.param(
-            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joined union keeps its row")
-        ),
-        "postgres",
-    ],
-    indirect=True,
-)
 @pytest.mark.parametrize(
     "join",
     [
         "JOIN (SELECT id * 10 FROM parents UNION ALL SELECT id FROM children) u (n) ON n = value",
         ", LATERAL (SELECT id * 10 FROM parents WHERE id * 10 = value UNION ALL SELECT id FROM children) u",
+        "LEFT JOIN (SELECT id * 20 FROM parents UNION ALL SELECT id FROM children) u (n) ON n = value",
+        "JOIN (SELECT n * parent FROM (SELECT 10 UNION ALL SELECT 20) u (n), children) j (n) ON n = value",
     ],
 )
-def test_union_in_from_is_read_again_for_a_changed_row(sessions, join):
-    assert fetch_changed_row(sessions, f"{join} WHERE id = 1") == [(1, 20, 20)]
+@pytest.mark.parametrize("order", ["", "ORDER BY 3 DESC"])
+def test_union_in_from_is_read_again_for_a_changed_row(sessions, join, order):
+    assert fetch_changed_row(sessions, f"{join} WHERE id = 1 {order}") == [(1, 20, 20)]
+
+
+def test_update_writes_the_value_of_the_union_row_that_matches_after_a_lock_wait(sessions, executor):
+    writer, waiter, _ = sessions
+    writer.execute("BEGIN; UPDATE cells SET value = 20 WHERE id = 1")
+    update = """WITH u (n, price) AS (SELECT 10, 1 UNION ALL SELECT 20, 2)
+                UPDATE cells SET value = price FROM u WHERE n = value"""
+    pending = start_waiting_statement(executor, waiter, update)
+    writer.execute("COMMIT")
+    pending.result()
+    assert writer.execute("SELECT value FROM cells").fetchall() == [(2,), (2,)]
+
+
+@pytest.mark.parametrize(
+    ("definition", "subquery", "expected_row_count"),
+    [
+        ("SELECT 20", "SELECT FROM listed WHERE n = value", 0),
+        ("SELECT id * 20 FROM parents UNION ALL SELECT id FROM children", "SELECT FROM listed WHERE n = value", 0),
+        (
+            "SELECT id FROM parents",
+            "SELECT FROM listed WHERE n * 20 = value AND cells.id IN (SELECT id FROM children)",
+            1,
+        ),
+    ],
+)
+def test_not_exists_over_a_with_query_is_rechecked_as_over_a_subquery(
+    sessions, definition, subquery, expected_row_count
+):
+    rows = fetch_changed_row(
+        sessions, f"WHERE id = 1 AND NOT EXISTS ({subquery})", f"WITH listed (n) AS ({definition})"
+    )
+    assert len(rows) == expected_row_count
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+def test_changed_row_keeps_its_union_rows_if_the_join_column_is_unchanged(sessions):
+    """PostgreSQL 17.10 returns the first row of the union twice."""
+    join = "JOIN (SELECT id, 1 FROM parents UNION ALL SELECT id, 2 FROM children) u USING (id) ORDER BY 1, 3"
+    assert fetch_changed_row(sessions, join) == [(1, 20, 1)]
+    assert sessions[1].execute("FETCH c").fetchall() == [(1, 20, 2)]
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+@pytest.mark.parametrize("clause", ["WHERE code IN {}", "JOIN {} u ON n = code"])
+def test_recheck_does_not_disturb_a_recursive_query_in_a_union(sessions, clause):
+    writer, reader, _ = sessions
+    writer.execute("INSERT INTO parents (code, size) SELECT i, i FROM generate_series(3, 15) i")
+    reader.execute(f"""BEGIN; DECLARE c CURSOR FOR
+        WITH RECURSIVE tree (n) AS (
+            SELECT 1 UNION ALL SELECT n * 2 + side FROM tree, generate_series(0, least(n, 1)) side WHERE n < 8)
+        SELECT id FROM parents {clause.format("(TABLE tree UNION ALL SELECT 0)")} FOR UPDATE OF parents""")
+    writer.execute("DELETE FROM parents WHERE code = 6; UPDATE parents SET code = 6 WHERE code = 1")
+    rows = reader.execute("FETCH c").fetchall() + reader.execute("FETCH ALL c").fetchall()
+    assert sorted(row[0] for row in rows) == [row_id for row_id in range(1, 16) if row_id != 6]
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param(
+            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="all rows are searched again")
+        ),
+        "postgres",
+    ],
+    indirect=True,
+)
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "parents p WHERE size * 10 = value AND EXISTS (SELECT FROM parents WHERE id = p.id AND code * 10 = value)",
+        "(TABLE parents FOR UPDATE) p WHERE size * 10 = value",
+    ],
+)
+def test_exists_with_a_nested_query_is_rechecked_with_the_row_that_matched(sessions, subquery):
+    assert fetch_changed_row(sessions, f"WHERE id = 1 AND EXISTS (SELECT FROM {subquery})") == []
 
 
 @pytest.mark.parametrize("relation", ["cells", "all_cells"])
@@ -357,6 +430,21 @@ def test_change_of_metadata_does_not_block_writers(sessions, change):
     migrator, writer, _ = sessions
     migrator.execute(f"BEGIN; ALTER {change}")
     assert run_simple_query(writer, f"{SHORT_TIMEOUT} UPDATE cells SET value = 0").sqlstate is None
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it commits first")),
+        "postgres",
+    ],
+    indirect=True,
+)
+def test_concurrent_drop_of_an_index_reports_its_timeout(sessions):
+    migrator, reader, _ = sessions
+    reader.execute("BEGIN; TABLE parents")
+    migrator.execute(SHORT_TIMEOUT)
+    assert run_simple_query(migrator, "DROP INDEX CONCURRENTLY parents_size_idx").sqlstate == "55P03"
 
 
 @pytest.mark.parametrize("connect", ["sidedb"], indirect=True)

@@ -17,6 +17,17 @@ bool is_merged_subquery(const SubqueryFunction& function, const QueryBlock& quer
   return function.kind == SubqueryKind::kExists || is_mergeable_query(query);
 }
 
+// copy_joined_source() cannot evaluate such a join for two versions at once.
+bool has_correlated_outer_join(const RowSource& source) {
+  if (source.outer_slots.empty()) return false;
+  if (const auto* join = std::get_if<JoinSource>(&source.definition)) {
+    return join->kind == JoinKind::kLeft || join->kind == JoinKind::kFull || has_correlated_outer_join(*join->left) ||
+           has_correlated_outer_join(*join->right);
+  }
+  const QueryBlock* query = find_simple_subquery(source);
+  return query != nullptr && query->source && has_correlated_outer_join(*query->source);
+}
+
 // condition, and a copy of each of its conjuncts that reads new_values instead. condition may be null.
 ExpressionPointer copy_joined_condition(const ExpressionPointer& condition, std::span<const Projection> new_values) {
   ExpressionList conjuncts;
@@ -40,13 +51,13 @@ ExpressionPointer Planner::restrict_to_joined_rows(const ExpressionPointer& rech
   return replace_subexpressions(recheck, [&](const Expression& call) -> ExpressionPointer {
     const SubqueryFunction* function = find_subquery_function(call);
     if (function == nullptr || !function->is_join_in_postgres) return nullptr;
-    // The copy cannot read a union again beside fixed table rows, so the original reads both again. An outer
-    // reference inside the union does not keep PostgreSQL from merging the subquery.
-    const QueryBlock& query = *get_subquery(*function).query;
-    if (query.source && contains_merged_union(*query.source, !is_merged_subquery(*function, query))) return nullptr;
     ExpressionList old_arguments;
     for (const ExpressionPointer& argument : call.arguments)
       old_arguments.push_back(replace_subexpressions(argument, save_slot));
+    const QueryBlock& query = *get_subquery(*function).query;
+    if (query.source && is_merged_subquery(*function, query) &&
+        (contains_merged_union(*query.source) || has_correlated_outer_join(*query.source)))
+      return copy_union_subquery(*function, old_arguments, call.arguments);
     return copy_joined_subquery(*function, std::move(old_arguments), call.arguments);
   });
 }
@@ -96,7 +107,6 @@ QueryBlockPointer Planner::copy_joined_query(const QueryBlock& query, Expression
 RowSourcePointer Planner::copy_joined_source(const RowSourcePointer& source, std::vector<Projection>& new_values) {
   if (!reads_changed_slot(source->outer_slots, new_values)) return source;
   if (const auto* join = std::get_if<JoinSource>(&source->definition)) {
-    if (join->kind == JoinKind::kLeft || join->kind == JoinKind::kFull) return source;
     JoinSource copy = *join;
     copy.left = copy_joined_source(join->left, new_values);
     copy.right = copy_joined_source(join->right, new_values);

@@ -1,6 +1,6 @@
 // Builds the plan nodes of one statement from its bound queries. query_planning.cc has the methods for query blocks,
 // source_planning.cc and row_estimates.cc those for FROM items, and subquery_planning.cc and joined_subquery_recheck.cc
-// those for subqueries.
+// those for subqueries. union_recheck.cc has those for the recheck of a joined UNION ALL.
 #pragma once
 
 #include "sql/executor/plan.h"
@@ -54,6 +54,8 @@ class Planner {
   Result<PlannedRows> plan_query(const QueryBlock& query, std::vector<Projection> outputs, RowRequest request = {});
   // If the plan is explained, describes node as the consumer of the latest input_count descriptions, and measures it.
   PlanNodePointer describe_node(PlanNodePointer node, size_t input_count, std::string_view label);
+  // The query that source stands for, if it is planned in place.
+  static QueryBlock* find_inlined_query(const RowSource& source);
 
   // ---- For the join planner ----
 
@@ -81,10 +83,10 @@ class Planner {
   Result<PlannedRows> plan_input(const QueryBlock& query, RowRequest request);
   Result<PlannedRows> plan_aggregation(const QueryBlock& query, ExpressionList conjuncts, const SlotSet& used_slots);
   PlanNodePointer plan_set_calls(PlanNodePointer input, const SetCallLevels& levels);
-  PlanNodePointer plan_locks(PlanNodePointer input, const QueryBlock& query, ExpressionPointer recheck);
+  // Consumes old_values, which run before the locks.
+  PlanNodePointer plan_locks(PlanNodePointer input, const QueryBlock& query, ExpressionPointer recheck,
+                             std::vector<Projection>& old_values);
 
-  // The query that source stands for, if it is planned in place.
-  static const QueryBlock* find_inlined_query(const RowSource& source);
   static SubqueryRequest translate_request(const QueryBlock& query, const ExpressionList& columns,
                                            const RowRequest& request);
   AccessPath choose_path(const TableReference& reference, RowRequest request) const;
@@ -111,6 +113,17 @@ class Planner {
   QueryBlockPointer copy_joined_query(const QueryBlock& query, ExpressionList& columns,
                                       std::vector<Projection>& new_values);
   RowSourcePointer copy_joined_source(const RowSourcePointer& source, std::vector<Projection>& new_values);
+  // As copy_joined_subquery(), but the rows of unions and the matches of outer joins may differ between the two lists.
+  ExpressionPointer copy_union_subquery(const SubqueryFunction& original, const ExpressionList& old_arguments,
+                                        const ExpressionList& new_arguments);
+  // Gives recheck, which may be null, a first step: if a lock has changed a value that the unions of query are joined
+  // on, it replaces their rows by the first that satisfy conjuncts, and is false if none do. old_values receives the
+  // projections that must run before the lock. Call it before query.source is planned, because it adds columns.
+  void prepend_union_search(const QueryBlock& query, const ExpressionList& conjuncts, ExpressionPointer& recheck,
+                            std::vector<Projection>& old_values);
+  // A call of a new subquery with SubqueryFunction::is_recheck.
+  ExpressionPointer make_recheck_call(SubqueryFunction definition, QueryBlockPointer query,
+                                      std::span<const Projection> arguments);
   // Rows, and equalities between expressions of those rows and of the enclosing query.
   struct SemiJoin;
   std::optional<SemiJoin> match_subquery_semi_join(const Expression& conjunct);

@@ -46,6 +46,8 @@ struct JoinSource {
   // Of a semi join with a list of rows or a UNION ALL: the condition that it stands for. A changed row may match
   // another of their rows.
   ExpressionPointer row_list_condition;
+  // The same for a semi join with a UNION ALL that is joined with other relations, whose rows the recheck keeps.
+  ExpressionPointer joined_union_condition;
 };
 
 struct SubquerySource {

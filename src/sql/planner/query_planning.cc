@@ -171,8 +171,8 @@ PlanNodePointer Planner::plan_set_calls(PlanNodePointer input, const SetCallLeve
   return input;
 }
 
-PlanNodePointer Planner::plan_locks(PlanNodePointer input, const QueryBlock& query, ExpressionPointer recheck) {
-  std::vector<Projection> old_values;
+PlanNodePointer Planner::plan_locks(PlanNodePointer input, const QueryBlock& query, ExpressionPointer recheck,
+                                    std::vector<Projection>& old_values) {
   recheck = restrict_to_joined_rows(recheck, old_values);
   input = make_projection_node(std::move(input), std::move(old_values));
   // A join continues with the versions that it read, not with those that the lock finds.
@@ -195,8 +195,10 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   SIDEDB_TRY(check_stack_depth());
   request = make_input_request(query, std::move(request));
   ExpressionPointer recheck;
+  std::vector<Projection> old_values;
   if (!query.locks.empty()) {
     recheck = make_recheck_predicate(query, request.conjuncts, referenced_slots_, plan_.slot_count);
+    if (contains_merged_union(*query.source)) prepend_union_search(query, request.conjuncts, recheck, old_values);
     // The result shows the locked version of a row, even if it was sorted by an older one.
     std::vector<Projection> keys = query.key_projections;
     std::erase_if(keys, [](const Projection& key) { return is_volatile(key.expression); });
@@ -228,7 +230,7 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   if (!query.locks.empty() && !rows.is_single_row && !(query.predicate && is_volatile(query.predicate))) {
     root = prefetch_locked_rows(std::move(root), query, buffered.sort);
   }
-  if (!query.locks.empty()) root = plan_locks(std::move(root), query, recheck);
+  if (!query.locks.empty()) root = plan_locks(std::move(root), query, recheck, old_values);
   if (query.postpones_set_calls) root = plan_set_calls(std::move(root), query.set_calls);
   if (!rows.is_single_row && !query.is_volatile) root = prefetch_subqueries(std::move(root), outputs);
   root = make_projection_node(std::move(root), std::move(outputs));

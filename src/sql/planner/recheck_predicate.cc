@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/planner/planner.h"
 #include "sql/planner/predicate_analysis.h"
+#include "sql/stack_limit.h"
 
 namespace sidedb {
 namespace {
@@ -23,27 +25,13 @@ bool is_anti_join(const ExpressionPointer& conjunct) {
   return function != nullptr && function->is_join_in_postgres;
 }
 
-ExpressionList remove_anti_joins(ExpressionList conjuncts) {
-  std::erase_if(conjuncts, is_anti_join);
-  return conjuncts;
-}
-
 bool has_volatile_expression(const ExpressionList& expressions) {
   return std::ranges::count(expressions, Volatility::kVolatile, &Expression::volatility) > 0;
 }
 
-bool has_correlated_outer_join(const RowSource& source, const SlotSet& outer_slots) {
-  const auto* join = std::get_if<JoinSource>(&source.definition);
-  if (join == nullptr) return false;
-  if (join->kind == JoinKind::kLeft || join->kind == JoinKind::kFull)
-    return std::ranges::any_of(source.outer_slots, [&](size_t slot) { return outer_slots.contains(slot); });
-  return has_correlated_outer_join(*join->left, outer_slots) || has_correlated_outer_join(*join->right, outer_slots);
-}
-
-// True if the row of source follows from the outer values alone.
-bool is_computed_row(const RowSource& source) {
-  if (const QueryBlock* query = find_simple_subquery(source)) return !query->source || is_computed_row(*query->source);
-  return find_simple_values(source) != nullptr;
+bool has_mergeable_clauses(const QueryBlock& query) {
+  return query.is_row_by_row() && query.sort_keys.empty() && !query.distinct_keys && !query.limit && !query.offset &&
+         query.locks.empty() && query.with_queries.empty() && !has_volatile_expression(query.targets);
 }
 
 // Whether source is a UNION ALL that PostgreSQL would merge into the enclosing query, or a join whose rows depend only
@@ -59,6 +47,9 @@ bool is_merged_union(const RowSource& source, ExpressionList required_values = {
       const RowSource& required_side = requires_left_row ? *join->left : *join->right;
       if (requires_left_row != is_required(list_output_slots(*join->right)))
         return is_computed_row(required_side) || is_merged_union(required_side, std::move(required_values));
+      if (!requires_left_row)  // either side can match without the other
+        return is_computed_row(*join->left) || is_computed_row(*join->right) ||
+               is_merged_union(*join->left, required_values) || is_merged_union(*join->right, required_values);
     }
     const bool ignores_right_row = join->row_list_condition || is_computed_row(*join->right) ||
                                    (join->kind == JoinKind::kLeft && !is_required(list_output_slots(*join->right)));
@@ -81,6 +72,17 @@ bool is_merged_union(const RowSource& source, ExpressionList required_values = {
   return operation != nullptr && operation->is_simple_union_all;
 }
 
+// source without the correlated semi joins that stand for subqueries in its query's WHERE clause. It may be null.
+// Without is_negated, only those whose rows are all read again, because copy_joined_source() keeps the row of another.
+const RowSource* skip_correlated_semi_joins(const RowSource* source, bool is_negated) {
+  while (source != nullptr && !source->outer_slots.empty()) {
+    const auto* join = std::get_if<JoinSource>(&source->definition);
+    if (join == nullptr || join->kind != JoinKind::kSemi || (!is_negated && !join->row_list_condition)) break;
+    source = join->left.get();
+  }
+  return source;
+}
+
 // Whether the semi join is one in PostgreSQL too.
 bool is_semi_join_in_postgres(const JoinSource& join) {
   if (!join.row_list_condition) return true;
@@ -100,24 +102,42 @@ bool has_joined_subquery(const QueryBlock& query) {
   });
 }
 
-// Whether source reads outer_slots, other than in the select list of a subquery without FROM and WHERE.
-bool may_have_correlated_condition(const RowSource& source, const SlotSet& outer_slots) {
+// Whether a condition reads the enclosing query. PostgreSQL does not merge a query that has such a condition in or
+// below a join other than an inner one. A reference in a function's arguments, a union or an unmerged subquery does not
+// count.
+enum class CorrelatedCondition : uint8_t { kNone, kMergeable, kUnmergeable };
+
+CorrelatedCondition classify_conditions(const QueryBlock& query, SlotSet& outer_slots);
+
+// Adds the columns that source computes from outer_slots to them.
+CorrelatedCondition classify_conditions(const RowSource& source, SlotSet& outer_slots) {
+  using enum CorrelatedCondition;
+  if (source.outer_slots.empty() || !check_stack_depth()) return kNone;
+  CorrelatedCondition result = kNone;
   if (const auto* join = std::get_if<JoinSource>(&source.definition)) {
-    return reads_any_slot(join->condition, outer_slots) || may_have_correlated_condition(*join->left, outer_slots) ||
-           may_have_correlated_condition(*join->right, outer_slots);
+    result = classify_conditions(*join->left, outer_slots);
+    result = std::max(result, classify_conditions(*join->right, outer_slots));
+    if (reads_any_slot(join->condition, outer_slots)) result = std::max(result, kMergeable);
+    return result != kNone && (join->kind == JoinKind::kLeft || join->kind == JoinKind::kFull) ? kUnmergeable : result;
   }
-  const auto* subquery = std::get_if<SubquerySource>(&source.definition);
-  if (subquery != nullptr && !subquery->query->source && !subquery->query->predicate) return false;
-  return std::ranges::any_of(source.outer_slots, [&](size_t slot) { return outer_slots.contains(slot); });
+  const ExpressionList* values = find_simple_values(source);
+  if (const QueryBlock* query = Planner::find_inlined_query(source);
+      query != nullptr && has_mergeable_clauses(*query)) {
+    result = classify_conditions(*query, outer_slots);
+    if (result == kUnmergeable) return kNone;
+    values = &query->targets;
+  }
+  for (size_t i = 0; values != nullptr && i < source.columns.size(); ++i) {
+    if (reads_any_slot((*values)[i], outer_slots)) outer_slots.insert(source.columns[i]->index);
+  }
+  return result;
 }
 
-// Whether a condition below a join other than an inner one reads the enclosing query.
-bool has_restricted_outer_reference(const QueryBlock& query) {
-  if (!query.source) return false;
-  if (has_correlated_outer_join(*query.source, query.outer_slots)) return true;
-  return (may_have_correlated_condition(*query.source, query.source->outer_slots) ||
-          reads_any_slot(query.predicate, query.outer_slots)) &&
-         has_joined_subquery(query);
+CorrelatedCondition classify_conditions(const QueryBlock& query, SlotSet& outer_slots) {
+  using enum CorrelatedCondition;
+  CorrelatedCondition result = query.source ? classify_conditions(*query.source, outer_slots) : kNone;
+  if (reads_any_slot(query.predicate, outer_slots)) result = std::max(result, kMergeable);
+  return result == kMergeable && query.source && has_joined_subquery(query) ? kUnmergeable : result;
 }
 
 // What an outer join above a source means for its recheck.
@@ -163,7 +183,7 @@ class RecheckBuilder {
   void append_join_rechecks(const JoinSource& join, RowPresence presence, ExpressionList& rechecks) {
     if (join.kind == JoinKind::kFull) return;
     append_rechecks(*join.left, presence, rechecks);
-    const ExpressionPointer& condition = join.row_list_condition ? join.row_list_condition : join.condition;
+    const ExpressionPointer& condition = get_rechecked_condition(join);
     if (join.kind != JoinKind::kLeft) {
       append_rechecks(*join.right, presence, rechecks);
       std::ranges::transform(remove_anti_joins(split_conjuncts(condition)), std::back_inserter(rechecks),
@@ -208,17 +228,9 @@ class RecheckBuilder {
     }
   }
 
-  // source is a simple subquery or VALUES list.
   ExpressionPointer add_column(RowSource& source, const ExpressionPointer& value, size_t slot) {
-    if (auto* values = std::get_if<ValuesSource>(&source.definition)) {
-      values->rows[0].push_back(value);
-    } else {
-      QueryBlock& query = *std::get<SubquerySource>(source.definition).query;
-      query.targets.push_back(value);
-      query.target_names.emplace_back();
-    }
     referenced_slots_.insert(slot);
-    return source.columns.emplace_back(make_slot_reference(value->type, slot));
+    return append_column(source, value, slot);
   }
 
   SlotSet& referenced_slots_;
@@ -229,14 +241,13 @@ class RecheckBuilder {
 }  // namespace
 
 bool is_mergeable_query(const QueryBlock& query) {
-  return query.is_row_by_row() && query.sort_keys.empty() && !query.distinct_keys && !query.limit && !query.offset &&
-         query.locks.empty() && query.with_queries.empty() && !has_volatile_expression(query.targets) &&
-         !has_restricted_outer_reference(query);
+  SlotSet outer_slots = query.outer_slots;
+  return has_mergeable_clauses(query) && classify_conditions(query, outer_slots) != CorrelatedCondition::kUnmergeable;
 }
 
 const QueryBlock* find_simple_subquery(const RowSource& source) {
-  const auto* subquery = std::get_if<SubquerySource>(&source.definition);
-  return subquery != nullptr && is_mergeable_query(*subquery->query) ? subquery->query.get() : nullptr;
+  const QueryBlock* query = Planner::find_inlined_query(source);
+  return query != nullptr && check_stack_depth() && is_mergeable_query(*query) ? query : nullptr;
 }
 
 const ExpressionList* find_simple_values(const RowSource& source) {
@@ -245,14 +256,37 @@ const ExpressionList* find_simple_values(const RowSource& source) {
   return is_simple ? values->rows.data() : nullptr;
 }
 
-bool contains_merged_union(const RowSource& source, bool must_be_correlated) {
-  if (must_be_correlated && source.outer_slots.empty()) return false;
+bool contains_merged_union(const RowSource& source) {
   if (const auto* join = std::get_if<JoinSource>(&source.definition))
-    return contains_merged_union(*join->left, must_be_correlated) ||
-           (join->kind != JoinKind::kSemi && contains_merged_union(*join->right, must_be_correlated));
+    return contains_merged_union(*join->left) || (join->kind != JoinKind::kSemi && contains_merged_union(*join->right));
   const QueryBlock* query = find_simple_subquery(source);
-  return query != nullptr && query->source ? contains_merged_union(*query->source, must_be_correlated)
-                                           : is_merged_union(source);
+  return query != nullptr && query->source ? contains_merged_union(*query->source) : is_merged_union(source);
+}
+
+bool is_computed_row(const RowSource& source) {
+  if (const QueryBlock* query = find_simple_subquery(source)) return !query->source || is_computed_row(*query->source);
+  return find_simple_values(source) != nullptr;
+}
+
+ExpressionPointer append_column(RowSource& source, const ExpressionPointer& value, size_t slot) {
+  if (auto* values = std::get_if<ValuesSource>(&source.definition)) {
+    values->rows[0].push_back(value);
+  } else {
+    QueryBlock& query = *Planner::find_inlined_query(source);
+    query.targets.push_back(value);
+    query.target_names.emplace_back();
+  }
+  return source.columns.emplace_back(make_slot_reference(value->type, slot));
+}
+
+const ExpressionPointer& get_rechecked_condition(const JoinSource& join) {
+  if (join.joined_union_condition) return join.joined_union_condition;
+  return join.row_list_condition ? join.row_list_condition : join.condition;
+}
+
+ExpressionList remove_anti_joins(ExpressionList conjuncts) {
+  std::erase_if(conjuncts, is_anti_join);
+  return conjuncts;
 }
 
 bool is_planned_as_join(const BoundSubquery& subquery, const ExpressionPointer& conjunct, const SlotSet& own_slots) {
@@ -261,9 +295,11 @@ bool is_planned_as_join(const BoundSubquery& subquery, const ExpressionPointer& 
     return false;
   ExpressionList required_values = subquery.function->kind == SubqueryKind::kAny ? query.targets : ExpressionList();
   required_values.push_back(query.predicate);
-  const bool reads_merged_union = query.source && is_merged_union(*query.source, std::move(required_values));
+  const bool is_negated = find_negated_subquery(*conjunct) != nullptr;
+  const RowSource* source = skip_correlated_semi_joins(query.source.get(), is_negated);
+  const bool reads_merged_union = source != nullptr && is_merged_union(*source, std::move(required_values));
   // The row of any other source depends on the outer values, so the recheck computes it again.
-  const bool has_fixed_rows = query.source && query.source->outer_slots.empty() && !is_computed_row(*query.source);
+  const bool has_fixed_rows = source != nullptr && source->outer_slots.empty() && !is_computed_row(*source);
   if (subquery.function->kind == SubqueryKind::kExists) {
     return has_fixed_rows && !reads_merged_union && subquery.function->is_correlated && query.with_queries.empty() &&
            query.aggregate_calls.empty() && !query.having_predicate && !query.has_single_group() &&

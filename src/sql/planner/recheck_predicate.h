@@ -12,7 +12,15 @@ const QueryBlock* find_simple_subquery(const RowSource& source);
 // The same for a VALUES list.
 const ExpressionList* find_simple_values(const RowSource& source);
 // Whether one of the joined relations of source is a UNION ALL whose rows PostgreSQL's recheck reads again.
-bool contains_merged_union(const RowSource& source, bool must_be_correlated);
+bool contains_merged_union(const RowSource& source);
+// True if the row of source follows from the outer values alone.
+bool is_computed_row(const RowSource& source);
+// Makes source, a simple subquery or VALUES list, also produce value in slot. Returns the new column.
+ExpressionPointer append_column(RowSource& source, const ExpressionPointer& value, size_t slot);
+// May be null.
+const ExpressionPointer& get_rechecked_condition(const JoinSource& join);
+// The recheck of an anti join sees no row, so it always passes.
+ExpressionList remove_anti_joins(ExpressionList conjuncts);
 // Whether PostgreSQL would turn conjunct, which calls subquery directly or as NOT EXISTS, into a join. Its recheck then
 // sees only the row that was joined with the old version, and no row at all for an anti join. A join needs one of
 // own_slots, the columns of the query that has conjunct.

@@ -66,7 +66,7 @@ SystemRelationScan make_system_scan(const RowSource& source, const ExpressionLis
 
 }  // namespace
 
-const QueryBlock* Planner::find_inlined_query(const RowSource& source) {
+QueryBlock* Planner::find_inlined_query(const RowSource& source) {
   if (const auto* subquery = std::get_if<SubquerySource>(&source.definition)) return subquery->query.get();
   const auto* reference = std::get_if<WithQuerySource>(&source.definition);
   if (reference == nullptr) return nullptr;

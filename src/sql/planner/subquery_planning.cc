@@ -95,27 +95,24 @@ std::optional<Planner::SemiJoin> Planner::match_row_list_semi_join(const Express
 }
 
 ExpressionPointer Planner::make_existence_test(const SemiJoin& join) {
-  const auto function = std::make_shared<SubqueryFunction>(SubqueryKind::kExists);
-  function->result_type = TypeId::kBoolean;
-  function->is_correlated = true;
-  function->is_semi_join_recheck = true;
   const auto query = std::make_shared<QueryBlock>(QueryBlock{.source = join.source});
   ExpressionList conjuncts = join.conjuncts;
-  ExpressionList arguments;
+  std::vector<Projection> arguments;
   for (const HashEquality& equality : join.equalities) {
-    const size_t slot = function->argument_slots.emplace_back(allocate_slot());
-    query->outer_slots.insert(slot);
+    const size_t slot = arguments.emplace_back(equality.probe, allocate_slot()).slot;
     conjuncts.push_back(make_call(*equality.function, {make_slot_reference(equality.probe->type, slot), equality.key}));
-    arguments.push_back(equality.probe);
   }
   query->predicate = make_conjunction(std::move(conjuncts));
-  add_subquery({function.get(), query});
-  plan_.subqueries.push_back(function);
-  return make_call(*function, std::move(arguments));
+  SubqueryFunction test(SubqueryKind::kExists);
+  test.is_join_in_postgres = !join.is_rechecked_with_all_rows;
+  return make_recheck_call(std::move(test), query, arguments);
 }
 
 RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
-  const ExpressionPointer existence_test = join.is_rechecked_with_all_rows ? make_existence_test(join) : nullptr;
+  const bool has_joined_union =
+      !join.is_rechecked_with_all_rows && !join.source->is_volatile && contains_merged_union(*join.source);
+  const ExpressionPointer existence_test =
+      join.is_rechecked_with_all_rows || has_joined_union ? make_existence_test(join) : nullptr;
   auto keys = std::make_shared<QueryBlock>();
   keys->source = join.source;
   keys->predicate = make_conjunction(std::move(join.conjuncts));
@@ -131,10 +128,13 @@ RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
     conditions.push_back(make_call(*function, {probe, columns.back()}));
   }
   const ExpressionPointer condition = make_conjunction(std::move(conditions));
-  if (existence_test)
-    join.row_list_condition = make_logical_expression(ExpressionKind::kOr, {condition, existence_test});
-  return make_row_source(JoinSource{JoinKind::kSemi, std::move(left), make_row_source(SubquerySource{keys}, columns),
-                                    condition, std::move(join.row_list_condition)});
+  JoinSource source{JoinKind::kSemi, std::move(left), make_row_source(SubquerySource{keys}, columns), condition,
+                    std::move(join.row_list_condition)};
+  if (existence_test) {
+    (has_joined_union ? source.joined_union_condition : source.row_list_condition) =
+        make_logical_expression(ExpressionKind::kOr, {condition, existence_test});
+  }
+  return make_row_source(std::move(source));
 }
 
 void Planner::mark_joined_subqueries(const RowSource& source, const ExpressionPointer& predicate) const {
@@ -176,11 +176,11 @@ Status Planner::plan_subqueries() {
   for (size_t index = 0; index < subqueries_.size();) {  // planning a lock may add subqueries
     const auto [function, query, columns] = subqueries_[index++];
     if (!query) continue;
-    if (function->is_semi_join_recheck &&
-        std::ranges::none_of(plan_.table_references, &TableReference::are_rows_locked))
+    if (function->is_recheck && std::ranges::none_of(plan_.table_references, &TableReference::are_rows_locked))
       continue;
-    SIDEDB_ASSIGN(PlannedRows rows,
-                  plan_subquery(*query, columns, {.has_limit = function->kind == SubqueryKind::kExists}));
+    // With a limit, a recheck would scan a table again for each changed row, instead of buffering it.
+    const bool has_limit = function->kind == SubqueryKind::kExists && !function->is_recheck;
+    SIDEDB_ASSIGN(PlannedRows rows, plan_subquery(*query, columns, {.has_limit = has_limit}));
     rows.root = describe_node(std::move(rows.root), 1, function->is_correlated ? "SubPlan" : "InitPlan");
     FrameLayout layout;
     for (const ExpressionPointer& column : columns) layout.slots.push_back(column->index);
