@@ -10,6 +10,6 @@
 
 **Failed attempt.** The first fix compared all text after the last directive. A model tester of the fix showed that it missed `.000Z`.
 
-**Not changed.** Any other literal zone is plain text, as the manual says. The tester also noted that `**` in a file name matches one directory level, as in `sh`. Refusing it would break commands that work.
+[Other literal zones](bug-load-literal-zone.md) needed another fix.
 
 **Tests.** The `literal` cases in `tests/cluster/test_load_options.py`.

@@ -22,9 +22,10 @@ def make_date_case(formats, value, expected):
     return Case("at timestamp", {"a.csv": f"at\n{value}\n"}, [f"--date-format={text}" for text in formats], expected)
 
 
-def make_zone_case(date_format, value, expected_utc_time):
-    options = [f"--date-format={date_format}", "--time-zone=Asia/Tokyo"]
-    expected = [f'("2024-02-01 {expected_utc_time}+00",2024-02-01)']
+def make_zone_case(date_format, value, expected_utc_time, time_zone="Asia/Tokyo"):
+    """An expected_utc_time of None means that the load is refused."""
+    options = [f"--date-format={date_format}", f"--time-zone={time_zone}"]
+    expected = [f'("2024-02-01 {expected_utc_time}+00",2024-02-01)'] if expected_utc_time else "may be a time zone"
     return Case("at timestamptz, day date", {"a.csv": f"at,day\n{value},{value}\n"}, options, expected)
 
 
@@ -49,6 +50,19 @@ CASES = {
     "literal_utc_after_date": make_zone_case("%d/%m/%Y UTC", "01/02/2024 UTC", "00:00:00"),
     "offset_after_literal_gmt": make_zone_case("%d/%m/%Y %T GMT", "01/02/2024 13:04:05 GMT+0200", "11:04:05"),
     "literal_that_ends_with_z": make_zone_case("%d/%m/%Y %T XYZ", "01/02/2024 13:04:05 XYZ", "04:04:05"),
+    "literal_offset_before_utc": make_zone_case("%F %T +0900 UTC", "2024-02-01 13:04:05 +0900 UTC", "04:04:05", "CET"),
+    "literal_negative_offset": make_zone_case("%FT%T.000-05:30", "2024-02-01T13:04:05.000-05:30", "18:34:05"),
+    "literal_offset_after_gmt": make_zone_case("%F %H%M (GMT-3)", "2024-02-01 1304 (GMT-3)", "16:04:00"),
+    "literal_offset_before_year": make_zone_case("%a %b %d %T +0000 %Y", "Thu Feb 01 13:04:05 +0000 2024", "13:04:05"),
+    "literal_utc_before_year": make_zone_case("%b %d %T UTC %Y", "Feb 01 13:04:05 UTC 2024", "13:04:05"),
+    "literal_utc_before_unmatched_time": make_zone_case("%F UTC", "2024-02-01 UTC 13:04:05", None),
+    "literal_offset_before_unmatched_utc": make_zone_case("%F %T +0000", "2024-02-01 13:04:05 +0000 UTC", "13:04:05"),
+    "literal_name_of_the_zone": make_zone_case("%F %T CST", "2024-02-01 13:04:05 CST", "05:04:05", "Asia/Shanghai"),
+    "literal_name_of_another_zone": make_zone_case("%F %T CST", "2024-02-01 13:04:05 CST", None),
+    "literal_iana_zone": make_zone_case("%FT%T[Europe/Paris]", "2024-02-01T13:04:05[Europe/Paris]", None),
+    "literal_hour_or_offset": make_zone_case("%F-12:00", "2024-02-01-12:00", None),
+    "literal_minutes": make_zone_case("%F-%H-00", "2024-02-01-13-00", "04:00:00"),
+    "literal_words": make_zone_case("%F z %R Uhr", "2024-02-01 z 13:04 Uhr", "04:04:00"),
     "time_like_an_offset": make_date_case(["%d/%m/%Y"], "01/02/2024 - 10:30", "does not match"),
     "seconds_like_a_fraction": make_date_case(["%d.%m.%Y %H.%M"], "01.02.2024 10.30.45", "does not match"),
     "both_orders": make_date_case(["%d/%m/%Y", "%m/%d/%Y"], "01/02/2024", "but 2024-01-02"),
@@ -210,6 +224,20 @@ def test_replace_table_fails_if_a_loader_lacks_its_import_directory(create_clust
         assert primary.execute("SELECT id FROM parts").fetchall() == [(1,)]
 
 
+def test_the_path_of_an_import_directory_is_not_a_pattern(create_cluster):
+    cluster = create_cluster("--loaders=2", "--scan-workers=0")
+    cluster.stop()
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("[ 'import' ]", "[ 'a*/b[eu]' ]", 1))
+    write_csv(cluster.import_directory / "us.csv", [[1]], ["id"])
+    write_csv(cluster.directory / "a*/b[eu]/eu.csv", [[2]], ["id"])
+    cluster.start()
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE parts (id int PRIMARY KEY)")
+    arguments = ["--table=parts", "--mode=replace-table", "--on-workers"]
+    assert run_load(cluster, *arguments, "*.csv")["rows"] == 2
+    assert run_load(cluster, *arguments, cluster.directory / "a*/b[eu]/*.csv")["rows"] == 1
+
+
 def test_replace_table_fails_if_one_of_several_volumes_may_be_unmounted(create_cluster):
     cluster = create_cluster("--loaders=1", "--scan-workers=1")
     cluster.stop()
@@ -297,3 +325,50 @@ def test_the_directory_of_a_delta_table_is_refused_but_its_files_are_not(cluster
         connection.execute("CREATE TABLE delta_events (id int)")
     assert "Delta Lake" in run_failing_load(cluster, "--table=delta_events", tmp_path)
     assert run_load(cluster, "--table=delta_events", path.parent / "*.csv")["rows"] == 1
+
+
+NESTED_FILES = ["a.csv", "x/a.csv", "x/y/a.csv", "z.csv", ".staging/a.csv"]
+JOB_FILES = ["a.csv", "_temporary/0/task_1/a.csv"]
+STAGED_FILES = ["_a.csv", "_day=1/a.csv", "x/a.csv", "_tmp.1/b.csv"]
+DELTA_FILES = ["day=1/hour=2/a.csv", "_delta_log/0.json", "_export/a.csv"]
+# The files, a pattern, and the indexes of the loaded files in their order or a part of the error.
+PATTERN_CASES = {
+    "recursive": (NESTED_FILES, "**/*.csv", [0, 1, 2, 3]),
+    "recursive_directories": (NESTED_FILES, "**/**/*", [0, 1, 2, 3]),
+    "recursive_before_name": (NESTED_FILES, "**/y/a.csv", [2]),
+    "recursive_inside_name": (NESTED_FILES, "**.csv", "**.csv is ambiguous"),
+    "job_directory": (JOB_FILES, "", [0]),
+    "job_files": (JOB_FILES, "*.csv", [0]),
+    "job_wildcard": (JOB_FILES, "*", "uncommitted output"),
+    "job_recursive": (JOB_FILES, "**/*.csv", "uncommitted output"),
+    "job_expanded_by_shell": (JOB_FILES, "_temporary", "uncommitted output"),
+    "staged_wildcard": (STAGED_FILES, "*/*.csv", "uncommitted output"),
+    "staged_without_match": (STAGED_FILES, "*/a.csv", [1, 2]),
+    "staged_by_underscore": (STAGED_FILES, "_*", [0, 1, 3]),
+    "underscore_file": (STAGED_FILES, "*.csv", [0]),
+    "delta_partition": (DELTA_FILES, "day=1/hour=2", "Delta Lake"),
+    "delta_partitions": (DELTA_FILES, "day=*", "Delta Lake"),
+    "delta_recursive": (DELTA_FILES, "day=1/**/*.csv", "Delta Lake"),
+    "delta_export": (DELTA_FILES, "_export", [2]),
+    "hudi": (["x/a.csv", ".hoodie/hoodie.properties"], "", "Hudi"),
+    "iceberg": (["data/a.csv", "metadata/v1.metadata.json", "metadata/snap-1.avro"], "data", "Iceberg"),
+    "other_metadata": (["data/a.csv", "metadata/a.metadata.json"], "data", [0]),
+    "spark_streaming": (["a.csv", "_spark_metadata/0"], "", "Spark Structured Streaming"),
+}
+
+
+@pytest.mark.parametrize("options", [[], ["--on-workers"]], ids=["local", "on_workers"])
+@pytest.mark.parametrize("name", PATTERN_CASES)
+def test_a_pattern_loads_exactly_the_committed_files_or_is_refused(cluster, name, options):
+    file_names, pattern, expected = PATTERN_CASES[name]
+    table = f"pattern_{name}_{len(options)}"
+    for index, file_name in enumerate(file_names):
+        write_csv(cluster.import_directory / table / file_name, [[index]], ["file_index"])
+    arguments = ["--table", table, *options, cluster.import_directory / table / pattern]
+    with cluster.connect_primary() as primary:
+        primary.execute(f"CREATE TABLE {table} (id serial, file_index int)")
+        if isinstance(expected, str):
+            assert expected in run_failing_load(cluster, *arguments)
+        else:
+            run_load(cluster, *arguments)
+            assert [row[0] for row in primary.execute(f"SELECT file_index FROM {table} ORDER BY id")] == expected

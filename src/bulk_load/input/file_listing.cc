@@ -1,5 +1,7 @@
 #include "bulk_load/input/file_listing.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fnmatch.h>
 
 #include <algorithm>
@@ -35,31 +37,122 @@ Error make_removal_error(const Path& path) {
   return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} was removed during the load", path.native());
 }
 
+Error make_depth_error(const Path& path) {
+  return make_error(ErrorCode::kProgramLimitExceeded, "{} is more than {} directories deep", path.native(),
+                    kMaximumDirectoryDepth);
+}
+
+// As in Spark, _day=1 is a partition.
+bool is_internal_name(std::string_view name) { return name.starts_with('_') && !absl::StrContains(name, '='); }
+
+// Fails if directory is the root of a table whose metadata tells which of its files are current.
+Status check_is_not_table_root(FileSystem& file_system, const Path& directory, const DirectoryFilter& may_list) {
+  const auto has_entry = [&](std::string_view name) {
+    if (!file_system.resolve_path(directory / name)) return false;
+    const Result<bool> is_listable = may_list(directory / name);
+    return is_listable && *is_listable;
+  };
+  const auto make_table_error = [&](std::string_view format) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "{} is a table of {}, whose directories also keep files of removed or uncommitted rows; export "
+                      "the table, or name its current files",
+                      directory.native(), format);
+  };
+  if (has_entry("_delta_log")) return make_table_error("Delta Lake");
+  if (has_entry(".hoodie")) return make_table_error("Hudi");
+  if (has_entry("_spark_metadata")) return make_table_error("Spark Structured Streaming");
+  if (!has_entry("metadata")) return Ok{};
+  const auto names = file_system.list_directory(directory / "metadata");
+  const auto has_suffix = [&](std::string_view suffix) {
+    return names && std::ranges::any_of(*names, [&](const std::string& name) { return name.ends_with(suffix); });
+  };
+  if (has_suffix(".metadata.json") && has_suffix(".avro")) return make_table_error("Iceberg");
+  return Ok{};
+}
+
+// Like check_is_not_table_root(), also for the ancestors of directory whose data it may hold.
+Status check_is_outside_tables(FileSystem& file_system, const Path& directory, const DirectoryFilter& may_list) {
+  SIDEDB_ASSIGN(Path path, file_system.resolve_path(directory.empty() ? Path(".") : directory));
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    SIDEDB_TRY(check_is_not_table_root(file_system, path, may_list));
+    if (is_internal_name(path.filename().native())) break;
+  }
+  return Ok{};
+}
+
+// nullopt if directory is a file, does not exist or must not be listed.
+Result<std::optional<std::vector<std::string>>> list_names(FileSystem& file_system, const Path& directory,
+                                                           const DirectoryFilter& may_list) {
+  SIDEDB_ASSIGN(const bool is_listable, may_list(directory));
+  if (!is_listable) return std::nullopt;
+  auto names = file_system.list_directory(directory.empty() ? Path(".") : directory);
+  if (names.has_error(ErrorCode::kUndefinedFile)) return std::nullopt;
+  SIDEDB_TRY(names);
+  return *std::move(names);
+}
+
+struct PatternMatch {
+  Path path;
+  Path internal_path;  // a prefix of path with an internal name that only a wildcard has matched, or empty
+
+  PatternMatch append_name(const std::string& name, std::string_view pattern) const {
+    return {path / name, is_internal_name(name) && !pattern.starts_with('_') ? path / name : internal_path};
+  }
+};
+
+// Adds match and the directories below it, if it is a directory.
+Status add_recursive_matches(FileSystem& file_system, const PatternMatch& match, const DirectoryFilter& may_list,
+                             size_t depth, std::vector<PatternMatch>& matches) {
+  SIDEDB_ASSIGN(const auto names, list_names(file_system, match.path, may_list));
+  if (!names) return Ok{};
+  if (depth == kMaximumDirectoryDepth) return make_depth_error(match.path);
+  SIDEDB_TRY((depth == 0 ? check_is_outside_tables : check_is_not_table_root)(file_system, match.path, may_list));
+  matches.push_back(match);
+  for (const std::string& name : *names) {
+    if (name.starts_with('.')) continue;
+    SIDEDB_TRY(add_recursive_matches(file_system, match.append_name(name, "**"), may_list, depth + 1, matches));
+  }
+  return Ok{};
+}
+
 // The paths that pattern can denote; those that end in literal components may not exist.
-Result<std::vector<Path>> expand_wildcards(FileSystem& file_system, const Path& pattern,
-                                           const DirectoryFilter& may_list) {
-  std::vector<Path> paths(1);
+Result<std::vector<PatternMatch>> expand_wildcards(FileSystem& file_system, const Path& pattern,
+                                                   const DirectoryFilter& may_list) {
+  std::vector<PatternMatch> matches(1);
   for (const Path& component : pattern) {
     if (component.native().find_first_of("*?[") == std::string::npos) {
-      for (Path& path : paths) path /= component;
+      for (PatternMatch& match : matches) match.path /= component;
       continue;
     }
-    for (const Path& directory : std::exchange(paths, {})) {
-      SIDEDB_ASSIGN(const bool is_listable, may_list(directory));
-      if (!is_listable) continue;
-      const auto names = file_system.list_directory(directory.empty() ? Path(".") : directory);
-      if (names.has_error(ErrorCode::kUndefinedFile)) continue;
-      SIDEDB_TRY(names);
+    for (const PatternMatch& parent : std::exchange(matches, {})) {
+      if (component == "**") {
+        SIDEDB_TRY(add_recursive_matches(file_system, parent, may_list, 0, matches));
+        continue;
+      }
+      SIDEDB_ASSIGN(const auto names, list_names(file_system, parent.path, may_list));
+      if (!names) {
+        // The path of an import directory may have such characters, and its ancestors must not be listed.
+        matches.push_back({parent.path / component, parent.internal_path});
+        continue;
+      }
       // A name that the shell has already expanded is literal, whatever characters it has.
       const bool is_literal = std::ranges::binary_search(*names, component.native());
+      if (!is_literal && absl::StrContains(component.native(), "**")) {
+        return make_error(ErrorCode::kInvalidParameterValue,
+                          "{} is ambiguous; write * for one directory, or **/* for all directories below it too",
+                          component.native());
+      }
       for (const std::string& name : *names) {
         if (is_literal ? name == component : fnmatch(component.c_str(), name.c_str(), FNM_PERIOD) == 0) {
-          paths.push_back(directory / name);
+          matches.push_back(parent.append_name(name, component.native()));
         }
       }
     }
+    // A pattern with several ** can match a path in several ways.
+    std::ranges::sort(matches, {}, [](const PatternMatch& match) { return std::tie(match.path, match.internal_path); });
+    matches.erase(std::ranges::unique(matches, {}, &PatternMatch::path).begin(), matches.end());
   }
-  return paths;
+  return matches;
 }
 
 // Adds path, or the files below it if it is a directory.
@@ -73,15 +166,8 @@ Status add_files_below(FileSystem& file_system, const Path& path, const Director
     return Ok{};
   }
   SIDEDB_TRY(names);
-  if (depth == kMaximumDirectoryDepth) {
-    return make_error(ErrorCode::kProgramLimitExceeded, "{} is more than {} directories deep", path.native(), depth);
-  }
-  if (std::ranges::binary_search(*names, std::string("_delta_log"))) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "{} is a Delta Lake table, whose directory also keeps the files of removed rows; export the "
-                      "table, or name its current files",
-                      path.native());
-  }
+  if (depth == kMaximumDirectoryDepth) return make_depth_error(path);
+  SIDEDB_TRY((depth == 0 ? check_is_outside_tables : check_is_not_table_root)(file_system, path, may_list));
   for (const std::string& name : *names) {
     if (name.starts_with('.') || name.starts_with('_')) continue;
     SIDEDB_TRY(add_files_below(file_system, path / name, may_list, depth + 1, files));
@@ -89,11 +175,35 @@ Status add_files_below(FileSystem& file_system, const Path& path, const Director
   return Ok{};
 }
 
+// Hadoop and Spark write to _temporary/ATTEMPT/ until a job commits. A shell's wildcard may have named such a file.
+Status check_file_is_committed(const Path& file) {
+  const Path directory = file.parent_path();
+  const auto is_job_attempt = [](const Path& parent, const Path& child) {
+    return parent == "_temporary" && std::ranges::all_of(child.native(), absl::ascii_isdigit);
+  };
+  if (std::adjacent_find(directory.begin(), directory.end(), is_job_attempt) == directory.end()) return Ok{};
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "{} is uncommitted output of a job; name the directory that contains _temporary to skip it",
+                    file.native());
+}
+
 Result<std::vector<Path>> expand_pattern(FileSystem& file_system, const Path& pattern,
                                          const DirectoryFilter& may_list) {
-  SIDEDB_ASSIGN(const auto paths, expand_wildcards(file_system, pattern, may_list));
+  SIDEDB_ASSIGN(const auto matches, expand_wildcards(file_system, pattern, may_list));
   std::vector<Path> files;
-  for (const Path& path : paths) SIDEDB_TRY(add_files_below(file_system, path, may_list, 0, files));
+  for (const auto& [path, internal_path] : matches) {
+    const size_t previous_count = files.size();
+    SIDEDB_TRY(add_files_below(file_system, path, may_list, 0, files));
+    if (internal_path.empty() || files.size() == previous_count || files.back() == internal_path) continue;
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "a wildcard matches the directory {}, whose files may be uncommitted output of a job; name its "
+                      "parent without a wildcard to skip it, or write its \"_\" in the pattern to load it",
+                      internal_path.native());
+  }
+  // With **, a pattern can match both a file and its directory.
+  std::ranges::sort(files);
+  files.erase(std::ranges::unique(files).begin(), files.end());
+  for (const Path& file : files) SIDEDB_TRY(check_file_is_committed(file));
   return files;
 }
 

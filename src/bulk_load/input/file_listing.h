@@ -6,7 +6,8 @@
 namespace sidedb {
 
 // The files that match pattern, sorted by path. A directory stands for the files below it, except for the names that
-// start with "." or "_". A symbolic link without a target is kUndefinedFile.
+// start with "." or "_". A symbolic link without a target is kUndefinedFile. "**" matches any number of directories.
+// Uncommitted output of a job and the directories of table formats such as Delta Lake are errors.
 Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
                                                 const ReadOptions& options);
 

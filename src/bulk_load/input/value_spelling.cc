@@ -10,7 +10,9 @@
 #include "bulk_load/input/input_errors.h"
 #include "types/array_format.h"
 #include "types/datetime.h"
+#include "types/datetime_text.h"
 #include "types/text_format.h"
+#include "types/time_zone_names.h"
 
 namespace sidedb {
 namespace {
@@ -71,17 +73,110 @@ bool is_suffix_ambiguous(std::string_view format, std::string_view prefix, std::
   return separator.ends_with('.') || (absl::StrContains(separator, '-') && !absl::StrContains(prefix, ':'));
 }
 
-// Whether the text after the last directive of format ends with a name of UTC, as in %T.000Z.
-bool ends_with_literal_utc(std::string_view format) {
-  constexpr std::array<std::string_view, 6> kNames = {"Z", "UTC", "GMT", "+00", "+0000", "+00:00"};
-  const std::string normalized = absl::AsciiStrToUpper(normalize_directives(format));
-  std::string_view literal = absl::ClippedSubstr(normalized, normalized.rfind('%') + 2);
-  literal = literal.substr(0, literal.find_last_not_of(" )]") + 1);
-  return std::ranges::any_of(kNames, [&](std::string_view name) {
-    if (!literal.ends_with(name)) return false;
-    const std::string_view prefix = literal.substr(0, literal.size() - name.size());
-    return prefix.empty() || name.starts_with('+') || !absl::ascii_isalpha(prefix.back());
-  });
+// A time zone in the literal text of a format, which strptime() matches but does not apply.
+struct LiteralZone {
+  enum class Kind : uint8_t {
+    kOffset,
+    kUtcName,
+    kAmbiguous,  // a name such as CST, or a number that may be a part of the time, as in %F-12
+  };
+  Kind kind;
+  std::string text;
+  NamedTimeZone zone;
+};
+
+// The length of the directive, signed number, word or other character at the start of a normalized format.
+size_t get_token_length(std::string_view format) {
+  const auto count_while = [&](auto predicate) -> size_t {
+    return std::find_if_not(format.begin() + 1, format.end(), predicate) - format.begin();
+  };
+  if (format[0] == '%') return 2;
+  if (format[0] == '+' || format[0] == '-')
+    return count_while([](char character) { return absl::ascii_isdigit(character) || character == ':'; });
+  if (!absl::ascii_isalpha(format[0])) return 1;
+  const size_t letter_count = count_while(absl::ascii_isalpha);
+  const std::string_view rest = format.substr(letter_count);
+  if (rest.size() < 2 || rest[0] != '/' || !absl::ascii_isalpha(rest[1])) return letter_count;
+  return count_while(
+      [](char character) { return absl::ascii_isalnum(character) || absl::StrContains("/_+-", character); });
+}
+
+// prefix and suffix are the parts of the normalized format around token.
+std::optional<LiteralZone> parse_literal_zone(std::string_view prefix, const std::string& token,
+                                              std::string_view suffix) {
+  using enum LiteralZone::Kind;
+  if (absl::ascii_isalpha(token[0])) {
+    // Between fields, "z" and "est" are words of other languages.
+    if (absl::ascii_islower(token[0]) && absl::StrContains(suffix, '%')) return std::nullopt;
+    const Result<NamedTimeZone> zone = resolve_time_zone(token);
+    if (!zone) return std::nullopt;
+    constexpr std::array<std::string_view, 3> kUtcNames = {"Z", "UTC", "GMT"};
+    const bool is_utc = std::ranges::count(kUtcNames, absl::AsciiStrToUpper(token)) > 0;
+    return LiteralZone{is_utc ? kUtcName : kAmbiguous, token, *zone};
+  }
+  if ((token[0] != '+' && token[0] != '-') || token.size() == 1 || suffix.starts_with('%')) return std::nullopt;
+  // Timestamps count from this time in UTC.
+  const Result<int64_t> epoch = parse_datetime(TypeId::kTimestampTz, "2000-01-01 00:00 " + token, TimeZone());
+  if (!epoch) return std::nullopt;
+  const bool is_offset = token[0] == '+' || prefix.ends_with("UTC") || prefix.ends_with("GMT") ||
+                         has_directive(prefix, "RTXrc") || absl::StrContains(prefix, ":%M") ||
+                         (has_directive(prefix, "M") && token.size() >= std::string_view("-0500").size());
+  if (!is_offset && *epoch == 0) return std::nullopt;
+  return LiteralZone{is_offset ? kOffset : kAmbiguous, token, {absl::FixedTimeZone(-*epoch / kMicrosecondsPerSecond)}};
+}
+
+// The result is valid until the thread's next call.
+const std::vector<LiteralZone>& list_literal_zones(const std::string& format) {
+  thread_local std::string cached_format;
+  thread_local std::vector<LiteralZone> zones;
+  if (format == cached_format) return zones;
+  cached_format = format;
+  zones.clear();
+  if (has_directive(format, "z")) return zones;
+  const std::string normalized = normalize_directives(format);
+  const std::string_view view = normalized;
+  for (size_t offset = 0, length = 0; offset < view.size(); offset += length) {
+    length = get_token_length(view.substr(offset));
+    const std::optional<LiteralZone> zone = parse_literal_zone(
+        view.substr(0, offset), normalized.substr(offset, length), absl::ClippedSubstr(view, offset + length));
+    if (zone) zones.push_back(*zone);
+  }
+  // In GMT+0900 and +0900 JST, the name only describes the offset.
+  if (std::ranges::count(zones, LiteralZone::Kind::kOffset, &LiteralZone::kind) > 0)
+    std::erase_if(zones, [](const LiteralZone& zone) { return zone.kind != LiteralZone::Kind::kOffset; });
+  return zones;
+}
+
+// Fails unless the timestamptz text, whose default zone is time_zone_name, denotes a time in literal's zone.
+Status check_literal_zone(const LiteralZone& literal, const std::string& time_zone_name, const std::string& text) {
+  SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone_or_utc(time_zone_name));
+  SIDEDB_ASSIGN(const int64_t timestamptz, parse_datetime(TypeId::kTimestampTz, text, time_zone));
+  SIDEDB_ASSIGN(const int64_t local_time, parse_datetime(TypeId::kTimestamp, text, time_zone));
+  SIDEDB_ASSIGN(const int64_t expected_timestamptz, literal.zone.convert_local_to_utc(local_time));
+  const absl::Time time = absl::FromUnixMicros(kUnixEpochOffsetMicroseconds) + absl::Microseconds(timestamptz);
+  if (timestamptz == expected_timestamptz || absl::EqualsIgnoreCase(time_zone.At(time).zone_abbr, literal.text))
+    return Ok{};
+  return make_error(ErrorCode::kInvalidDatetimeFormat,
+                    "{:?} in --date-format may be a time zone, but the value would be read in another one; leave it "
+                    "out of the format, or pass a --time-zone that agrees with it",
+                    literal.text);
+}
+
+// Appends the literal zone of format to the rewritten timestamptz text, or else checks that text agrees with it. The
+// last suffix_size bytes of text are those that format has not matched.
+Status apply_literal_zones(const std::string& format, const std::string& time_zone_name, size_t suffix_size,
+                           std::string& text) {
+  std::span<const LiteralZone> zones = list_literal_zones(format);
+  if (zones.empty()) return Ok{};
+  const std::string_view suffix = absl::StripAsciiWhitespace(std::string_view(text).substr(text.size() - suffix_size));
+  // In GMT+0200, the offset that follows applies.
+  if (zones[0].kind == LiteralZone::Kind::kUtcName && (suffix.starts_with('+') || suffix.starts_with('-'))) return Ok{};
+  if (zones[0].kind != LiteralZone::Kind::kAmbiguous && suffix.empty()) {
+    text += " " + zones[0].text;
+    zones = zones.subspan(1);
+  }
+  for (const LiteralZone& zone : zones) SIDEDB_TRY(check_literal_zone(zone, time_zone_name, text));
+  return Ok{};
 }
 
 struct DateMatch {
@@ -99,9 +194,6 @@ std::optional<DateMatch> match_date_format(const std::string& format, const std:
   }
   std::string iso_text = fmt::format("{}-{:02}-{:02}", fields.tm_year + kBaseYear, fields.tm_mon + 1, fields.tm_mday);
   if (fields.tm_hour != kUnsetField) iso_text += fmt::format(" {}:{}:{}", fields.tm_hour, fields.tm_min, fields.tm_sec);
-  // In GMT+0200, the offset that follows applies.
-  if (fields.tm_gmtoff == kUnsetField && absl::StripAsciiWhitespace(end).empty() && ends_with_literal_utc(format))
-    fields.tm_gmtoff = 0;
   if (fields.tm_gmtoff != kUnsetField) {
     const int64_t minutes = std::abs(fields.tm_gmtoff) / 60;
     iso_text += fmt::format(" {}{}:{}", fields.tm_gmtoff < 0 ? '-' : '+', minutes / 60, minutes % 60);
@@ -124,7 +216,7 @@ bool is_standard_date(std::span<const std::string> formats, std::string_view tex
 }
 
 // Rewrites the longest prefix of text that a format matches in ISO form. The rest, such as a time, stays as it is.
-Status rewrite_datetime(const ValueFormat& value_format, std::string& text) {
+Status rewrite_datetime(const ValueFormat& value_format, TypeId type, std::string& text) {
   const std::vector<std::string>& formats = value_format.date_formats;
   const auto make_mismatch_error = [](const std::string& format) {
     return make_error(ErrorCode::kInvalidDatetimeFormat, "it does not match --date-format {:?}", format);
@@ -144,8 +236,10 @@ Status rewrite_datetime(const ValueFormat& value_format, std::string& text) {
   if (is_suffix_ambiguous(*longest.format, view.substr(0, longest.size), view.substr(longest.size))) {
     return make_mismatch_error(*longest.format);
   }
+  const size_t suffix_size = text.size() - longest.size;
   text.replace(0, longest.size, longest.iso_text);
-  return Ok{};
+  if (type != TypeId::kTimestampTz) return Ok{};
+  return apply_literal_zones(*longest.format, value_format.time_zone, suffix_size, text);
 }
 
 // ISO 8601-2 negates a whole duration with a sign, as in -PT90S. The input function accepts signs only inside it.
@@ -157,7 +251,7 @@ Status rewrite_signed_duration(std::string& text) {
 }
 
 Status rewrite_scalar(const ValueFormat& value_format, TypeId type, std::string& text) {
-  if (is_datetime_type(type)) return rewrite_datetime(value_format, text);
+  if (is_datetime_type(type)) return rewrite_datetime(value_format, type, text);
   if (type == TypeId::kInterval) return rewrite_signed_duration(text);
   if (absl::StrContains(text, '.')) {
     return make_error(ErrorCode::kInvalidTextRepresentation, "with --decimal-comma, a number cannot have a point");
