@@ -24,4 +24,4 @@ those between the surviving log's last commit and an accepted loss of later ones
 **Second attempt.** A model tester of the fix found that a primary which failed between its first record and its next heartbeat made all times since the
 last commit uncertain. The known time now also applies if only one such record follows (`test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact`).
 
-**Still open.** The remaining refusals break the promise that every whole second has a position (`test_a_time_in_the_outage_of_a_busy_primary_is_exact`).
+**Still open.** Only [loads with a key of those commits](bug-extract-refused-after-failover.md) are now refused. The remaining refusals break the promise that every whole second has a position (`test_a_time_in_the_outage_of_a_busy_primary_is_exact`).

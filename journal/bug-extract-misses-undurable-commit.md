@@ -17,7 +17,6 @@ memory, which a failover loses.
 A model tester of the fix found that such a checkpoint no longer fitted into the fixed reserve of a full log disk, so the reserve now grows with
 the index, as it does with the catalog (`LogSpaceTest`).
 
-**Limits.** If the commit position advanced several times between two records, only the last advance is known. A commit that was
-acknowledged in between counts as later until then, so its row is kept. The last records of a term needed [another fix](bug-extract-during-last-commit.md).
+**Limits.** If the commit position advanced several times between two records, only the last advance was known. That needed [a further fix](bug-extract-skips-acknowledged-commit.md). The last records of a term needed [another fix](bug-extract-during-last-commit.md).
 
 **Tests.** `test_a_commit_that_a_scan_could_not_see_yet_follows_the_extract`, `RecordTimesTest.ARecordPrecedesATimeOnlyIfItWasDurableByThen`.

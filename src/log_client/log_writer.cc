@@ -42,7 +42,9 @@ class ElectedLogWriter : public LogWriter {
   Lsn get_end_lsn() const override { return proposer_->get_end_lsn(); }
   Lsn get_capacity_lsn() const override { return proposer_->get_capacity_lsn(); }
   LsnWatermark& get_commit_watermark() override { return proposer_->get_commit_watermark(); }
-  DurablePosition get_durable_position() const override { return proposer_->get_durable_position(); }
+  bool take_commit_advances(std::vector<DurablePosition>& advances) override {
+    return proposer_->take_commit_advances(advances);
+  }
   bool has_lease() const override { return proposer_->has_lease(); }
   Lsn get_next_round() const override { return proposer_->get_next_round(); }
   Lsn request_confirmation(Lsn round, Lsn awaited_lsn) override {

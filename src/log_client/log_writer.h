@@ -31,8 +31,9 @@ class LogWriter {
   virtual Lsn get_capacity_lsn() const = 0;
   // A majority of log nodes durably holds every record up to it.
   virtual LsnWatermark& get_commit_watermark() = 0;
-  // The commit watermark, and the time of its last advance.
-  virtual DurablePosition get_durable_position() const { return {}; }
+  // Appends the advances of the commit watermark since the last call to advances. Returns false if there were none.
+  // The time of any further advance is read after this call.
+  virtual bool take_commit_advances(std::vector<DurablePosition>& /*advances*/) { return false; }
 
   // True if no other primary can have committed anything yet. Check it after reading and before replying.
   virtual bool has_lease() const = 0;

@@ -96,6 +96,14 @@ Lsn Proposer::append_record(std::string_view record) {
   return appended.lsn;
 }
 
+bool Proposer::take_commit_advances(std::vector<DurablePosition>& advances) {
+  const std::scoped_lock lock(commit_advances_mutex_);
+  if (commit_advances_.empty()) return false;
+  advances.insert(advances.end(), commit_advances_.begin(), commit_advances_.end());
+  commit_advances_.clear();
+  return true;
+}
+
 Lsn Proposer::request_confirmation(Lsn round, Lsn awaited_lsn) {
   // The commit of a record that has not been sent yet proves as much as a round.
   if (!confirms_reads_ || awaited_lsn > retained_end_lsn_.load()) return {};
@@ -334,8 +342,12 @@ void Proposer::record_state(size_t node_index, LogNodeState state) {
   recorded = std::move(state);
   const Lsn commit_lsn = compute_commit_lsn(states_, election_.term);
   if (commit_lsn <= commit_watermark_.get_lsn()) return;
-  commit_unix_microseconds_ =
-      commit_watermark_.get_lsn() ? get_unix_microseconds() : compute_first_commit_time(election_);
+  {
+    const std::scoped_lock lock(commit_advances_mutex_);
+    commit_unix_microseconds_ =
+        commit_watermark_.get_lsn() ? get_unix_microseconds() : compute_first_commit_time(election_);
+    commit_advances_.push_back({commit_lsn, commit_unix_microseconds_});
+  }
   commit_watermark_.advance_to(commit_lsn);
 }
 

@@ -26,8 +26,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   Lsn get_end_lsn() const { return append_buffer_.get_end_lsn(); }
   Lsn get_capacity_lsn() const { return capacity_lsn_; }
   LsnWatermark& get_commit_watermark() { return commit_watermark_; }
-  // A concurrent advance can only make the time too late.
-  DurablePosition get_durable_position() const { return {commit_watermark_.get_lsn(), commit_unix_microseconds_}; }
+  bool take_commit_advances(std::vector<DurablePosition>& advances);
   bool has_lease() const { return environment_.get_monotonic_time() < lease_expiration_time_.load(); }
   Lsn get_next_round() const { return Lsn(started_round_ + 1); }
   Lsn request_confirmation(Lsn round, Lsn awaited_lsn);
@@ -97,7 +96,9 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   Duration maximum_send_interval_;  // at the current latency
   std::optional<EventLoop::TimerId> send_timer_;
   LsnWatermark commit_watermark_;
-  std::atomic<int64_t> commit_unix_microseconds_ = 0;  // stored before each advance of commit_watermark_
+  int64_t commit_unix_microseconds_ = 0;  // of the last advance of commit_watermark_
+  std::mutex commit_advances_mutex_;
+  std::vector<DurablePosition> commit_advances_;  // since the last take_commit_advances()
   // Each batch of new entries starts a round, and requests belong to the latest round that has started. A round is
   // confirmed once a majority has answered one of its requests in this term, which proves that no later term had
   // committed anything when the round started.

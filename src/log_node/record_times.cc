@@ -100,8 +100,11 @@ LsnBounds find_durable_end(const Level& level, const Level::const_iterator& next
                                     [](const auto& interval) { return interval.last_durable_lsn != Lsn(); });
   if (earlier == level.rend()) return {appended_lsn, appended_lsn};  // as for the records of release 0.2.0
   // A time after the start of the next term is only an upper bound: the records may have been durable long before.
-  const bool is_time_known =
-      earlier.base() == later || (later != level.end() && later->first_durable_time < earlier.base()->first_time);
+  // An earlier one is that of the term's last record, so it is exact only if no other record was in flight.
+  const bool has_one_record = earlier->first_time == earlier->last_time && std::next(earlier) != level.rend() &&
+                              std::next(earlier)->lsn == earlier->last_durable_lsn;
+  const bool is_time_known = earlier.base() == later || (has_one_record && later != level.end() &&
+                                                         later->first_durable_time < earlier.base()->first_time);
   return {earlier->last_durable_lsn, is_time_known ? earlier->last_durable_lsn : earlier->lsn};
 }
 
@@ -117,7 +120,8 @@ LsnBounds find_in_level(const Level& level, int64_t time) {
   const auto next = std::ranges::upper_bound(level, time, {}, &RecordInterval::last_time);
   if (next == level.end()) return {level.back().lsn, level.back().lsn};
   const LsnBounds bounds = next == level.begin() ? LsnBounds{} : find_durable_end(level, next, time);
-  return {bounds.lower, next->first_time > time ? bounds.upper : next->lsn};
+  const bool is_between_records = next->first_time > time;
+  return {bounds.lower, is_between_records ? bounds.upper : next->lsn, is_between_records};
 }
 
 }  // namespace

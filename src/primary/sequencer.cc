@@ -20,6 +20,12 @@ bool is_server_removal(const CatalogChange& change) {
   return put != nullptr && put->member.role == Role::kPageServer && put->member.state == MemberState::kRemoved;
 }
 
+std::string make_empty_record() {
+  std::string record;
+  begin_log_record(record, {});
+  return record;
+}
+
 }  // namespace
 
 Sequencer::Sequencer(LogWriter& log) : log_(log), catalog_{log.get_initial_catalog()} {
@@ -61,7 +67,8 @@ bool Sequencer::try_use_log_reserve(uint64_t record_bytes, bool is_repeatable) {
 
 Result<Lsn> Sequencer::append_record(AppendRequest request) {
   const std::scoped_lock lock(append_mutex_);
-  const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + request.record.size());
+  const int64_t now = collect_commit_advances();
+  const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + compute_report_bytes() + request.record.size());
   if (request.condition != nullptr) SIDEDB_TRY(check_condition(*request.condition));
   CatalogPointer catalog;
   if (!request.changes.empty()) {
@@ -81,7 +88,7 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   }
   if (used_reserve_bytes_ > 0 && has_log_space(0)) used_reserve_bytes_ = 0;
   // Last, because from here on a scan may read the commit, and every later snapshot must then include it.
-  append_with_time(request.record);
+  append_with_time(request.record, now);
   return lsn;
 }
 
@@ -89,22 +96,40 @@ bool Sequencer::is_clock_set_back(int64_t unix_microseconds) const {
   return latest_unix_microseconds_ - unix_microseconds > kMaximumIgnoredStepMicroseconds;
 }
 
-void Sequencer::append_with_time(std::string& record) {
+int64_t Sequencer::collect_commit_advances() {
+  while (true) {
+    const int64_t now = get_unix_microseconds();
+    if (!log_.take_commit_advances(unreported_advances_)) return now;
+  }
+}
+
+uint64_t Sequencer::compute_report_bytes() const {
+  return unreported_advances_.size() > 1 ? (unreported_advances_.size() - 1) * make_empty_record().size() : 0;
+}
+
+void Sequencer::append_with_time(std::string& record, int64_t now) {
+  // A commit precedes a --since from the time at which it became durable. A record can report only one such time, so
+  // each earlier advance gets an empty record, which is dated to that advance.
+  for (const DurablePosition& advance : unreported_advances_) {
+    reported_advance_ = advance;
+    if (&advance == &unreported_advances_.back()) break;
+    std::string report = make_empty_record();
+    finish_log_record(report, advance.unix_microseconds, advance);
+    log_.append(report);
+  }
+  unreported_advances_.clear();
   const auto append = [this](std::string& bytes, int64_t unix_microseconds) {
-    finish_log_record(bytes, unix_microseconds, log_.get_durable_position());
+    finish_log_record(bytes, unix_microseconds, reported_advance_);
     const Lsn lsn = log_.append(bytes);
     SIDEDB_CHECK(lsn == get_visible_lsn(), "record has LSN {} instead of {}", lsn, get_visible_lsn());
   };
-  // The time follows the visibility, so an extract from the primary that begins after that time has the commit.
-  const int64_t now = get_unix_microseconds();
   if (!is_clock_set_back(now)) {
     latest_unix_microseconds_ = std::max(latest_unix_microseconds_, now);
     return append(record, latest_unix_microseconds_);
   }
   // This record gets the time before the step, which followed the last sample, and an empty one the time after it.
   append(record, std::exchange(latest_unix_microseconds_, now) + 2 * kClockSampleInterval / 1us);
-  std::string empty_record;
-  begin_log_record(empty_record, {});
+  std::string empty_record = make_empty_record();
   visible_lsn_ = Lsn(get_visible_lsn().value + empty_record.size());
   append(empty_record, now);
 }

@@ -94,8 +94,12 @@ class Sequencer {
 
  private:
   // These need append_mutex_.
+  // Returns the current time, and completes unreported_advances_ up to it.
+  int64_t collect_commit_advances();
+  // The size of the empty records with which append_with_time() precedes its record.
+  uint64_t compute_report_bytes() const;
   // Also advances visible_lsn_ if it adds a record after a step of the clock.
-  void append_with_time(std::string& record);
+  void append_with_time(std::string& record, int64_t now);
   bool is_clock_set_back(int64_t unix_microseconds) const;
   std::vector<WriteSetPointer> copy_commits_after(Lsn lsn, size_t limit) const;
   Status check_condition(const AppendCondition& condition) const;
@@ -113,7 +117,9 @@ class Sequencer {
   alignas(64) mutable SpinningMutex append_mutex_;
   std::deque<WriteSetPointer> commits_;
   uint64_t used_reserve_bytes_ = 0;
-  int64_t latest_unix_microseconds_ = 0;  // the greatest reading since the clock was last set back
+  int64_t latest_unix_microseconds_ = 0;              // the greatest reading since the clock was last set back
+  DurablePosition reported_advance_;                  // of the commit watermark, in the last record
+  std::vector<DurablePosition> unreported_advances_;  // the later ones
   const std::shared_ptr<const void> removal_guard_ = std::make_shared<bool>();  // copied only under append_mutex_
   std::atomic<uint64_t> small_commit_bytes_ = 0;
   std::atomic<uint64_t> large_commit_bytes_ = 0;

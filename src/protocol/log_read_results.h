@@ -43,6 +43,8 @@ struct LabelPage {
 struct LsnBounds {
   Lsn lower;
   Lsn upper;
+  // All records up to upper were appended by that time, so it is only unknown which of them were durable.
+  bool is_between_records = false;
 };
 
 }  // namespace sidedb

@@ -267,9 +267,9 @@ Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view,
     KeyLookup lookup(cursor->get_key(), lsn, load_page);
     SIDEDB_TRY(lookup.search_view(view));
     const auto [kind, stamp] = lookup.get_winner().header;
-    if (precedences ? stamp.precedence < stamp.visibility && stamp.precedence >= precedences->first &&
-                          stamp.precedence <= precedences->second
-                    : kind == VersionKind::kRow) {
+    if (precedences
+            ? stamp > VersionStamp{precedences->first, precedences->first} && stamp.precedence <= precedences->second
+            : kind == VersionKind::kRow) {
       SIDEDB_ASSIGN(RowVersion version, cursor->get_versions().front().read_version());
       return KeyedVersion{cursor->get_key(), std::move(version)};
     }

@@ -105,7 +105,8 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
                                 std::span<const PrefetchedColumn> prefetched_columns = {});
 
 // Returns the row of `load` with the least key in range that also exists in the view at lsn. With
-// precedences, a key exists if its winning row or tombstone is of a keep-newer load, and inside that closed range.
+// precedences, a key exists if the precedence of its winning row or tombstone is inside that closed range, unless it
+// was committed at the range's first position.
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
                                                           const KeyRange& range, Lsn lsn,
                                                           std::optional<std::pair<Lsn, Lsn>> precedences = {});

@@ -1,13 +1,16 @@
 """`--since TIMESTAMP` for a time that occurs twice, and for one at which a commit was not yet durable."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
 import struct
 import subprocess
+import threading
 import time
-from datetime import UTC, datetime
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 
 import psycopg
 import pytest
@@ -122,6 +125,65 @@ def test_a_time_at_which_the_last_commit_of_a_failed_primary_was_in_flight_is_re
     result = cluster.run_command("load", *options, "-", input="k\n1\n", check=False)
     assert query_rows(cluster.connect_primary, "TABLE t") == []
     assert "precede --since" in result.stderr
+
+
+def restart_primary_during_commit(cluster, statement):
+    """Returns a time of the outage, of which the log cannot tell whether it follows the commit of statement."""
+    with contextlib.closing(cluster.connect_primary()) as writer:
+        writer.execute("CREATE TABLE marker (k int PRIMARY KEY)")
+        writer.execute(f"BEGIN; INSERT INTO marker VALUES (1); {statement}")
+        flush_lsn = max(node["metrics"]["flush_lsn"] for node in cluster.list_nodes("log_node"))
+        with pause_node(cluster, "log-1"), pause_node(cluster, "log-2"):
+            writer.pgconn.send_query(b"COMMIT")
+            wait_until(lambda: cluster.get_node("log-3")["metrics"]["flush_lsn"] > flush_lsn, "log-3 has the commit")
+            cluster.kill_node("primary-1")
+    wait_until(lambda: query_rows(cluster.connect_scan, "TABLE marker"), "the log nodes commit the transaction")
+    outage_time = datetime.now(UTC)
+    cluster.start_node("primary-1")
+    query_rows(cluster.connect_primary, "SELECT 1")
+    return outage_time
+
+
+def load_extract(cluster, table, since, text, *options):
+    arguments = [f"--table={table}", "--on-conflict=keep-newer", f"--since={since}", *options]
+    return cluster.run_command("load", *arguments, "-", input=text, check=False)
+
+
+def test_a_time_in_an_outage_is_refused_only_for_the_keys_of_the_last_commits(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE u (k int PRIMARY KEY, v int); INSERT INTO u SELECT generate_series(1, 4), 0")
+        [earlier_lsn] = connection.execute("SELECT sidedb_current_lsn()").fetchone()
+    statement = "UPDATE u SET v = 1 WHERE k = 1; DELETE FROM u WHERE k = 2; TRUNCATE t"
+    outage_time = restart_primary_during_commit(cluster, statement)
+    query_rows(cluster.connect_primary, "UPDATE u SET v = 2 WHERE k = 3 RETURNING k")
+    for mode, key in itertools.product(["upsert", "update", "delete"], [1, 2]):
+        result = load_extract(cluster, "u", outage_time, f"k,v\n{key},9\n4,9\n", f"--mode={mode}")
+        assert result.returncode == 1 and "precede --since" in result.stderr
+    assert "precede --since" in load_extract(cluster, "t", outage_time, "k\n1\n").stderr
+    assert query_rows(cluster.connect_primary, "TABLE t") == []
+    for since, value in [(outage_time, 5), (outage_time - timedelta(microseconds=1), 4), (earlier_lsn, 3)]:
+        result = load_extract(cluster, "u", since, f"k,v\n3,{value}\n4,{value}\n5,{value}\n")
+        assert result.returncode == 0, result.stderr
+    assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 5), (5, 5)]
+
+
+def test_a_commit_that_was_acknowledged_beside_others_precedes_the_extract(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    writer_count = 8
+    barrier = threading.Barrier(writer_count)
+
+    def insert_key(connection, key):
+        barrier.wait()
+        connection.execute(f"INSERT INTO t VALUES ({key})")
+        return datetime.now(UTC), key
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(writer_count) as pool:
+        connections = [stack.enter_context(cluster.connect_primary()) for _ in range(writer_count)]
+        for first_key in range(100, 4100, 100):
+            extract_time, key = min(pool.map(insert_key, connections, itertools.count(first_key)))
+            assert load_extract(cluster, "t", extract_time, f"k\n{key}\n", "--mode=delete").returncode == 0
+            assert connections[0].execute(f"SELECT k FROM t WHERE k = {key}").fetchall() == []
 
 
 def test_a_time_after_the_last_commit_of_a_primary_stays_exact_across_restarts(create_cluster):

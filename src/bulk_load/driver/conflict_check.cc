@@ -17,6 +17,11 @@ Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> con
   const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
   SIDEDB_CO_TRY(conflict);
   if (!*conflict) co_return Ok{};
+  if (request.precedences && request.precedences->first < load.extract_lsn) {
+    Error error = make_ambiguous_since_error(request.precedences->first, load.extract_lsn);
+    error.detail = fmt::format("One of them wrote a row of table \"{}\" whose key the load has.", table.name);
+    co_return error;
+  }
   if (request.precedences) {
     Error error = make_error(ErrorCode::kInvalidParameterValue,
                              "another extract of table \"{}\" has the same log position {} and some of the same keys, "
@@ -43,6 +48,17 @@ Task<Status> combine_checks(std::vector<Task<Status>> checks) {
   co_return result;
 }
 
+// Fails if a table of load may have no tombstone for a row that was deleted after context.since_lower_bound.
+Task<Status> check_deletions_are_retained(LoadContext& context, const OpenLoad& load) {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await context.resources.clients.read_latest_catalog());
+  SIDEDB_CO_TRY(context.check_is_open(*catalog));
+  for (const MapId table : load.begin.tables) {
+    if (std::max(catalog->tombstone_horizon, catalog->find_map(table)->rewrite_lsn) > context.since_lower_bound)
+      co_return make_ambiguous_since_error(context.since_lower_bound, load.extract_lsn);
+  }
+  co_return Ok{};
+}
+
 }  // namespace
 
 Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, const LoadManifest& manifest,
@@ -53,19 +69,40 @@ Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, c
   std::vector<Task<Status>> checks;
   for (const PlannedTable& planned : context.plan.tables) {
     const Table& table = *planned.table;
-    const std::optional<std::pair<Lsn, Lsn>> precedences = find_unordered_precedence(catalog, load, table.id);
-    if (load.begin.policy != ConflictPolicy::kFail && !precedences) continue;
+    std::vector<std::optional<std::pair<Lsn, Lsn>>> precedence_ranges;
+    if (const auto range = find_unordered_precedence(catalog, load, table.id);
+        range || load.begin.policy == ConflictPolicy::kFail) {
+      precedence_ranges.push_back(range);
+    }
+    if (context.since_lower_bound)
+      precedence_ranges.emplace_back(std::pair(context.since_lower_bound, load.extract_lsn));
+    if (precedence_ranges.empty()) continue;
     const auto objects = std::ranges::equal_range(manifest.objects, table.id, {}, &LoadObject::map);
     for (const Shard& shard : catalog.find_map(table.id)->shards) {
       if (std::ranges::none_of(objects, [&](const LoadObject& object) { return object.range.overlaps(shard.range); })) {
         continue;
       }
-      checks.push_back(check_range(page_client, concurrency, table, load,
-                                   {context.load, table.id, shard.range, seal_lsn, precedences}));
+      for (const auto& precedences : precedence_ranges) {
+        checks.push_back(check_range(page_client, concurrency, table, load,
+                                     {context.load, table.id, shard.range, seal_lsn, precedences}));
+      }
     }
   }
   if (checks.empty()) co_return Ok{};
-  co_return co_await run_check_at_seal(context, seal_lsn, combine_checks(std::move(checks)));
+  SIDEDB_CO_TRY(co_await run_check_at_seal(context, seal_lsn, combine_checks(std::move(checks))));
+  if (!context.since_lower_bound) co_return Ok{};
+  co_return co_await check_deletions_are_retained(context, load);
+}
+
+Error make_ambiguous_since_error(Lsn lower, Lsn upper) {
+  Error error =
+      make_error(ErrorCode::kInvalidParameterValue,
+                 "it is not known which of the commits between LSN {} and LSN {} precede --since", lower, upper);
+  error.hint = fmt::format(
+      "Pass --since {} to keep their rows, or --since {} to overwrite them. A whole second of the last 48 hours has an "
+      "exact position, except around a stop of the primary or a step of its clock.",
+      lower, upper);
+  return error;
 }
 
 Task<Status> run_check_at_seal(LoadContext& context, Lsn seal_lsn, Task<Status> check) {

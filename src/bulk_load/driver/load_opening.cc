@@ -1,5 +1,6 @@
 #include "bulk_load/driver/load_opening.h"
 
+#include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/driver/input_source.h"
 #include "catalog/extract_order.h"
 #include "protocol/controller_messages.h"
@@ -57,15 +58,11 @@ Task<Result<Lsn>> find_since_lsn(LoadContext& context) {
   SIDEDB_CO_ASSIGN(const LsnBounds bounds, co_await context.resources.clients.find_lsn_at_time(*time));
   // To a load, position zero means its begin.
   const Lsn lower = std::max(bounds.lower, Lsn(1));
-  if (bounds.upper <= lower) co_return lower;
-  Error error =
-      make_error(ErrorCode::kInvalidParameterValue,
-                 "it is not known which of the commits between LSN {} and LSN {} precede --since", lower, bounds.upper);
-  error.hint = fmt::format(
-      "Pass --since {} to keep their rows, or --since {} to overwrite them. A whole second of the last 48 hours has an "
-      "exact position, except around a stop of the primary or a step of its clock.",
-      lower, bounds.upper);
-  co_return error;
+  context.since_lower_bound = bounds.upper > lower ? lower : Lsn();
+  if (!context.since_lower_bound) co_return lower;
+  if (!bounds.is_between_records) co_return make_ambiguous_since_error(lower, bounds.upper);
+  // check_for_conflicts() proves that both bounds give the same rows. The upper one follows all earlier extracts.
+  co_return bounds.upper;
 }
 
 Task<Result<ProposalResult>> propose_begin(LoadContext& context, Term label_check_term) {
@@ -138,6 +135,7 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
 
     if (is_own_load) {
       if (open->resume_count == 0) context.earlier_checkpoint.reset();
+      if (context.earlier_checkpoint) context.since_lower_bound = context.earlier_checkpoint->since_lower_bound;
       context.first_attempt = open->resume_count << kAttemptBits;
       context.plan.seed = draw_generation_seed(context.load);
       context.plan.schema_version = catalog->schema_version;

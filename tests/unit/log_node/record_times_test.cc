@@ -105,6 +105,18 @@ TEST(RecordTimesTest, TheLastRecordsOfATermAreUncertainUntilTheyAreKnownToBeDura
   }
 }
 
+TEST(RecordTimesTest, TheLastCommitTimeOfATermDoesNotApplyToItsOtherRecordsInFlight) {
+  RecordTimes times;
+  times.add_record(Lsn(1), 1, 100 * kSecond);
+  times.add_record(Lsn(2), 1, 110 * kSecond, 0, {Lsn(1), 101 * kSecond});
+  times.add_record(Lsn(3), 1, 111 * kSecond, 0, {Lsn(1), 101 * kSecond});
+  times.add_record(Lsn(4), 1, 120 * kSecond);
+  times.add_record(Lsn(5), 1, 121 * kSecond, 0, {Lsn(4), 115 * kSecond});
+  EXPECT_EQ(find_bounds(times, 114 * kSecond), make_bounds(1, 3));
+  EXPECT_TRUE(times.find_position(114 * kSecond).is_between_records);
+  EXPECT_EQ(find_bounds(times, 115 * kSecond), make_bounds(3, 3));
+}
+
 TEST(RecordTimesTest, RepeatedTimesStayUncertainIfOnlyTheirSecondOccurrenceIsReplayed) {
   const auto add_records = [](RecordTimes& times, uint64_t first_lsn) {
     const std::vector<int64_t> seconds = {100, 130, 110, 115, 120, 150};

@@ -1,0 +1,19 @@
+# `--since` refused every time in the outage of a busy primary
+
+**Found by.** It was a recorded cost of [a fix for lost commits](bug-extract-during-last-commit.md). Release 0.2.0 ran these loads.
+
+**Cause.** The log does not tell when a failed primary's last commits became durable. The load was refused even if they were unrelated to it.
+
+**Fix.** The load takes the upper bound as its position. At its seal, page servers look for one of its keys whose winning row or tombstone lies between the
+bounds. Without one, both bounds give the same rows. The load is also refused if a `TRUNCATE` or the tombstone horizon follows the lower bound. A resumed
+load gets that bound from its checkpoint.
+
+The lower bound would not do: an extract whose LSN was read before the last commit would count as the later one. Times that a clock has repeated are still
+refused at once, because they cannot order two extracts.
+
+**Costs.** A lookup of each key, only for such times. A refusal comes after the build instead of before it. The bounds and the checkpoint have a new trailing field.
+
+**Still open.** A load with a key of those commits is refused (`test_a_time_in_the_outage_of_a_busy_primary_is_exact`). The primary would have to make the
+time of each acknowledgment durable before it sends it, which is a second round trip per commit.
+
+**Test.** `test_a_time_in_an_outage_is_refused_only_for_the_keys_of_the_last_commits`.
