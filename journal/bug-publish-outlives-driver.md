@@ -5,14 +5,15 @@
 **Symptom.** A publish waited for a lock, and its command got SIGKILL. The lock was released 5 s later, and the load was published, whole.
 A second run under another label then doubled the rows of a table without a primary key.
 
-**Cause.** The primary pursues a request until `publish_timeout_ms`, whether or not its connection is open.
+**Cause.** The primary pursued a request until `publish_timeout_ms`, whether or not its connection was open. That broke the promise that a crashed
+load leaves nothing visible.
 
-**Still open.** No design excludes a publish after the command's death: the command can die while its last message is in transit. So the
-guarantees require a retry under the same label. Only the window could be shortened, which was not tried:
+**Fix.** An RPC handler can ask whether its connection has closed. A publish asks while it waits, and again just before its append. The load stays
+sealed, so a second run can resume it.
 
-| Option | Why not |
-| --- | --- |
-| Ending the attempt when the connection closes | RPC handlers do not know their connection, and a machine that loses power closes none |
-| A heartbeat from the driver to the primary | A window of seconds remains, and a driver that gets little CPU would repeat the cache warmup of each attempt |
+**Limits.** No design excludes a publish after the command's death: it can die while its last message is in transit, or the primary can append before
+it sees the closed connection. A machine that loses power closes none, so its request still lasts for `publish_timeout_ms`. The guarantees therefore
+require a retry under the same label. A heartbeat from the driver was rejected by reasoning: a window of seconds would remain, and a driver that gets little CPU
+would repeat the cache warmup of each attempt.
 
-**Test.** `test_a_pending_publish_ends_with_its_driver` is expected to fail.
+**Test.** `test_a_pending_publish_ends_with_its_driver`.

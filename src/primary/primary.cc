@@ -44,8 +44,9 @@ class Primary final : public PrimaryNode {
 
   Status start() {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
-    rpc_server_.add_handler<ProposeChange>(
-        [this](ProposeChange request) { return propose_change(std::move(request)); });
+    rpc_server_.add_handler<ProposeChange>([this](ProposeChange request, DisconnectCheck is_disconnected) {
+      return propose_change(std::move(request), std::move(is_disconnected));
+    });
     rpc_server_.add_handler<ProposePlacement>(
         [this](ProposePlacement request) { return propose_change(std::move(request)); });
     rpc_server_.add_handler<ListLaggingServers>([this](ListLaggingServers) { return list_lagging_servers(); });
@@ -192,10 +193,10 @@ class Primary final : public PrimaryNode {
     co_return status;
   }
 
-  template <typename Proposal>
-  Task<Result<ProposalResult>> propose_change(Proposal request) {
+  template <typename... Arguments>
+  Task<Result<ProposalResult>> propose_change(Arguments... arguments) {
     if (!is_active_) co_return make_standby_error();
-    co_return co_await engine_->propose_change(std::move(request));
+    co_return co_await engine_->propose_change(std::move(arguments)...);
   }
 
   const ClusterConfig& cluster_;

@@ -67,7 +67,7 @@ struct TransactionEngine::Components {
     return result;
   }
 
-  Task<Result<ProposalResult>> append_proposal(const ProposeChange& request) {
+  Task<Result<ProposalResult>> append_proposal(const ProposeChange& request, const DisconnectCheck& is_disconnected) {
     if (std::visit([]<typename Change>(const Change&) { return kIsReservedChange<Change>; }, request.change)) {
       co_return make_error(ErrorCode::kFeatureNotSupported, "{} does not accept DDL or StartTerm changes",
                            ProposeChange::kMethod);
@@ -87,7 +87,7 @@ struct TransactionEngine::Components {
       co_return reserve_sequence_values(*reservation);
     }
     if (const auto* publish = std::get_if<PublishLoad>(&request.change)) {
-      SIDEDB_CO_ASSIGN(const Lsn lsn, co_await publisher.publish_load(*publish));
+      SIDEDB_CO_ASSIGN(const Lsn lsn, co_await publisher.publish_load(*publish, is_disconnected));
       co_return ProposalResult{lsn};
     }
     SIDEDB_CO_ASSIGN(const Lsn lsn, shared.sequencer.append_changes({request.change}, request.controller_epoch));
@@ -137,8 +137,8 @@ std::unique_ptr<EngineSession> TransactionEngine::create_session() {
   return std::make_unique<Session>(components_->shared, components_->get_loop_state());
 }
 
-Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposeChange request) {
-  co_return co_await components_->wait_until_durable(co_await components_->append_proposal(request));
+Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposeChange request, DisconnectCheck is_disconnected) {
+  co_return co_await components_->wait_until_durable(co_await components_->append_proposal(request, is_disconnected));
 }
 
 Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposePlacement request) {

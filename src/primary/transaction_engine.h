@@ -8,6 +8,7 @@
 #include "page_client/page_client.h"
 #include "primary/metrics.h"
 #include "protocol/placement_messages.h"
+#include "runtime/rpc.h"
 #include "sql/engine.h"
 
 namespace sidedb {
@@ -30,7 +31,8 @@ class TransactionEngine {
   // For any event loop. The session belongs to that loop and must not outlive the engine.
   std::unique_ptr<EngineSession> create_session();
   // For the maintenance loop.
-  Task<Result<ProposalResult>> propose_change(ProposeChange request);
+  Task<Result<ProposalResult>> propose_change(
+      ProposeChange request, DisconnectCheck is_disconnected = [] { return false; });
   Task<Result<ProposalResult>> propose_change(ProposePlacement request);
   std::set<NodeName> list_lagging_servers() const;
   Task<> warm_cache(std::vector<HotKey> keys);

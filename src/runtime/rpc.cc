@@ -126,6 +126,8 @@ RpcChannel::~RpcChannel() {
   if (session_) session_->close();
 }
 
+bool RpcChannel::is_congested() const { return session_ && session_->connection->is_congested(); }
+
 Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::string payload, bool is_compressible,
                                                    bool has_large_response, Duration timeout) {
   if (const Status status = check_message_size(payload.size()); !status) return fail_call(status.get_error());
@@ -137,7 +139,7 @@ Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::stri
     if (std::string locations = encode_log_locations(); !locations.empty())
       session_->connection->queue_frame({0, kLocationsMethodId, false, std::move(locations)});
   }
-  if (session_->connection->is_congested()) {
+  if (is_congested()) {
     return fail_call(make_error(ErrorCode::kUnavailable, "{}: the send queue is full", address_));
   }
   const uint64_t call_id = ++session_->last_call_id;
@@ -185,6 +187,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
   if (!authenticated) co_return;
   const auto connection = std::make_shared<FrameConnection>();
   const auto running_count = std::make_shared<size_t>();
+  const DisconnectCheck is_disconnected = [connection] { return connection->is_closed(); };
   connection->attach_stream(wrap_stream_(*std::move(authenticated)));
   while (const Result<Frame> request = co_await connection->read_frame()) {
     if (request->method_id == kReceiverMethodId) {
@@ -198,7 +201,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
     const auto handler = handlers_.find(request->method_id);
     spawn(send_response(connection, request->call_id,
                         handler != handlers_.end()
-                            ? handler->second(request->payload, request->sender)
+                            ? handler->second(request->payload, request->sender, is_disconnected)
                             : fail_call(make_error(ErrorCode::kProtocolViolation,
                                                    "this address serves no RPC method with id {}", request->method_id)),
                         running_count));

@@ -96,6 +96,8 @@ class RpcChannel {
   }
 
   const Address& get_address() const { return address_; }
+  // True while calls fail with kUnavailable because the send queue is full.
+  bool is_congested() const;
 
  private:
   struct Session;
@@ -122,20 +124,28 @@ class RpcChannelPool {
   std::map<Address, RpcChannel> channels_;
 };
 
+// Returns true once the connection of a request has closed, as when its caller has exited. For that connection's loop.
+using DisconnectCheck = std::function<bool()>;
+
 // Serves requests concurrently. Register all handlers before listen(). The server must live as long as its node.
 class RpcServer {
  public:
   RpcServer();
 
   // handler is called as Task<Result<Request::Response>>(Request), on the loop of the request's connection.
+  // It may take a DisconnectCheck as a second parameter.
   template <typename Request, typename Handler>
   void add_handler(Handler handler) {
     add_raw_handler(compute_method_id(Request::kMethod), [this, handler = std::move(handler)](
-                                                             std::string_view payload, const LogIdentity& sender) {
-      if (const Status status = RequestForAnyCluster<Request> ? Status(Ok{}) : check_sender_(sender); !status) {
-        return run_handler<Request>(handler, status.get_error());
+                                                             std::string_view payload, const LogIdentity& sender,
+                                                             const DisconnectCheck& is_disconnected) {
+      const Status status = RequestForAnyCluster<Request> ? Status(Ok{}) : check_sender_(sender);
+      Result<Request> request = status ? deserialize<Request>(payload) : Result<Request>(status.get_error());
+      if constexpr (std::is_invocable_v<const Handler&, Request, DisconnectCheck>) {
+        return run_handler<Request>(handler, std::move(request), is_disconnected);
+      } else {
+        return run_handler<Request>(handler, std::move(request));
       }
-      return run_handler<Request>(handler, deserialize<Request>(payload));
     });
   }
 
@@ -151,12 +161,15 @@ class RpcServer {
   Status listen(const Address& address, std::vector<EventLoop*> loops = {});
 
  private:
-  using RawHandler = std::function<Task<Result<std::string>>(std::string_view payload, const LogIdentity& sender)>;
+  using RawHandler = std::function<Task<Result<std::string>>(std::string_view payload, const LogIdentity& sender,
+                                                             const DisconnectCheck& is_disconnected)>;
 
-  template <typename Request, typename Handler>
-  static Task<Result<std::string>> run_handler(const Handler& handler, Result<Request> request) {
+  template <typename Request, typename Handler, typename... Arguments>
+  static Task<Result<std::string>> run_handler(const Handler& handler, Result<Request> request,
+                                               Arguments... arguments) {
     SIDEDB_CO_TRY(request);
-    SIDEDB_CO_ASSIGN(typename Request::Response response, co_await handler(*std::move(request)));
+    SIDEDB_CO_ASSIGN(typename Request::Response response,
+                     co_await handler(*std::move(request), std::move(arguments)...));
     co_return serialize_response(std::move(response));
   }
 

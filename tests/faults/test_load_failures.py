@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import signal
 
 import pytest
 from support.cluster import run_psql, wait_until
@@ -219,7 +220,6 @@ def test_a_load_is_not_published_while_no_replica_of_a_shard_responds(create_clu
     assert_rows(cluster, NEW_ROWS)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a publish request outlives its connection")
 def test_a_pending_publish_ends_with_its_driver(create_cluster):
     cluster = start_loaded_cluster(create_cluster, settings=["publish_timeout_ms=120000", "load_lease_ms=120000"])
     with start_sealed_load(cluster) as (load, blocker):
@@ -248,6 +248,26 @@ def test_uploads_that_all_replicas_lose_during_the_last_attempt_are_built_again(
     cluster.stop()
     cluster.start()
     assert_rows(cluster, NEW_ROWS)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the driver has the replicas confirm files")
+def test_a_load_is_not_published_if_all_replicas_lose_its_files_after_the_last_confirmation(create_cluster):
+    settings = ["publish_timeout_ms=120000", "load_lease_ms=120000"]
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=settings)
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        load.send_signal(signal.SIGSTOP)  # prevents the next confirmation
+        os.waitpid(load.pid, os.WUNTRACED)
+        for path in list_new_segments(cluster, old_files, "page-*"):
+            path.unlink()
+        blocker.rollback()
+        wait_until(lambda: not has_pending_publish(cluster, "new"), "the attempt has ended")
+        load.kill()
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE marker ()")  # makes all earlier records durable
+    if get_load_state(cluster, "new") == "published":
+        pytest.fail("the load was published without its files")
 
 
 def test_an_empty_replica_regains_the_uploads_during_an_attempt(create_cluster):

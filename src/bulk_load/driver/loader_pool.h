@@ -55,6 +55,12 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   // Waits as long as the loader passes its health checks. An error for which is_task_retryable() holds is recorded.
   template <typename Request>
   Task<Result<typename Request::Response>> call(LoaderHandle loader, Request request, Duration timeout = kTaskTimeout) {
+    // The streamed input of all slots can exceed the send queue, which is no failure of the loader.
+    const TimePoint deadline = get_monotonic_time() + timeout;
+    while (is_current(loader) && loaders_[loader.index].task_channel->is_congested() &&
+           get_monotonic_time() < deadline) {
+      co_await sleep_for(kCongestionPollInterval);
+    }
     if (!is_current(loader)) co_return make_error(ErrorCode::kUnavailable, "{} has failed", get_name(loader));
     // The request can be large, so it is freed as soon as it has been serialized.
     auto response = loaders_[loader.index].task_channel->call(std::exchange(request, {}), timeout);
@@ -81,6 +87,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
 
  private:
   static constexpr Duration kTaskTimeout = 30min;
+  static constexpr Duration kCongestionPollInterval = 5ms;
 
   struct LoaderState {
     const NodeConfig* config = nullptr;

@@ -34,16 +34,17 @@ std::optional<Lsn> find_publish_lsn(const Catalog& catalog, LoadId load) {
 
 }  // namespace
 
-Task<Result<Lsn>> Publisher::publish_load(PublishLoad request) {
+Task<Result<Lsn>> Publisher::publish_load(PublishLoad request, DisconnectCheck is_disconnected) {
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
-  Result<Lsn> result = co_await try_to_publish(request, *catalog);
+  Result<Lsn> result = co_await try_to_publish(request, *catalog, is_disconnected);
   // An earlier or concurrent request for the same load may have succeeded.
   const std::optional<Lsn> lsn =
       result ? std::nullopt : find_publish_lsn(*shared_.sequencer.get_catalog().catalog, request.load);
   co_return lsn ? Result<Lsn>(*lsn) : std::move(result);
 }
 
-Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& catalog) {
+Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& catalog,
+                                            const DisconnectCheck& is_disconnected) {
   SIDEDB_CO_TRY(check_preconditions(request));
   queue_.remove_closed_loads(catalog);
   std::erase_if(starvation_detectors_,
@@ -52,7 +53,13 @@ Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& 
   const OpenLoad& load = *catalog.find_open_load(request.load);
   const std::shared_ptr<ConflictChecker> checker = checkers_.get_checker(load);
   SIDEDB_CO_ASSIGN(const LoadConstraints* constraints, co_await checker->read_constraints());
-  Attempt attempt{request, catalog, load, *checker, *constraints, {load.begin.tables.begin(), load.begin.tables.end()}};
+  Attempt attempt{request,
+                  is_disconnected,
+                  catalog,
+                  load,
+                  *checker,
+                  *constraints,
+                  {load.begin.tables.begin(), load.begin.tables.end()}};
   for (const auto& [id, table] : constraints->get_tables()) attempt.tables.insert(id);
   SIDEDB_CO_ASSIGN(attempt.rows, co_await read_rows_for_other_loads(*loop_.page_client, catalog, load));
   attempt.request.keeps_seals = attempt.rows != nullptr;
@@ -70,7 +77,8 @@ Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& 
     if (!lsn.has_error(ErrorCode::kLockNotAvailable)) co_return lsn;
     // Other loads need not wait for one that transactions block.
     queue_.cancel_reservation(load.id);
-    if (get_monotonic_time() >= deadline || has_reason(lsn.get_error(), kPublishStarved)) co_return lsn;
+    if (get_monotonic_time() >= deadline || is_disconnected() || has_reason(lsn.get_error(), kPublishStarved))
+      co_return lsn;
     blocked_error = lsn.get_error();
   }
 }
@@ -139,7 +147,8 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
   const Duration long_hold = shared_.settings.publish_long_hold_ms * 1ms;
   const TimePoint turn_deadline = get_monotonic_time() + std::max({kMinimumTurn, 2 * warmup_time, 3 * long_hold});
   const auto should_stop = [&] {
-    return get_monotonic_time() >= deadline || (get_monotonic_time() >= turn_deadline && attempt.ticket->has_waiters());
+    return get_monotonic_time() >= deadline || attempt.is_disconnected() ||
+           (get_monotonic_time() >= turn_deadline && attempt.ticket->has_waiters());
   };
   const auto stop_at_once = [] { return true; };
   const auto release_table_locks = [&] { shared_.table_locks.release_weak_locks(owner); };
@@ -163,7 +172,7 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
       if (is_closed) SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
     }
     if (is_closed) conflict = co_await lock_tables(attempt, owner, stop_at_once);
-    if (is_closed && !conflict) {
+    if (is_closed && !conflict && !attempt.is_disconnected()) {
       SIDEDB_CO_ASSIGN(const std::optional<Lsn> lsn, append_publish(attempt, publish));
       if (lsn) co_return *lsn;
     }
@@ -177,6 +186,9 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
 
 Error Publisher::make_blocked_error(const Attempt& attempt, const StagedPublish& publish, const HolderDrain& drain,
                                     const std::optional<LockConflict>& conflict) {
+  if (attempt.is_disconnected()) {
+    return make_error(ErrorCode::kLockNotAvailable, "the driver has disconnected before the publish got its locks");
+  }
   Error error = drain.make_blocked_error(attempt.catalog);
   Blockers blockers;
   if (conflict) {

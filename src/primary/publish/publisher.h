@@ -7,6 +7,7 @@
 #include "primary/publish/load_key_filters.h"
 #include "primary/publish/publish_queue.h"
 #include "primary/publish/starvation_detector.h"
+#include "runtime/rpc.h"
 
 namespace sidedb {
 
@@ -20,11 +21,13 @@ class Publisher {
       : shared_(shared), loop_(loop), checkers_(checkers) {}
 
   // Returns the LSN of the load's publish record, which may not be durable yet. Errors: see ProposeChange.
-  Task<Result<Lsn>> publish_load(PublishLoad request);
+  // Once is_disconnected() returns true, the request ends without a publish.
+  Task<Result<Lsn>> publish_load(PublishLoad request, DisconnectCheck is_disconnected);
 
  private:
   struct Attempt {
     PublishLoad request;
+    const DisconnectCheck& is_disconnected;
     const Catalog& catalog;
     const OpenLoad& load;
     ConflictChecker& checker;
@@ -38,7 +41,7 @@ class Publisher {
     Blockers blockers;
   };
 
-  Task<Result<Lsn>> try_to_publish(PublishLoad request, const Catalog& catalog);
+  Task<Result<Lsn>> try_to_publish(PublishLoad request, const Catalog& catalog, const DisconnectCheck& is_disconnected);
   Task<Result<Lsn>> stage_and_publish(const Attempt& attempt);
   // Those after kWarming.
   Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober, LockOwner& owner,

@@ -115,6 +115,20 @@ TEST_F(TaskRunnerTest, TasksOfASlowLoaderGetSpareAttempts) {
   EXPECT_EQ(spare_count, task_counts[1]);
 }
 
+TEST_F(TaskRunnerTest, RequestsWaitWhileTheSendQueueIsFull) {
+  const auto results =
+      simulation.run_task(simulation.get_machine("loader-0"), [&]() -> Task<std::vector<Result<EchoResponse>>> {
+        const auto pool = std::make_shared<LoaderPool>(std::vector<const NodeConfig*>{&loaders[1]}, 1);
+        std::vector<Task<Result<EchoResponse>>> calls;
+        calls.reserve(kTaskCount);
+        for (size_t i = 0; i < kTaskCount; ++i) calls.push_back(pool->call({}, Echo{std::string(4 << 20, 'x')}));
+        auto responses = co_await wait_for_all(std::move(calls));
+        pool->close();
+        co_return responses;
+      });
+  for (const Result<EchoResponse>& result : results) EXPECT_TRUE(result);
+}
+
 TEST_F(TaskRunnerTest, LoadersCopyThePlanFromEachOther) {
   distribute_plan();
   EXPECT_EQ(plan_holders.size(), kLoaderCount);
