@@ -1,4 +1,6 @@
 // Upload, prepare, publish and collection of loads.
+#include <gtest/gtest-spi.h>
+
 #include "page_server/peer_messages.h"
 #include "runtime/synchronization.h"
 #include "unit/page_server/page_server_cluster.h"
@@ -275,6 +277,28 @@ TEST_F(PageServerLoadTest, DiskWithRoomForOneRewriteAcceptsOnlyOneOfConcurrentLo
   });
   EXPECT_EQ(std::ranges::count_if(statuses, &Status::is_ok), 1);
   for (const Status& status : statuses) EXPECT_TRUE(status || status.has_error(ErrorCode::kDiskFull));
+}
+
+// The space for the rewrite of an update load is checked, but not reserved.
+TEST_F(PageServerLoadTest, ExpectedFailureUploadsLeaveRoomForTheRewriteOfAPreparedUpdateLoad) {
+  value_bytes = 2000;
+  const TestLoad base = begin_load(0, 4000);
+  stage_load(base);
+  publish_load(base);
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes() * 5);
+  const TestLoad other = begin_load(4000, 14000);
+  value_bytes = 1;
+  const TestLoad update = begin_load(0, 4000, ConflictPolicy::kReplace, LoadMode::kUpdate);
+  stage_load(update);
+  std::ignore = upload_objects(kServerA, other);  // a reservation would refuse it
+  publish_load(update);
+  simulation.run_for(60s);
+  ASSERT_EQ(get_metric(kServerB, "pending_load_compactions"), 0);
+  const uint64_t pending_count = get_metric(kServerA, "pending_load_compactions");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending_count, 0), "pending_count");
+  append_change(AbortLoad{other.manifest.load});
+  EXPECT_TRUE(wait_until([&] { return get_metric(kServerA, "pending_load_compactions") == 0; }));
 }
 
 TEST_F(PageServerLoadTest, DiskWithoutRoomForAShardCollectsTheVersionsOfSmallerRuns) {
