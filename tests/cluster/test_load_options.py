@@ -88,6 +88,9 @@ CASES = {
         ['("[0:1]={2024-04-03,NULL}")', "({2024-06-05})", "({})"],
     ),
     "wrong_byte_order": Case("id int", {"a.csv": "K\0\n\0\0N\n\0"}, ["--encoding=utf-16be", "--columns=id"], "order"),
+    "shift_jis_escapes": Case(
+        "a text, b text", {"a": "a\tb\n\\N\t~\n"}, ["--format=text", "--encoding=sjis"], ["(,~)"]
+    ),
     "empty_null_text": Case("a text, b text", {"a.csv": "a,b\n,x\n"}, ["--null="], ["(,x)"]),
     "empty_label": Case("id int", {"a.csv": "id\n1\n"}, ["--label", ""], "--label: the value is empty"),
     "empty_since": Case("id int", {"a.csv": "id\n1\n"}, ["--since", ""], "--since: the value is empty"),

@@ -85,7 +85,9 @@ using Converter = std::unique_ptr<void, decltype(&iconv_close)>;
 Result<Converter> open_converter(const std::string& encoding) {
   const bool is_code_page =
       encoding.size() > 3 && absl::StartsWithIgnoreCase(encoding, "WIN") && absl::ascii_isdigit(encoding[3]);
-  const std::string name = is_code_page ? "CP" + encoding.substr(3) : encoding;
+  std::string name = is_code_page ? "CP" + encoding.substr(3) : absl::AsciiStrToUpper(encoding);
+  // As in PostgreSQL. iconv's own Shift JIS has a yen sign in place of the backslash, so it would break escapes.
+  if (name == "SJIS" || name == "SHIFT_JIS" || name == "SHIFT-JIS") name = "CP932";
   // After a slash come the options that make iconv drop or replace characters.
   if (!absl::StrContains(name, '/')) {
     iconv_t descriptor = iconv_open("UTF-8", name.c_str());

@@ -48,7 +48,8 @@ class SchemaReader {
     ArrowLeaf& leaf = leaves.emplace_back();
     const auto type_id = read_slot<uint8_t>(field, kFieldTypeIdSlot, 0);
     const uint64_t type = find_object(field, kFieldTypeSlot);
-    leaf.is_local_timestamp = type_id == kTimestampTypeId && read_length(find_object(type, kTimestampZoneSlot)) == 0;
+    if (type_id == kTimestampTypeId) leaf.time_zone = read_string(type, kTimestampZoneSlot);
+    leaf.is_local_timestamp = type_id == kTimestampTypeId && leaf.time_zone.empty();
     if (type_id != kDurationTypeId) return;
     const uint16_t unit = read_slot(type, kDurationUnitSlot, kMillisecondUnit);
     has_failed_ |= unit > kNanosecondUnit;

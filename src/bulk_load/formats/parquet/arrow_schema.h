@@ -12,6 +12,7 @@ namespace sidedb {
 struct ArrowLeaf {
   std::optional<int> duration_digits;  // for a duration, the decimal digits of its fraction of a second
   bool is_local_timestamp = false;
+  std::string time_zone;  // of any other timestamp: a name of IANA, or an offset such as +01:00
 };
 
 // By column name, the column's fields without children, in the order of Parquet's leaves.

@@ -128,7 +128,13 @@ void append_clock_text(std::string& output, Int128 nanoseconds) {
 }
 
 // nanoseconds count from 1970.
-Status append_date_and_time(std::string& output, const ParquetField& field, Int128 nanoseconds) {
+Status append_date_and_time(std::string& output, const ParquetField& field, Int128 nanoseconds, TypeId target) {
+  if (target == TypeId::kDate && field.time_zone != TimeZone()) {
+    if (!field.time_zone)
+      return make_error(ErrorCode::kFeatureNotSupported, "the day depends on an unknown time zone in ARROW:schema");
+    const auto seconds = static_cast<int64_t>(nanoseconds / kNanosecondsPerSecond);
+    nanoseconds += Int128{field.time_zone->At(absl::FromUnixSeconds(seconds)).offset} * kNanosecondsPerSecond;
+  }
   auto day_number = static_cast<int64_t>(nanoseconds / kNanosecondsPerDay);
   if (Int128{day_number} * kNanosecondsPerDay > nanoseconds) --day_number;
   if (day_number < field.first_certain_day.value_or(day_number)) {
@@ -155,7 +161,7 @@ Status append_date_and_time(std::string& output, const ParquetField& field, Int1
   return Ok{};
 }
 
-Status append_date_or_timestamp(std::string& output, const ParquetField& field, std::string_view bytes) {
+Status append_date_or_timestamp(std::string& output, const ParquetField& field, std::string_view bytes, TypeId target) {
   const bool is_date = field.kind == ParquetKind::kDate;
   const int64_t value = load_integer(bytes);
   const int64_t infinity = is_date ? INT32_MAX : INT64_MAX;
@@ -164,7 +170,7 @@ Status append_date_or_timestamp(std::string& output, const ParquetField& field, 
     return Ok{};
   }
   return append_date_and_time(output, field,
-                              is_date ? Int128{value} * kNanosecondsPerDay : load_nanoseconds(field, bytes));
+                              is_date ? Int128{value} * kNanosecondsPerDay : load_nanoseconds(field, bytes), target);
 }
 
 }  // namespace
@@ -202,11 +208,12 @@ Status append_scalar_text(std::string& output, const ParquetField& field, std::s
       break;
     case ParquetKind::kDate:
     case ParquetKind::kTimestamp:
-      return append_date_or_timestamp(output, field, bytes);
+      return append_date_or_timestamp(output, field, bytes, target);
     case ParquetKind::kInt96:
       return append_date_and_time(
           output, field,
-          Int128{static_cast<int32_t>(load_word(2)) - kJulianDayOf1970} * kNanosecondsPerDay + load_integer(bytes));
+          Int128{static_cast<int32_t>(load_word(2)) - kJulianDayOf1970} * kNanosecondsPerDay + load_integer(bytes),
+          target);
     case ParquetKind::kTime:
     case ParquetKind::kDuration:
       append_clock_text(output, load_nanoseconds(field, bytes));

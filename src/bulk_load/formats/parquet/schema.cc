@@ -302,7 +302,15 @@ void add_leaves(ParquetField& field, std::vector<ParquetField*>& leaves) {
   for (ParquetField& child : field.children) add_leaves(child, leaves);
 }
 
+std::optional<TimeZone> find_arrow_time_zone(std::string name) {
+  // load_time_zone() follows POSIX, whose offsets have the opposite sign.
+  if (name[0] == '+' || name[0] == '-') name[0] = name[0] == '+' ? '-' : '+';
+  const Result<TimeZone> time_zone = load_time_zone(name);
+  return time_zone ? std::optional(*time_zone) : std::nullopt;
+}
+
 void apply_arrow_leaf(const ArrowLeaf& arrow, ParquetField& field) {
+  if (!arrow.time_zone.empty() && field.is_instant) field.time_zone = find_arrow_time_zone(arrow.time_zone);
   if (field.kind == ParquetKind::kInt96 && arrow.is_local_timestamp) field.is_instant = false;
   if (field.kind == ParquetKind::kSigned && arrow.duration_digits) {
     field.kind = ParquetKind::kDuration;

@@ -3,6 +3,7 @@
 
 #include "bulk_load/formats/parquet/thrift.h"
 #include "common/result.h"
+#include "types/datetime.h"
 
 namespace sidedb {
 
@@ -40,6 +41,8 @@ struct ParquetField {
   bool has_infinities = false;  // the greatest date or timestamp and its negation are infinite
   // The writer may have counted the days before this one, since 1970, in another calendar.
   std::optional<int64_t> first_certain_day;
+  // The zone that determines the day of an instant; nullopt if the file names an unknown one.
+  std::optional<TimeZone> time_zone = TimeZone();
   std::vector<ParquetField> children;
   // A group is read as a struct. If that is collapsed, the vector of its only child takes its place.
   bool is_collapsed = false;

@@ -1,0 +1,11 @@
+# A zoned Parquet midnight became the previous day
+
+**Found by.** A model tester of an analyst's work.
+
+**Cause.** An instant was printed in UTC, and the input function of `date` drops the time. So a midnight of Europe/Berlin lost a day.
+
+**Fix.** A `date` column gets the day in the zone of the file's Arrow schema. If that zone is unknown, the load fails.
+
+**Rejected.** Applying `--time-zone`, which would move the UTC midnights that were read correctly. A file without an Arrow schema gives the day in UTC.
+
+**Test.** The two zoned `date` cases of `test_conversions` in `tests/cluster/test_load_parquet.py`.
