@@ -144,6 +144,18 @@ def test_portal_with_an_oversized_new_plan_keeps_its_table_in_use(connect):
     assert connection.pgconn.exec_(b"TRUNCATE cells").error_field(ord("C")) == b"55006"
 
 
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+@pytest.mark.parametrize(
+    ("cursor_kind", "next_statement"), [("SCROLL CURSOR", "MOVE ALL c"), ("CURSOR WITH HOLD", "COMMIT")]
+)
+def test_cursor_keeps_the_table_of_a_regclass_literal(cluster, endpoint, cursor_kind, next_statement):
+    with cluster.connect_primary() as primary, getattr(cluster, f"connect_{endpoint}")() as reader:
+        primary.execute("CREATE TABLE IF NOT EXISTS named_by_literal ()")
+        query = "SELECT 'named_by_literal'::regclass::oid FROM generate_series(1, 1)"
+        reader.execute(f"BEGIN; DECLARE c {cursor_kind} FOR {query}; SET search_path = ''; {next_statement}")
+        assert reader.execute("FETCH FIRST c").fetchall() == primary.execute(query).fetchall()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB cannot compute a row again")
 def test_refetched_row_of_a_scan_follows_a_set(cluster):
     with cluster.connect_scan() as scan:

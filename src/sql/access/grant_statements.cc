@@ -2,6 +2,7 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/access/access_statements.h"
+#include "sql/system/system_relation.h"
 
 namespace sidedb {
 namespace {
@@ -100,7 +101,7 @@ Result<NamedObject> resolve_granted_relation(const DdlContext& context, const Pg
   const CatalogPointer catalog = context.get_catalog();
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(written_name));
   const CatalogRelation relation = find_relation(*catalog, name, context.get_search_path());
-  if (!relation && name.name.starts_with("pg_"))
+  if (!relation && may_name_system_catalog(name))
     return make_unsupported_error(fmt::format("a privilege on system catalog \"{}\"", name));
   if (!relation) return context.make_missing_error(name);
   SIDEDB_TRY(check_relation_privileges(context.get_session(), relation, 0));

@@ -103,7 +103,7 @@ Status BindContext::add_explicit_collation(std::string_view name) {
 
 Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name) {
   Result<CatalogRelation> relation = sidedb::resolve_relation(catalog_, name, get_search_path());
-  if (!relation && (name.name.starts_with("pg_") || name.schema_name == "information_schema")) {
+  if (!relation && (may_name_system_catalog(name) || name.schema_name == "information_schema")) {
     return make_unsupported_error(fmt::format("system catalog \"{}\"", name));
   }
   if (relation && name.schema_name.empty())
@@ -277,7 +277,8 @@ Result<ExpressionPointer> BindContext::resolve_object_reference(ExpressionPointe
     expression = make_constant({type}, std::move(value));
   }
   ExpressionPointer call = make_call(lookup->front(), {expression});
-  if (expression->kind == ExpressionKind::kConstant) plan_.constant_checks.push_back(call);
+  if (expression->kind == ExpressionKind::kConstant || expression->kind == ExpressionKind::kParameter)
+    plan_.constant_checks.push_back(call);
   return call;
 }
 

@@ -75,7 +75,8 @@ Status check_constant_subexpressions(const Expression& expression, ExecutionCont
   // The common case, an operation on parameters that succeeds, needs no copy of the tree.
   if (is_operation_on_constants(expression) && evaluate_synchronously(expression, context)) return Ok{};
   if (expression.function != nullptr && expression.function->name == kResolveObjectFunction &&
-      expression.arguments[0]->kind == ExpressionKind::kConstant)
+      (expression.arguments[0]->kind == ExpressionKind::kConstant ||
+       expression.arguments[0]->kind == ExpressionKind::kParameter))
     SIDEDB_TRY(evaluate_synchronously(expression, context));
   SIDEDB_TRY(fold_expression(expression, context));
   return Ok{};

@@ -11,6 +11,7 @@ constexpr uint64_t kMaximumInputBytes = uint64_t{32} << 20;
 
 RowRecomputer::RowRecomputer(const Plan& plan, const ExecutionContext& execution)
     : plan_(plan), context_{.session = execution.session, .parameters = execution.parameters} {
+  context_.node_states = execution.node_states;  // with the objects that its literals denote
   context_.frame.slots.resize(plan.slot_count);
   for (const Projection& projection : plan.refetched_projections) collect_slots(projection.expression, input_slots_);
   for (const Projection& projection : plan.refetched_projections) input_slots_.erase(projection.slot);

@@ -18,11 +18,29 @@ Result<Value> complete_reference(const SystemCatalog& catalog, TypeId type, Obje
   return make_object_reference({reference.oid, format_object_name(catalog, type, reference.oid)});
 }
 
+// A statement evaluates its literals and parameters at its start. A cursor keeps those objects, even if search_path or
+// the role changes.
+Result<uint32_t> resolve_literal(ExecutionContext& context, TypeId type, std::string_view name) {
+  static const char state_owner = 0;
+  auto& oids = context.get_node_state<std::map<std::pair<TypeId, std::string>, uint32_t>>(&state_owner);
+  uint32_t& oid = oids[{type, std::string(name)}];
+  if (oid == 0) {
+    SIDEDB_ASSIGN(oid, resolve_object_name(get_system_catalog(context), type, name));
+  }
+  return oid;
+}
+
 Result<Value> complete_references(const FunctionCall& call) {
   const bool is_array = is_array_type(call.get_result_type());
   const TypeId type = is_array ? get_element_type(call.get_result_type()) : call.get_result_type();
-  const auto complete_value = [&](const Value& value) {
-    return complete_reference(get_system_catalog(call.context), type, get_object_reference(value));
+  const ExpressionKind kind = call.expression.arguments[0]->kind;
+  const bool is_literal = kind == ExpressionKind::kConstant || kind == ExpressionKind::kParameter;
+  const auto complete_value = [&](const Value& value) -> Result<Value> {
+    ObjectReference reference = get_object_reference(value);
+    if (is_literal && reference.oid == 0 && !reference.name.empty()) {
+      SIDEDB_ASSIGN(reference.oid, resolve_literal(call.context, type, reference.name));
+    }
+    return complete_reference(get_system_catalog(call.context), type, reference);
   };
   return is_array ? transform_array(type, type, call.get_string(0), complete_value) : complete_value(call.arguments[0]);
 }

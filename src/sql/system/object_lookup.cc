@@ -108,7 +108,7 @@ Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId refere
       SIDEDB_TRY(get_authorization(catalog.get_session()).check_requirements({&usage, 1}));
     }
     if (const RelationEntry* relation = catalog.find_relation(parsed.schema_name, parsed.name)) return relation->oid;
-    if (parsed.name.starts_with("pg_"))
+    if (may_name_system_catalog(parsed))
       return add_reason(make_unsupported_error(fmt::format("system catalog \"{}\"", parsed)), kMissingBuiltinObject);
     return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", parsed);
   }

@@ -36,6 +36,10 @@ std::span<const SystemRelation> list_system_relations() {
   return relations;
 }
 
+bool may_name_system_catalog(const QualifiedName& name) {
+  return name.name.starts_with("pg_") && (name.schema_name.empty() || name.schema_name.starts_with("pg_"));
+}
+
 const SystemRelation* find_system_relation(const Catalog& catalog, const QualifiedName& name,
                                            const SearchPath& search_path) {
   for (const SystemRelation& relation : list_system_relations()) {

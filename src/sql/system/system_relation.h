@@ -41,6 +41,8 @@ std::span<const SystemRelation> list_system_relations();
 // Null if there is none, or if a relation of catalog comes first. search_path implicitly starts with pg_catalog.
 const SystemRelation* find_system_relation(const Catalog& catalog, const QualifiedName& name,
                                            const SearchPath& search_path);
+// Whether name could denote one of PostgreSQL's catalogs that SideDB lacks.
+bool may_name_system_catalog(const QualifiedName& name);
 
 // The parts of list_system_relations(), without their parsed columns.
 std::vector<SystemRelation> define_builtin_catalogs();

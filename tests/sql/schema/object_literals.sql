@@ -3,6 +3,9 @@ CREATE SCHEMA object_literals; CREATE SCHEMA named_schema
 SET search_path = object_literals
 CREATE TABLE a (k int PRIMARY KEY, v int); CREATE INDEX a_index ON a (v); CREATE VIEW a_view AS SELECT 1; CREATE SEQUENCE a_sequence
 CREATE TABLE in_array (); CREATE TABLE untyped (); CREATE TABLE checked (); CREATE TABLE typed (); CREATE TABLE viewed ()
+SELECT 'public.pg_missing'::regclass -- error 42P01
+TABLE public.pg_missing -- error 42P01
+GRANT SELECT ON public.pg_missing TO PUBLIC -- error 42P01
 CREATE TABLE missing_name (x text DEFAULT 'missing'::regclass::text) -- error 42P01
 CREATE TABLE missing_name (x text CHECK (x <> 'missing'::regclass::text)) -- error 42P01
 CREATE TABLE t (own text DEFAULT 't'::regclass::text, key text DEFAULT 'a_pkey'::regclass::text, i text DEFAULT 'a_index'::regclass::text, v text DEFAULT 'a_view'::regclass::text, x varchar(20) CHECK (x <> 'checked'::regclass::text))
