@@ -1,6 +1,7 @@
 """Valid PostgreSQL statements that SideDB parses and then refuses."""
 
 import pytest
+from psycopg import errors
 from support.sql_results import run_simple_query
 
 
@@ -10,3 +11,9 @@ def test_merge_with_a_multiple_column_assignment_is_refused(cluster, endpoint, e
                    WHEN NOT MATCHED THEN INSERT (id, a, b) VALUES (s.id, s.a, s.b)"""
     with getattr(cluster, f"connect_{endpoint}")() as connection:
         assert run_simple_query(connection, statement).sqlstate == expected_sqlstate
+
+
+@pytest.mark.xfail(strict=True, raises=errors.UndefinedParameter, reason="DDL takes no parameters")
+def test_create_table_as_takes_parameters(cluster):
+    with cluster.connect_primary() as connection:
+        assert connection.execute("CREATE TABLE from_parameter AS SELECT %s AS id", [1]).rowcount == 1
