@@ -29,6 +29,7 @@
 #include <duckdb/storage/temporary_memory_manager.hpp>
 
 #include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/query_state.h"
 
 namespace duckdb {
 
@@ -111,13 +112,14 @@ void split_partitions(duckdb::PartitionedTupleData& source, duckdb::idx_t partit
 // A thread pins two blocks in each partition to which it appends.
 constexpr uint64_t kPinnedBytesPerPartition = uint64_t{512} << 10;
 
-uint64_t get_memory_per_thread(const duckdb::ClientContext& context) {
+uint64_t get_memory_per_thread(duckdb::ClientContext& context) {
   const duckdb::DBConfigOptions& options = duckdb::DBConfig::GetConfig(context).options;
-  return options.maximum_memory / options.maximum_threads;
+  const bool spills_early = QueryState::has_state(context) && QueryState::get_request(context).spills_early;
+  return options.maximum_memory / options.maximum_threads / (spills_early ? 2 : 1);
 }
 
 // A hash aggregate that spills has 256 partitions. Here they are so few that they pin at most half of the memory.
-uint64_t compute_spill_radix_bits(const duckdb::ClientContext& context) {
+uint64_t compute_spill_radix_bits(duckdb::ClientContext& context) {
   return std::bit_width(std::clamp<uint64_t>(get_memory_per_thread(context) / 2 / kPinnedBytesPerPartition, 32, 256)) -
          1;
 }

@@ -68,7 +68,8 @@ duckdb::Connection& QueryConnection::get_connection() {
   if (!connection_) {
     auto connection = std::make_unique<duckdb::Connection>(database_);
     QueryState::attach_state(*connection->context, state_);
-    track_query_resources(*connection->context, std::bind_front(&QueryConnection::interrupt, this));
+    track_query_resources(*connection->context, std::bind_front(&QueryConnection::interrupt, this),
+                          QueryState::get_request(*connection->context).spills_early);
     const std::scoped_lock lock(mutex_);
     connection_ = std::move(connection);
   }

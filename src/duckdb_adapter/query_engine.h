@@ -51,6 +51,8 @@ struct QueryRequest {
   std::vector<std::vector<KeyRange>> scan_ranges;
   // Selects slower plans for string_agg, percentiles and the like, which sort their inputs. It excludes a dispatcher.
   bool spills_aggregate_inputs = false;
+  // Each operator reserves at most a quarter of memory_bytes, and pins half as much while it spills.
+  bool spills_early = false;
   // The engine sets these two: see nan_handling.h.
   bool reads_exact_numerics = false;
   std::function<void(std::shared_ptr<DecimalScan>)> add_decimal_scan;
@@ -97,6 +99,7 @@ struct FragmentRequest {
   std::vector<std::vector<KeyRange>> scan_ranges;  // for each of Stage::divided_tables
   std::shared_ptr<ExchangeInputs> inputs;
   std::shared_ptr<ExchangeBuffer> output;
+  bool spills_early = false;  // see QueryRequest
 };
 
 // One execution of a stage. It must not outlive its engine.

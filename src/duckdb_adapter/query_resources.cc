@@ -79,6 +79,7 @@ struct QueryUsage {
   }
 
   const duckdb::ClientContext& context;
+  const bool spills_early;     // see QueryRequest
   QueryInterrupter interrupt;  // empty once the connection is closed
   std::mutex interrupt_mutex;
   std::atomic<uint64_t> transferred_bytes = 0;  // the part of its large blocks for which its session accounts
@@ -348,7 +349,10 @@ struct LedgerBufferPool final : duckdb::BufferPool {
 
   // An operator reserves less, and so spills earlier, while sessions hold memory.
   duckdb::idx_t GetQueryMaxMemory() const override {
-    const double share = static_cast<double>(ledger->compute_available_bytes()) / static_cast<double>(GetMaxMemory());
+    const UsagePointer usage = get_current_usage();
+    const double share = usage && usage->spills_early ? 0
+                                                      : static_cast<double>(ledger->compute_available_bytes()) /
+                                                            static_cast<double>(GetMaxMemory());
     return static_cast<duckdb::idx_t>(static_cast<double>(BufferPool::GetQueryMaxMemory()) *
                                       std::clamp(share, 0.25, 1.0));
   }
@@ -372,8 +376,8 @@ struct LedgerBufferPool final : duckdb::BufferPool {
 
 class TaskObserver final : public duckdb::ClientContextState {
  public:
-  TaskObserver(const duckdb::ClientContext& context, QueryInterrupter interrupt)
-      : usage_(std::make_shared<QueryUsage>(context, std::move(interrupt))) {}
+  TaskObserver(const duckdb::ClientContext& context, QueryInterrupter interrupt, bool spills_early)
+      : usage_(std::make_shared<QueryUsage>(context, spills_early, std::move(interrupt))) {}
   ~TaskObserver() override {
     if (ledger_) ledger_->transferred_bytes -= usage_->transferred_bytes;
   }
@@ -487,8 +491,9 @@ bool set_other_memory(duckdb::DatabaseInstance& database, uint64_t size_bytes) {
 
 void enforce_memory_limit(duckdb::DatabaseInstance& database) { get_ledger(database)->enforce_total_limit(); }
 
-void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt) {
-  context.registered_state->Insert(kObserverKey, duckdb::make_shared_ptr<TaskObserver>(context, std::move(interrupt)));
+void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt, bool spills_early) {
+  context.registered_state->Insert(kObserverKey,
+                                   duckdb::make_shared_ptr<TaskObserver>(context, std::move(interrupt), spills_early));
 }
 
 void stop_query_interrupts(duckdb::ClientContext& context) {

@@ -18,7 +18,7 @@ void enforce_memory_limit(duckdb::DatabaseInstance& database);
 
 using QueryInterrupter = std::function<void(const Error& error)>;
 // Call it for each connection that runs a query. Any thread may call interrupt, until stop_query_interrupts() returns.
-void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt);
+void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt, bool spills_early);
 void stop_query_interrupts(duckdb::ClientContext& context);
 // As Query::transfer_memory(), for what the tasks of a tracked connection have taken from DuckDB's allocators.
 uint64_t transfer_query_memory(duckdb::ClientContext& context, uint64_t maximum_bytes);

@@ -609,11 +609,13 @@ class ScanSession final : public BaseSession {
       status = retry_status;
     }
     // Each query that spills pins some buffers, and which one finds none left is chance. Those that did start again one
-    // at a time, so that fewer run at once.
+    // at a time, so that fewer run at once. A query that ran alone may have had a join that left too little for a
+    // grouping.
     Semaphore::Permit turn;
     for (size_t count = 0; count < kMaximumMemoryRetryCount; ++count) {
       const bool is_alone = services_.metrics.active_queries == 1 && services_.fragments.metrics.active_fragments == 0;
-      if (status || !has_reason(status.get_error(), kBuffersExhausted) || is_alone) break;
+      if (status || !has_reason(status.get_error(), kBuffersExhausted) || (is_alone && count > 0)) break;
+      request.spills_early = true;
       query.reset();
       if (!turn) {
         SIDEDB_CO_ASSIGN(turn,

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster
+from support.postgres import load_query_result
 
 LARGE_INPUT = "SELECT i FROM generate_series(1, 4000000) i"
 SMALL_INPUT = "SELECT i FROM generate_series(1, 20000) i"
@@ -66,6 +67,22 @@ def test_concurrent_groupings_spill(create_cluster):
 
     with ThreadPoolExecutor(12) as pool:
         assert list(pool.map(count_groups, range(12))) == [(500_000,)] * 12
+
+
+def test_grouping_above_a_large_join_spills(create_cluster, postgres):
+    settings = ["scan_worker.thread_count=2", f"scan_worker.memory_bytes={256 << 20}"]
+    cluster = create_cluster("--scan-workers=1", settings=settings)
+    with cluster.connect_primary() as primary:
+        primary.execute("""CREATE TABLE orders (id bigint PRIMARY KEY, reference text);
+            CREATE TABLE payments (id bigint PRIMARY KEY, order_id bigint, amount numeric(12, 2), note text)""")
+    series = "FROM generate_series(0::bigint, 2299999) id"
+    load_query_result(cluster, postgres, "orders", f"SELECT id, lpad(id::text, 18, 'B') AS reference {series}")
+    payments = f"SELECT id, id * 7919 % 2300000 AS order_id, 1 AS amount, 'bank transfer ' || id AS note {series}"
+    load_query_result(cluster, postgres, "payments", payments)
+    groups = "SELECT sum(amount) AS total FROM orders o JOIN payments ON order_id = o.id GROUP BY reference"
+    with cluster.connect_scan() as scan:
+        for key in ("o.id", "note"):
+            assert scan.execute(f"SELECT sum(total) FROM ({groups}, {key}) g").fetchone() == (2_300_000,)
 
 
 def test_sort_with_a_large_offset_spills(create_cluster):

@@ -16,6 +16,7 @@ class DuckdbFragment final : public PlanFragment {
   DuckdbFragment(duckdb::DuckDB& database, FragmentRequest fragment)
       : fragment_(std::move(fragment)), connection_(database, request_, routines_) {
     connection_.set_exchange_inputs(fragment_.inputs);
+    request_.spills_early = fragment_.spills_early;
     request_.tables = fragment_.tables;
     request_.scan_ranges = std::move(fragment_.scan_ranges);
     // A fragment's rows are used only once it has finished, so it need not look for NaNs in advance.

@@ -62,12 +62,12 @@ Task<FragmentResult> FragmentRunner::run_fragment(RunFragment request, SnapshotP
   if (request.is_backup && executions_.size() > thread_count_) co_return FragmentResult{FragmentOutcome::kDropped};
   const auto execution = executions_[request.id] = std::make_shared<Execution>();
   ++metrics_.active_fragments;
-  Status status = co_await execute_plan(request, snapshot, execution);
+  Status status = co_await execute_plan(request, snapshot, execution, /*spills_early=*/false);
   // Which of several fragments finds the memory exhausted is chance, so those that did try again one after the other.
   for (size_t count = 0; count < kMaximumMemoryRetryCount; ++count) {
     if (!status.has_error(ErrorCode::kOutOfMemory) || (executions_.size() == 1 && count > 0)) break;
     const Semaphore::Permit turn = co_await memory_retry_.acquire();
-    status = co_await execute_plan(request, snapshot, execution);
+    status = co_await execute_plan(request, snapshot, execution, /*spills_early=*/true);
   }
   --metrics_.active_fragments;
   executions_.erase(request.id);
@@ -83,7 +83,7 @@ Task<FragmentResult> FragmentRunner::run_fragment(RunFragment request, SnapshotP
 }
 
 Task<Status> FragmentRunner::execute_plan(const RunFragment& request, SnapshotPointer snapshot,
-                                          std::shared_ptr<Execution> execution) {
+                                          std::shared_ptr<Execution> execution, bool spills_early) {
   if (!snapshot && request.lsn) {
     SIDEDB_CO_ASSIGN(snapshot, co_await snapshots_.borrow_snapshot(request.lsn, request.catalog_lsn));
   }
@@ -91,8 +91,8 @@ Task<Status> FragmentRunner::execute_plan(const RunFragment& request, SnapshotPo
   if (execution->early_result) co_return Ok{};
   const auto queues = std::make_shared<ExchangeInputs>();
   for (const FragmentInput& input : request.inputs) queues->add_reader(input.reader, input.expected_bytes);
-  execution->fragment = engine_.create_fragment(
-      {request.plan, std::move(snapshot), request.scan_ranges, queues, outputs_.create_output(request.id)});
+  execution->fragment = engine_.create_fragment({request.plan, std::move(snapshot), request.scan_ranges, queues,
+                                                 outputs_.create_output(request.id), spills_early});
   for (const FragmentInput& input : request.inputs) spawn(feed_fragment(queues, input, execution));
   const Status status =
       co_await run_blocking(pool_, [&fragment = *execution->fragment] { return fragment.run_to_completion(); });

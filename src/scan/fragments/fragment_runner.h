@@ -42,7 +42,8 @@ class FragmentRunner {
   };
 
   Task<FragmentResult> serve_fragment(RunFragment request);
-  Task<Status> execute_plan(const RunFragment& request, SnapshotPointer snapshot, std::shared_ptr<Execution> execution);
+  Task<Status> execute_plan(const RunFragment& request, SnapshotPointer snapshot, std::shared_ptr<Execution> execution,
+                            bool spills_early);
   Task<> feed_fragment(std::shared_ptr<ExchangeInputs> queues, FragmentInput input,
                        std::shared_ptr<Execution> execution);
 
