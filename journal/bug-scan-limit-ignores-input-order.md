@@ -63,6 +63,8 @@ grouping would otherwise fail.
 | DuckDB's `LIMIT` finishes only at the first row beyond it, which a selective filter over an endless recursion never passes | Over a recursion, it finishes with its last row. That was the obstacle to the change rejected above |
 | The sort above a subquery in the select list counted as reading the whole recursion | It does not if it follows the outermost `LIMIT`, of at most 10,000 rows |
 | Several threads reorder the rows of a recursion with a sorted start | Without a join, a subquery or `UNION`, it runs on one thread |
+| Beside a recursion, every `WITH` query counted as reading it (found by a further model tester, like the next) | Each records whether it does |
+| The rows of `LATERAL (VALUES ...)` had no position | After a grouping or a sort, they are numbered |
 
 The change was checked with 216 statements, most of them from earlier model testers, on PostgreSQL 17, release 0.2.0 and the builds before and after it.
 Its first version also trusted an inner `LIMIT`, and never ended for `LIMIT 1000000000` below `LIMIT 2`.

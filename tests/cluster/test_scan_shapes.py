@@ -60,6 +60,8 @@ DUCKDB_QUERIES = [
     "SELECT k, sum(v), avg(v), sum(-v) FILTER (WHERE n < 200), sum(n / 7::float8 ORDER BY -n), sum(k::real ORDER BY k)"
     " FROM (SELECT id AS n, bucket % 5 AS k, CASE id WHEN 7 THEN 'NaN' ELSE (id % 3 - 1) * 1e57 + id / 4.0 END AS v"
     " FROM serials WHERE id < 9000) s GROUP BY k",
+    "SELECT id, v.* FROM (TABLE crates ORDER BY -id) c"
+    " LEFT JOIN LATERAL (VALUES (weight, label), (1.5, NULL), (slot, 'z')) v ON true LIMIT 7 OFFSET 1",
     "WITH RECURSIVE r (n) AS (VALUES (7), (1) UNION ALL SELECT n + 1 FROM r WHERE n < 99) TABLE r LIMIT 5 OFFSET 4",
     "SELECT * FROM (SELECT * FROM (VALUES (3), (1)) v (id) JOIN (TABLE docks ORDER BY id) d USING (id)) s LIMIT 9",
     "SELECT n, m FROM ((SELECT id FROM serials ORDER BY -id LIMIT 9) UNION ALL SELECT id FROM docks) u (n),"

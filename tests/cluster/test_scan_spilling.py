@@ -106,6 +106,19 @@ def test_limit_over_a_lateral_select_list_lets_a_grouping_spill(small_scan):
     assert small_scan.execute(query).fetchall() == [(1,), (0,), (1,)]
 
 
+def test_limit_over_lateral_values_lets_a_grouping_spill(small_scan):
+    groups = "SELECT count(*) AS n FROM generate_series(1, 1000000) i GROUP BY i"
+    query = f"SELECT v FROM ({groups}) g, LATERAL (VALUES (n), (0)) s (v) LIMIT 3"
+    assert small_scan.execute(query).fetchall() == [(1,), (0,), (1,)]
+
+
+def test_correlated_limit_beside_a_recursion_lets_a_grouping_spill(small_scan):
+    query = """WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT 1 FROM r WHERE n = 0), b (v) AS (VALUES (9), (0))
+        SELECT sum(v) FROM (SELECT i, (SELECT v FROM b WHERE v <= i LIMIT 1) AS v
+            FROM generate_series(1, 1000000) i JOIN r ON n = i % 2 GROUP BY 1, 2) g"""
+    assert small_scan.execute(query).fetchone() == (9 * (1_000_000 - 8),)
+
+
 @pytest.mark.parametrize("condition", ["EXISTS (SELECT 1 {})", "EXISTS (SELECT * {})", "(SELECT n {}) > 2"])
 def test_correlated_limit_over_sorted_rows_lets_a_grouping_spill(small_scan, condition):
     rows = "FROM (SELECT n FROM generate_series(1, 4) n ORDER BY -n) s WHERE n % 2 = i % 2 LIMIT 1"

@@ -102,6 +102,7 @@ class FromTranslator {
   Relation read_common_table(const Subquery& table) {
     ++context_.table_reference_count;
     ++context_.union_count;
+    if (table.reads_recursion) ++context_.counts.recursion_reads;
     Relation relation = context_.make_relation(table.sql, table.columns);
     relation.order = table.order;
     return relation;

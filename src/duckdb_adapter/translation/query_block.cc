@@ -62,8 +62,8 @@ class QueryBlockTranslator {
   void translate_input() {
     if (!query_.source) {
       input_.sql = kSingleRow;
-    } else if (const std::optional<Subquery> rows = translate_row_combination(context_, *query_.source)) {
-      input_ = context_.make_relation(*rows);
+    } else if (combined_rows_ = translate_row_combination(context_, *query_.source); combined_rows_) {
+      input_ = context_.make_relation(*combined_rows_);
       context_.define_columns(query_.source->columns, input_);
     } else {
       input_ = translate_from_clause(context_, *query_.source);
@@ -128,7 +128,7 @@ class QueryBlockTranslator {
                                        ? !distinct_targets_.empty() && ordering_.size() <= distinct_targets_.size()
                                        : ordering_.empty() && !(limit + offset).empty() && !has_free_join_order();
     // DuckDB reads the whole input of a correlated query, and a recursive one may have no end.
-    const bool may_read_recursion = !context_.working_tables.empty() && window_input_.has_parallel_input();
+    const bool may_read_recursion = context_.counts.recursion_reads != recursion_read_count_;
     const bool has_finite_ordered_input = input_.order == OrderState::kStreamed && !may_read_recursion;
     // As in a correlated EXISTS (SELECT 1 FROM sorted_view ... LIMIT 1).
     const bool has_constant_rows = has_finite_ordered_input && !has_set_call &&
@@ -174,6 +174,9 @@ class QueryBlockTranslator {
     else if (context_.restores_row_order() && has_set_call && correlation_.is_correlated() && rows == kSingleRow &&
              !is_grouped && !query_.distinct_keys && !has_reordering_target)
       add_set_call_position(query);
+    else if (combined_rows_ && !combined_rows_->position_column.empty() &&
+             std::ranges::count(query_.targets, ExpressionKind::kCast, &Expression::kind) == 0)
+      query = *combined_rows_;  // the targets of VALUES are its columns
     query.order = ordering_.empty()              ? order
                   : correlation_.is_correlated() ? OrderState::kUnavailable
                                                  : OrderState::kStreamed;
@@ -390,6 +393,8 @@ class QueryBlockTranslator {
   const CorrelationCheck correlation_{context_};
   const size_t recursion_count_ = context_.recursive_reference_count;
   const size_t correlated_query_count_ = context_.counts.correlated_queries;  // before this block
+  const size_t recursion_read_count_ = context_.counts.recursion_reads;       // too
+  std::optional<Subquery> combined_rows_;  // the input, if it is VALUES or a set operation
   Relation input_;
   bool has_correlated_filter_ = false;
   int64_t limit_and_offset_ = 0;  // their sum

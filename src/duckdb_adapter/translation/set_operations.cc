@@ -71,7 +71,14 @@ Subquery translate_values(TranslationContext& context, const ValuesSource& value
   }
   if (has_subquery && check.is_correlated()) context.refuse_shape("a subquery in a correlated VALUES list");
   Subquery query{.columns = std::move(columns), .order = OrderState::kStreamed};
-  query.sql = fmt::format("VALUES ({})", absl::StrJoin(unify_rows(context, rows, query.columns), "), ("));
+  std::vector<std::string> lists = unify_rows(context, rows, query.columns);
+  query.sql = fmt::format("VALUES ({})", absl::StrJoin(lists, "), ("));
+  // Unless its input is grouped or sorted, the row executor needs only the first rows of a join with a lateral list.
+  if (!context.restores_row_order() || !check.is_correlated() || context.counts.buffering_blocks == 0) return query;
+  for (size_t i = 0; i < lists.size(); ++i) lists[i] += fmt::format(", {}", i);
+  query.position_column = context.generate_name("position");
+  query.positioned_rows_sql = fmt::format("SELECT * RENAME (col{} AS {}) FROM (VALUES ({}))", query.columns.size(),
+                                          query.position_column, absl::StrJoin(lists, "), ("));
   return query;
 }
 
@@ -172,6 +179,8 @@ Subquery translate_recursive_union(TranslationContext& context, const SetOperati
   const Subquery left = translate_select(context, *source.left);
   for (OutputColumn& column : columns) column.vector_type = {column.type.id};
   Subquery recursion{context.generate_name("recursion"), std::move(columns)};
+  recursion.reads_recursion = true;
+  ++context.counts.recursion_reads;
   context.working_tables[source.options.working_table.get()] = recursion;
   const size_t recursion_count = context.recursive_reference_count;
   const size_t correlated_query_count = context.counts.correlated_queries;
@@ -214,9 +223,13 @@ Subquery translate_recursive_union(TranslationContext& context, const SetOperati
 std::string define_with_query(TranslationContext& context, const WithQuery& definition) {
   if (definition.is_recursive && !definition.query->with_queries.empty())
     context.refuse_shape("WITH in a recursive query");
+  const size_t recursion_read_count = context.counts.recursion_reads;
   const Subquery query = translate_select(context, *definition.query);
   const std::string name = context.generate_name("cte");
-  context.with_queries[&definition] = {.sql = name, .columns = query.columns, .order = query.order};
+  context.with_queries[&definition] = {.sql = name,
+                                       .columns = query.columns,
+                                       .order = query.order,
+                                       .reads_recursion = context.counts.recursion_reads != recursion_read_count};
   // DuckDB may otherwise run a query once for each reference, with different results.
   if (definition.requires_materialization || definition.reference_count > 1)
     return write_materialized_definition(context, name, query.sql, query.order);
