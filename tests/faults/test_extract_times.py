@@ -15,6 +15,7 @@ from datetime import UTC, datetime, timedelta
 import psycopg
 import pytest
 from support.cluster import wait_until
+from support.loading import run_failing_load, start_load, sum_loader_metric, write_csv
 
 from faults.scenario import pause_node
 from faults.test_log_recovery import compile_library, kill_nodes, query_rows, start_cluster_with_row, start_nodes
@@ -166,6 +167,17 @@ def test_a_time_in_an_outage_is_refused_only_for_the_keys_of_the_last_commits(cr
         result = load_extract(cluster, "u", since, f"k,v\n3,{value}\n4,{value}\n5,{value}\n")
         assert result.returncode == 0, result.stderr
     assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 5), (5, 5)]
+
+
+def test_a_resumed_load_is_also_refused_for_the_keys_of_the_last_commits(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+    outage_time = restart_primary_during_commit(cluster, "DELETE FROM t")
+    path = write_csv(tmp_path / "a.csv", [[1]], ["k"])
+    arguments = ["--label=a", "--table=t", "--on-conflict=keep-newer", f"--since={outage_time}", path]
+    with pause_node(cluster, "page-1"), start_load(cluster, *arguments):
+        wait_until(lambda: sum_loader_metric(cluster, "mapped_rows") > 0, "the first run has a plan")
+    assert "precede --since" in run_failing_load(cluster, *arguments)
+    assert query_rows(cluster.connect_primary, "TABLE t") == []
 
 
 def test_a_commit_that_was_acknowledged_beside_others_precedes_the_extract(create_cluster):
