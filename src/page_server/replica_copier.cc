@@ -46,6 +46,7 @@ ReplicaCopier::ReplicaCopier(const ClusterConfig& cluster, ReplicaStore& store, 
 
 Task<> ReplicaCopier::watch_disk_space() {
   for (;; co_await sleep_for(kMaximumRetryDelay)) {
+    if (failed_copy_map_ && !store_.get_view()->catalog->find_map(failed_copy_map_)) missing_disk_bytes_ = 0;
     const uint64_t size_bytes = missing_disk_bytes_;
     if (size_bytes == 0) continue;
     const Status status = co_await run_blocking(pool_, [&] { return directory_.check_space_for_rewrite(size_bytes); });
@@ -242,7 +243,7 @@ Task<Result<ReplicaExport>> ReplicaCopier::fetch_export(const Replica& initial, 
   if (!initial.history_of_new_runs || !request.ranges.empty() ||
       has_more_leased_history({.history = source.history_horizon, .gaps = source.history_gaps}, initial,
                               store_.get_retention())) {
-    status = co_await fetch_runs(peer, source, fetched);
+    status = co_await fetch_runs(initial, peer, source, fetched);
   }
   ReleaseExport release{source.export_id};
   if (status.has_error(ErrorCode::kDataCorrupted)) release.corrupt_file_name = status.get_error().detail;
@@ -266,7 +267,8 @@ Lsn ReplicaCopier::find_collected_publish_lsn(const Replica& replica, const Repl
   return std::min(horizons.tombstone, map != nullptr ? map->last_publish_lsn : source.lsn);
 }
 
-Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched) {
+Task<Status> ReplicaCopier::fetch_runs(const Replica& initial, const NodeConfig& peer, const ReplicaExport& source,
+                                       FetchedSegments& fetched) {
   std::vector<StoredSegment> missing_segments;
   uint64_t total_bytes = 0;
   auto obsolete = std::exchange(fetched.by_peer_file_name, {});
@@ -283,7 +285,10 @@ Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExpo
 
   for (const StoredSegment& segment : missing_segments) {
     const Status status = co_await fetch_segment(peer, segment, fetched);
-    if (status.has_error(ErrorCode::kDiskFull)) missing_disk_bytes_ = total_bytes;
+    if (status.has_error(ErrorCode::kDiskFull)) {
+      missing_disk_bytes_ = total_bytes;
+      failed_copy_map_ = initial.drop_lsn ? MapId() : initial.map;
+    }
     if (!status) co_return Error{status.get_error().code, status.get_error().message, segment.file_name};
   }
   co_return Ok{};

@@ -27,7 +27,7 @@ class ReplicaCopier {
   // Never returns.
   Task<> restore_replicas();
   Task<Status> copy_dropped_replicas(CopyDroppedReplicas request);
-  // True from a copy that failed for lack of disk space until that space is free.
+  // True from a copy that failed for lack of disk space until that space is free, or its map is dropped.
   bool is_disk_full() const { return missing_disk_bytes_ > 0; }
   // The repairs that took only the corrupt key ranges from a peer.
   uint64_t get_range_repair_count() const { return range_repair_count_; }
@@ -65,7 +65,8 @@ class ReplicaCopier {
   // whole shard. The export's LSN is applied when fetch_export() returns.
   Task<Result<ReplicaExport>> fetch_export(const Replica& initial, const NodeConfig& peer, KeyRanges ranges,
                                            FetchedSegments& fetched);
-  Task<Status> fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched);
+  Task<Status> fetch_runs(const Replica& initial, const NodeConfig& peer, const ReplicaExport& source,
+                          FetchedSegments& fetched);
   // Adds a copy of the peer's file to fetched: that of another shard if it is intact, or a new one.
   Task<Status> fetch_segment(const NodeConfig& peer, const StoredSegment& source, FetchedSegments& fetched);
   void pin_segments(const FetchedSegments& fetched);
@@ -89,6 +90,7 @@ class ReplicaCopier {
   std::set<ShardId> exported_shards_;  // those of them that a complete peer exported in their last attempt
   std::map<std::string, std::shared_ptr<SharedCopy>> shared_copies_;  // by the file name on the peer
   uint64_t missing_disk_bytes_ = 0;  // the size of the last copy that did not fit; zero once it would
+  MapId failed_copy_map_;            // of that copy, unless it had been dropped before
   uint64_t range_repair_count_ = 0;
 };
 

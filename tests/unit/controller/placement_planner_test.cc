@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include <gtest/gtest-spi.h>
 #include "controller/load_splits.h"
 
 namespace sidedb {
@@ -108,6 +109,16 @@ TEST_F(PlacementPlannerTest, RepairLeavesAFullDestinationOnlyForOneWithSpace) {
   servers_.at("page-03").is_disk_full = false;
   run_until_stable();
   EXPECT_EQ(get_shards().front().replicas, (std::vector<NodeName>{"page-01", "page-03"}));
+}
+
+// A server does not report the size of the copy that did not fit.
+TEST_F(PlacementPlannerTest, ExpectedFailureDrainsAnEmptyShardToAServerOnWhichALargerOneDidNotFit) {
+  create_cluster(3);
+  servers_.at("page-00").is_draining = true;
+  ASSERT_FALSE(plan_placement_changes(get_input()).empty());
+  servers_.at("page-02").is_disk_full = true;
+  const size_t change_count = plan_placement_changes(get_input()).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(change_count, 0), "change_count");
 }
 
 TEST_F(PlacementPlannerTest, LastReplicaIsCopiedFromAServerThatCannotWrite) {

@@ -21,6 +21,21 @@ TEST_F(PageServerRecoveryTest, JoiningReplicaCopiesPinnedHistoryAndTheOldOneIsRe
   expect_model_contents(kServerC);
 }
 
+TEST_F(PageServerRecoveryTest, DiskIsNotReportedFullAfterTheMapOfTheFailedCopyIsDropped) {
+  const auto is_disk_full = [&] { return call(kServerC, PollReplicaChanges{})->is_disk_full; };
+  value_bytes = 2000;
+  fill_table_and_truncate_log();
+  SimulatedDisk& disk = get_machine(kServerC).get_disk();
+  disk.set_capacity(disk.get_used_bytes() + get_metric(kServerA, "stored_bytes") / 2);
+  change_replicas(kTable, 0, {kServerA, kServerB}, {kServerC});
+  ASSERT_TRUE(wait_until(is_disk_full));
+  change_replicas(kTable, 0, {kServerA, kServerB}, {});
+  simulation.run_for(30s);
+  EXPECT_TRUE(is_disk_full());
+  append_change(DropTable{kTable});
+  EXPECT_TRUE(wait_until([&] { return !is_disk_full(); }));
+}
+
 TEST_F(PageServerRecoveryTest, ReplicaIsDurableOnceItIsReportedComplete) {
   fill_table_and_truncate_log();
   write_rows(0, 10);
