@@ -25,3 +25,7 @@ those between the surviving log's last commit and an accepted loss of later ones
 last commit uncertain. The known time now also applies if only one such record follows (`test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact`).
 
 **Still open.** Only [loads with a key of those commits](bug-extract-refused-after-failover.md) are now refused. The remaining refusals break the promise that every whole second has a position (`test_a_time_in_the_outage_of_a_busy_primary_is_exact`).
+
+Also open, found by a model tester of histories: the second attempt infers from the size of the gap that it has no commit. That fails after two such primaries, or one
+whose name has 34 bytes or more (the variant `[2]` of its test). Log nodes could advance the known position over a term's first record. That was not tried: the record may
+be on a branch that is discarded, and together with the inference it could then hide a commit, which is worse than a refusal.

@@ -225,18 +225,24 @@ def test_a_time_in_the_outage_of_a_busy_primary_is_exact(create_cluster):
     assert_earlier_deletion_is_overwritten(cluster, datetime.now(UTC))
 
 
-def test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact(create_cluster):
+REPEATED_FAILURE = pytest.mark.xfail(raises=AssertionError, reason="the first records of two terms may hide a commit")
+
+
+@pytest.mark.parametrize("failure_count", [1, pytest.param(2, marks=REPEATED_FAILURE)])
+def test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact(create_cluster, failure_count):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
     query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
     extract_time = read_extract_time(cluster)
     cluster.kill_node("primary-1")
     with cluster.connect_scan() as scan:
-        previous_lsn = scan.execute("SELECT sidedb_current_lsn()").fetchone()
-        with subprocess.Popen(cluster.build_command("serve", "--node", "primary-1")) as primary:
-            try:
-                wait_until(
-                    lambda: scan.execute("SELECT sidedb_current_lsn()").fetchone() != previous_lsn, "a term starts"
-                )
-            finally:
-                primary.kill()
+        for _ in range(failure_count):
+            previous_lsn = scan.execute("SELECT sidedb_current_lsn()").fetchone()
+            with subprocess.Popen(cluster.build_command("serve", "--node", "primary-1")) as primary:
+                try:
+                    wait_until(
+                        lambda lsn=previous_lsn: scan.execute("SELECT sidedb_current_lsn()").fetchone() != lsn,
+                        "a term starts",
+                    )
+                finally:
+                    primary.kill()
     assert_earlier_deletion_is_overwritten(cluster, extract_time)
