@@ -209,21 +209,27 @@ def test_the_lag_of_a_dead_page_server_counts_across_a_failover(create_cluster):
 
 def test_an_empty_directory_releases_the_log_that_a_corrupt_replica_retains(create_cluster):
     settings = ["log_retention_limit_bytes=1048576", "log_file_bytes=262144", "page_server_timeout_ms=3600000"]
-    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=settings)
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=3", settings=[*settings, "replica_count=3"])
     run_psql(cluster.primary_url, "-c", "CREATE TABLE notes (id serial PRIMARY KEY, body text)")
     wait_for_recovery(cluster)
     destroy_node(cluster, "page-1")
     failure_lsn = cluster.get_status()["commit_lsn"]
-    segments = get_data_directory(cluster, "page-2").glob("segments/load-*.segment")
-    with open(max(segments, key=lambda path: path.stat().st_size), "r+b") as file:
-        file.seek(100)  # in the first page
-        file.write(b"corrupt")
+    for name in ("page-2", "page-3"):
+        segments = sorted(get_data_directory(cluster, name).glob("segments/load-*.segment"))
+        with open(max(segments, key=lambda path: path.stat().st_size), "r+b") as file:
+            file.seek(100)  # in the first page
+            file.write(b"corrupt")
 
     def write_and_get_log_start():
         run_psql(cluster.primary_url, "-c", "INSERT INTO notes (body) VALUES (repeat('a', 100000))")
         return cluster.get_node("log-1")["metrics"]["start_lsn"]
 
-    assert max(write_and_get_log_start() for _ in range(50)) <= failure_lsn
+    def has_evicted_replicas():
+        write_and_get_log_start()
+        return any("evicted page-1" in path.read_text() for path in cluster.directory.glob("logs/*.log"))
+
+    wait_until(has_evicted_replicas, "the replicas with intact peers are evicted")
+    assert max(write_and_get_log_start() for _ in range(30)) <= failure_lsn
     cluster.start_node("page-1")
     wait_until(lambda: write_and_get_log_start() > failure_lsn, "the log is truncated")
     with contextlib.closing(SqlConnection(cluster.scan_url, timeout=3)) as connection, pytest.raises(SqlError):

@@ -92,15 +92,17 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
     EXPECT_TRUE(get_simulation().run_until([&] { return workload.log_start_lsn > expected_start_lsn; }, 120s));
   }
 
-  // Corrupts the oldest page of the event table on server, which no client reads, while its peer is down and has not
+  // Corrupts the oldest page of the event table on servers, which no client reads, while their peer is down and has not
   // been evicted yet. Expects that the peer stays a replica.
-  void expect_no_removal_beside_corrupt_page(const NodeName& server, const NodeName& peer) {
-    get_machine(server).kill();  // a running server may have replaced the files of its checkpoint
-    const std::vector<StoredPage> pages = list_stored_pages(get_machine(server));
-    const auto page = std::ranges::find(pages, kEventMap, &StoredPage::map);
-    ASSERT_NE(page, pages.end());
-    corrupt_page(get_machine(server), *page);
-    get_machine(server).start();
+  void expect_no_removal_beside_corrupt_page(const std::vector<NodeName>& servers, const NodeName& peer) {
+    for (const NodeName& server : servers) {
+      get_machine(server).kill();  // a running server may have replaced the files of its checkpoint
+      const std::vector<StoredPage> pages = list_stored_pages(get_machine(server));
+      const auto page = std::ranges::find(pages, kEventMap, &StoredPage::map);
+      ASSERT_NE(page, pages.end());
+      corrupt_page(get_machine(server), *page);
+      get_machine(server).start();
+    }
     cluster_->wait_for_retained_log(1.25, kEventTimeout);
     get_simulation().run_for(5s);
     EXPECT_TRUE(get_event_shard().has_replica(peer));
@@ -109,8 +111,9 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
   }
 
   // Starts a cluster without scrubbing and splits, and runs it until the event table has a few runs.
-  void start_cluster_without_scrubbing(size_t page_server_count) {
-    adjust_settings_ = [](Settings& settings) {
+  void start_cluster_without_scrubbing(size_t page_server_count, uint64_t replica_count = 2) {
+    adjust_settings_ = [replica_count](Settings& settings) {
+      settings.replica_count = replica_count;
       settings.scrub_interval_ms = 3'600'000;
       settings.minimum_shard_bytes = 1 << 20;
     };
@@ -272,17 +275,17 @@ TEST_P(DirectedFaultsTest, ReplicasOfAResponsiveServerBeyondTheRetentionLimitDoN
 }
 
 TEST_P(DirectedFaultsTest, LaggingReplicaIsNotEvictedBesideAnUndetectedCorruptPage) {
-  start_cluster_without_scrubbing(2);
+  start_cluster_without_scrubbing(3, 3);
   get_machine("page_server-1").cut_power();
   ASSERT_TRUE(cluster_->wait_for_retained_log(0.75, kEventTimeout));
-  expect_no_removal_beside_corrupt_page("page_server-2", "page_server-1");
+  expect_no_removal_beside_corrupt_page({"page_server-2", "page_server-3"}, "page_server-1");
 }
 
 TEST_P(DirectedFaultsTest, SilentServerIsNotReplacedByACopyOfACorruptPage) {
   start_cluster_without_scrubbing(3);
   const std::vector<NodeName> replicas = get_event_shard().replicas;
   get_machine(replicas[0]).cut_power();
-  expect_no_removal_beside_corrupt_page(replicas[1], replicas[0]);
+  expect_no_removal_beside_corrupt_page({replicas[1]}, replicas[0]);
 }
 
 TEST_P(DirectedFaultsTest, ReplicasWithCorruptPagesOfDifferentKeysRepairEachOther) {
