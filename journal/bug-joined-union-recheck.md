@@ -38,6 +38,8 @@ of `WITH` queries, each with an `IN` over the previous one, gets `54001` at 198 
 **Left.** SideDB searches all rows again for an `EXISTS` with a nested one that reads both enclosing queries, for one over a union with a
 nested `NOT EXISTS`, and for a correlated one with its own `FOR UPDATE`. PostgreSQL also runs an uncorrelated locking subquery under `OR` or `NOT`
 a second time, whereas SideDB keeps its rows. `RETURNING` shows the union row that was used, and PostgreSQL the old one.
+Of 3,600 generated joins in the locking query itself, 1,501 differed before. About 5% still do, almost all with a `LATERAL` reference from inside an outer join to
+a table outside it.
 
 **Tests.** Those on unions and `WITH` queries in `tests/sql/test_session_schedules.py`.
-`test_exists_with_a_nested_query_is_rechecked_with_the_row_that_matched` is expected to fail.
+`test_exists_with_a_nested_query_is_rechecked_with_the_row_that_matched` and `test_lateral_reference_inside_an_outer_join_is_rechecked` are expected to fail.

@@ -257,6 +257,7 @@ def test_union_in_a_join_is_rechecked_with_all_its_rows(sessions, condition, exp
         "JOIN (SELECT id * 10 FROM parents UNION ALL SELECT id FROM children) u (n) ON n = value",
         ", LATERAL (SELECT id * 10 FROM parents WHERE id * 10 = value UNION ALL SELECT id FROM children) u",
         "LEFT JOIN (SELECT id * 20 FROM parents UNION ALL SELECT id FROM children) u (n) ON n = value",
+        "LEFT JOIN (SELECT 20 UNION ALL SELECT 40) u (n) ON n = id * 20 AND value > 10",
         "JOIN (SELECT n * parent FROM (SELECT 10 UNION ALL SELECT 20) u (n), children) j (n) ON n = value",
     ],
 )
@@ -338,6 +339,27 @@ def test_recheck_does_not_disturb_a_recursive_query_in_a_union(sessions, clause)
 )
 def test_exists_with_a_nested_query_is_rechecked_with_the_row_that_matched(sessions, subquery):
     assert fetch_changed_row(sessions, f"WHERE id = 1 AND EXISTS (SELECT FROM {subquery})") == []
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param(
+            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="other subqueries are merged")
+        ),
+        "postgres",
+    ],
+    indirect=True,
+)
+@pytest.mark.parametrize(
+    ("source", "expected_row_count"),
+    [
+        ("LATERAL (SELECT n FROM (SELECT value AS n) computed FULL JOIN children ON true) joined", 1),
+        ("(LATERAL (SELECT value AS n FROM children) computed LEFT JOIN parents ON code = 1)", 0),
+    ],
+)
+def test_lateral_reference_inside_an_outer_join_is_rechecked(sessions, source, expected_row_count):
+    assert len(fetch_changed_row(sessions, f"JOIN {source} ON n = value WHERE cells.id = 1")) == expected_row_count
 
 
 @pytest.mark.parametrize("relation", ["cells", "all_cells"])

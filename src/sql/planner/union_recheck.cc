@@ -55,7 +55,7 @@ class JoinCopier {
     copy.left = copy_source(join.left, is_nullable || join.kind == JoinKind::kFull);
     copy.right = copy_source(join.right, is_nullable || is_outer_join);
     copy.condition = copy_condition(get_rechecked_condition(join));
-    if (is_outer_join && contains_merged_union(*join.right)) collect_slots(copy.condition, input_slots_);
+    if (is_outer_join && contains_merged_union(*join.right)) collect_slots(join.condition, input_slots_);
     return make_row_source(std::move(copy));
   }
 
