@@ -15,7 +15,8 @@ Advances after a term's last record are never reported. A time at which several 
 
 **Rejected.** Two bounds for all such times, which would refuse loads on a healthy cluster.
 
-**Costs.** 34 bytes of log for each such advance, and one more mutex in each append. The effect on latency was not measured.
+**Costs.** 34 bytes of log for each such advance, and one more mutex in each append. An empty record can be sent ahead of its successor, which then waits for one
+send interval and may cause another. After 200 bursts, at most 2 of the next 30 serial commits had one, or 8 with the cluster on one core. The booking night was not measured.
 
 **Tests.** `test_a_commit_that_was_acknowledged_beside_others_precedes_the_extract`,
 `RecordTimesTest.TheLastCommitTimeOfATermDoesNotApplyToItsOtherRecordsInFlight`.

@@ -61,6 +61,7 @@ CASES = {
     "literal_name_of_another_zone": make_zone_case("%F %T CST", "2024-02-01 13:04:05 CST", None),
     "literal_iana_zone": make_zone_case("%FT%T[Europe/Paris]", "2024-02-01T13:04:05[Europe/Paris]", None),
     "literal_hour_or_offset": make_zone_case("%F-12:00", "2024-02-01-12:00", None),
+    "literal_time_and_offset": make_zone_case("%FT00:00:00-00:00", "2024-02-01T00:00:00-00:00", "00:00:00"),
     "literal_minutes": make_zone_case("%F-%H-00", "2024-02-01-13-00", "04:00:00"),
     "literal_words": make_zone_case("%F z %R Uhr", "2024-02-01 z 13:04 Uhr", "04:04:00"),
     "time_like_an_offset": make_date_case(["%d/%m/%Y"], "01/02/2024 - 10:30", "does not match"),
@@ -375,3 +376,11 @@ def test_a_pattern_loads_exactly_the_committed_files_or_is_refused(cluster, name
         else:
             run_load(cluster, *arguments)
             assert [row[0] for row in primary.execute(f"SELECT file_index FROM {table} ORDER BY id")] == expected
+
+
+def test_a_lone_recursive_wildcard_loads_the_working_directory(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_csv(tmp_path / "x/a.csv", [[1]], ["id"])
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE working_directory (id int)")
+    assert run_load(cluster, "--table=working_directory", "**")["rows"] == 1

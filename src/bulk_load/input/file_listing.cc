@@ -119,6 +119,7 @@ Status add_recursive_matches(FileSystem& file_system, const PatternMatch& match,
 Result<std::vector<PatternMatch>> expand_wildcards(FileSystem& file_system, const Path& pattern,
                                                    const DirectoryFilter& may_list) {
   std::vector<PatternMatch> matches(1);
+  if (pattern.native().starts_with("**")) matches[0].path = ".";  // which it matches too
   for (const Path& component : pattern) {
     if (component.native().find_first_of("*?[") == std::string::npos) {
       for (PatternMatch& match : matches) match.path /= component;

@@ -120,6 +120,7 @@ std::optional<LiteralZone> parse_literal_zone(std::string_view prefix, const std
   if (!epoch) return std::nullopt;
   const bool is_offset = token[0] == '+' || prefix.ends_with("UTC") || prefix.ends_with("GMT") ||
                          has_directive(prefix, "RTXrc") || absl::StrContains(prefix, ":%M") ||
+                         absl::StrContains(prefix, ":00") ||
                          (has_directive(prefix, "M") && token.size() >= std::string_view("-0500").size());
   if (!is_offset && *epoch == 0) return std::nullopt;
   return LiteralZone{is_offset ? kOffset : kAmbiguous, token, {absl::FixedTimeZone(-*epoch / kMicrosecondsPerSecond)}};
