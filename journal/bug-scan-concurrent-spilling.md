@@ -15,5 +15,6 @@ at a time, so their number falls to what fits.
 **Cost.** On a busy worker, a query that never fits runs four times before it fails, and other retries wait for it.
 
 **Left.** A query that has sent rows cannot start again, and new queries can take the memory three times in a row.
+`test_concurrent_sorts_stream_their_rows` is expected to fail.
 
 **Test.** `test_concurrent_groupings_spill`.

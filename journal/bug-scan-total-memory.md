@@ -31,5 +31,7 @@ The same run then peaked at 916 and 1,007 MiB on its two workers. In 12 minutes 
 **Left.** That peak is 30 MiB above the documented allowance: the resident size is sampled every 100 ms, and planning cannot spill. It takes
 minutes of load to reach, so it has no test. In a later run of 192,000 small distributed queries in 18 minutes, two workers with 256 MiB
 stayed between 300 and 352 MiB after their first minutes. Large groupings did [leak](bug-scan-string-extremes-leak.md).
+After the leaks were fixed, similar groupings peaked at 836 to 903 MiB in four runs of up to 100 s. With `max` of strings, which is outside
+the budget and has a test of its own, they reached 1,175 MiB in four minutes.
 
 **Test.** `tests/cluster/test_scan_memory_budget.py`, `test_sort_with_a_large_offset_spills`, `PageReleasingPoolTest` and `QueryResourcesTest`.

@@ -14,6 +14,7 @@
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 #include <numeric>
 
+#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/function_registry.h"
 
 namespace sidedb {
@@ -77,7 +78,13 @@ class GroupTable {
     DataChunk results;
     groups.Initialize(context_, data_.group_types);
     results.Initialize(context_, data_.aggregate_return_types);
-    if (!table_.Scan(*scan_, groups, results)) return false;
+    if (!table_.Scan(*scan_, groups, results)) {
+      // Otherwise the states would keep their blocks until the query ends: see state_pool_rule.cc.
+      static const auto kDestroyStates =
+          find_library_function<void(GroupedAggregateHashTable*)>("_ZN6duckdb25GroupedAggregateHashTable7DestroyEv");
+      kDestroyStates(&table_);
+      return false;
+    }
     groups.Fuse(results);
     output.Reference(groups);
     return true;

@@ -1,4 +1,5 @@
 // An optimizer rule that gives a StatePool to each call in a hash aggregate whose states own heap blocks.
+#include <duckdb/execution/aggregate_hashtable.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/main/config.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
@@ -141,3 +142,7 @@ void register_state_pool_rule(duckdb::ExtensionLoader& loader) {
 }
 
 }  // namespace sidedb
+
+// It replaces the library's method, as in duckdb_library.cc. A table's destructor calls it to destroy all states, but
+// after a failed allocation some rows have uninitialized ones. The pools free the blocks of the others.
+void duckdb::GroupedAggregateHashTable::Destroy() {}

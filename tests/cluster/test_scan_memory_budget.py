@@ -87,6 +87,20 @@ def test_aggregate_that_cannot_spill_fails_alone(create_cluster):
             assert isinstance(result.exception(), errors.OutOfMemory)
 
 
+def test_worker_survives_groupings_with_string_states_that_run_out_of_memory(create_cluster):
+    settings = ["thread_count=8", f"memory_bytes={64 << 20}", "scan_queue_timeout_ms=1000"]
+    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.{setting}" for setting in settings])
+    groups = "SELECT max(i || 'a') || min(i || 'b') AS v FROM generate_series(1, 300000) i GROUP BY lpad(i::text, 40)"
+
+    def count_groups(_):
+        with cluster.connect_scan() as scan, contextlib.suppress(errors.OutOfMemory, errors.InsufficientResources):
+            assert scan.execute(f"SELECT count(v) FROM ({groups}) g").fetchone() == (300_000,)
+
+    with cluster.connect_scan() as scan, ThreadPoolExecutor(8) as pool:
+        list(pool.map(count_groups, range(24)))
+        assert scan.execute("SELECT 1").fetchone() == (1,)
+
+
 @requires_own_allocator
 def test_sums_of_unconstrained_numerics_spill(create_cluster):
     settings = ["scan_worker.thread_count=2", f"scan_worker.memory_bytes={128 << 20}"]

@@ -69,6 +69,20 @@ def test_concurrent_groupings_spill(create_cluster):
         assert list(pool.map(count_groups, range(12))) == [(500_000,)] * 12
 
 
+@pytest.mark.xfail(strict=False, raises=errors.OutOfMemory, reason="a query that has sent rows cannot start again")
+def test_concurrent_sorts_stream_their_rows(create_cluster):
+    settings = ["thread_count=2", f"memory_bytes={128 << 20}", "scan_queue_timeout_ms=600000"]
+    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.{setting}" for setting in settings])
+
+    def count_rows(_):
+        rows = "SELECT lpad(i::text, 200) AS v FROM generate_series(1, 500000) i ORDER BY -i OFFSET 1"
+        with cluster.connect_scan() as scan:
+            return scan.execute(f"SELECT right(v, 9) FROM ({rows}) s").rowcount
+
+    with ThreadPoolExecutor(16) as pool:
+        assert list(pool.map(count_rows, range(16))) == [499_999] * 16
+
+
 def test_grouping_above_a_large_join_spills(create_cluster, postgres):
     settings = ["scan_worker.thread_count=2", f"scan_worker.memory_bytes={256 << 20}"]
     cluster = create_cluster("--scan-workers=1", settings=settings)
