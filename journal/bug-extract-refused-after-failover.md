@@ -4,12 +4,13 @@
 
 **Cause.** The log does not tell when a failed primary's last commits became durable. The load was refused even if they were unrelated to it.
 
-**Fix.** The load takes the upper bound as its position. At its seal, page servers look for one of its keys whose winning row or tombstone lies between the
-bounds. Without one, both bounds give the same rows. The load is also refused if a `TRUNCATE` or the tombstone horizon follows the lower bound. A resumed
-load gets that bound from its checkpoint.
+**Fix.** The load takes a position inside the first uncertain record, so it follows every extract of the lower bound and precedes every uncertain commit. At its
+seal, page servers look for one of its keys whose winning row or tombstone lies between the bounds. Without one, both bounds give the same rows. A resumed
+load gets the upper bound from its checkpoint. Times that a clock has repeated are still refused at once, because they cannot order two extracts.
 
-The lower bound would not do: an extract whose LSN was read before the last commit would count as the later one. Times that a clock has repeated are still
-refused at once, because they cannot order two extracts.
+**Failed attempt.** The first fix took the upper bound. A model tester of the fix showed that a later extract which followed the refusal's hint then lost to it.
+
+**Limit.** An extract whose LSN lies between the bounds, so was read in the primary's last milliseconds, counts as the later one if it is published afterwards.
 
 **Costs.** A lookup of each key, only for such times. A refusal comes after the build instead of before it. The bounds and the checkpoint have a new trailing field.
 

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import shutil
 import signal
 import struct
@@ -161,12 +162,15 @@ def test_a_time_in_an_outage_is_refused_only_for_the_keys_of_the_last_commits(cr
     for mode, key in itertools.product(["upsert", "update", "delete"], [1, 2]):
         result = load_extract(cluster, "u", outage_time, f"k,v\n{key},9\n4,9\n", f"--mode={mode}")
         assert result.returncode == 1 and "precede --since" in result.stderr
-    assert "precede --since" in load_extract(cluster, "t", outage_time, "k\n1\n").stderr
+    suggested_lsn = re.search(r"--since (\d+) to keep", result.stderr)[1]
+    assert "was truncated" in load_extract(cluster, "t", outage_time, "k\n1\n").stderr
     assert query_rows(cluster.connect_primary, "TABLE t") == []
     for since, value in [(outage_time, 5), (outage_time - timedelta(microseconds=1), 4), (earlier_lsn, 3)]:
         result = load_extract(cluster, "u", since, f"k,v\n3,{value}\n4,{value}\n5,{value}\n")
         assert result.returncode == 0, result.stderr
     assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 5), (5, 5)]
+    assert load_extract(cluster, "u", suggested_lsn, "k,v\n1,6\n2,6\n4,6\n").returncode == 0
+    assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 6), (5, 5)]
 
 
 def test_a_resumed_load_is_also_refused_for_the_keys_of_the_last_commits(create_cluster, tmp_path):

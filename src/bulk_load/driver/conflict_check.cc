@@ -17,9 +17,11 @@ Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> con
   const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
   SIDEDB_CO_TRY(conflict);
   if (!*conflict) co_return Ok{};
-  if (request.precedences && request.precedences->first < load.extract_lsn) {
-    Error error = make_ambiguous_since_error(request.precedences->first, load.extract_lsn);
-    error.detail = fmt::format("One of them wrote a row of table \"{}\" whose key the load has.", table.name);
+  if (request.precedences && request.precedences->first > get_last_explicit_precedence(load.extract_lsn)) {
+    Error error = make_ambiguous_since_error(load.extract_lsn, request.precedences->second);
+    error.detail = fmt::format(
+        "One of them, or an extract of their positions, wrote a row of table \"{}\" whose key the load has.",
+        table.name);
     co_return error;
   }
   if (request.precedences) {
@@ -48,17 +50,6 @@ Task<Status> combine_checks(std::vector<Task<Status>> checks) {
   co_return result;
 }
 
-// Fails if a table of load may have no tombstone for a row that was deleted after context.since_lower_bound.
-Task<Status> check_deletions_are_retained(LoadContext& context, const OpenLoad& load) {
-  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await context.resources.clients.read_latest_catalog());
-  SIDEDB_CO_TRY(context.check_is_open(*catalog));
-  for (const MapId table : load.begin.tables) {
-    if (std::max(catalog->tombstone_horizon, catalog->find_map(table)->rewrite_lsn) > context.since_lower_bound)
-      co_return make_ambiguous_since_error(context.since_lower_bound, load.extract_lsn);
-  }
-  co_return Ok{};
-}
-
 }  // namespace
 
 Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, const LoadManifest& manifest,
@@ -74,8 +65,10 @@ Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, c
         range || load.begin.policy == ConflictPolicy::kFail) {
       precedence_ranges.push_back(range);
     }
-    if (context.since_lower_bound)
-      precedence_ranges.emplace_back(std::pair(context.since_lower_bound, load.extract_lsn));
+    if (context.since_upper_bound) {
+      const Lsn first_lsn(get_last_explicit_precedence(load.extract_lsn).value + 1);
+      precedence_ranges.emplace_back(std::pair(first_lsn, context.since_upper_bound));
+    }
     if (precedence_ranges.empty()) continue;
     const auto objects = std::ranges::equal_range(manifest.objects, table.id, {}, &LoadObject::map);
     for (const Shard& shard : catalog.find_map(table.id)->shards) {
@@ -89,9 +82,7 @@ Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, c
     }
   }
   if (checks.empty()) co_return Ok{};
-  SIDEDB_CO_TRY(co_await run_check_at_seal(context, seal_lsn, combine_checks(std::move(checks))));
-  if (!context.since_lower_bound) co_return Ok{};
-  co_return co_await check_deletions_are_retained(context, load);
+  co_return co_await run_check_at_seal(context, seal_lsn, combine_checks(std::move(checks)));
 }
 
 Error make_ambiguous_since_error(Lsn lower, Lsn upper) {

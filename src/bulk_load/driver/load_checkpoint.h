@@ -31,7 +31,7 @@ struct LoadCheckpoint {
   LoadPlan plan;
   MapProgress map_progress;
   std::map<uint32_t, BuiltPartition> built_partitions;
-  Lsn since_lower_bound;  // see LoadContext
+  Lsn since_upper_bound;  // see LoadContext
 };
 
 }  // namespace sidedb

@@ -28,8 +28,8 @@ struct LoadContext {
   LoadId load;            // zero until the load is open
   Lsn default_since_lsn;  // for kKeepNewer without an extract position: the end of the log before any input was read
   std::optional<int64_t> default_since_unix_microseconds;  // when default_since_lsn was read
-  // If set, the commits after it and up to the load's extract position may or may not precede --since.
-  Lsn since_lower_bound;
+  // If set, the commits after the load's extract position and up to this one may or may not precede --since.
+  Lsn since_upper_bound;
   uint64_t driver_token = 0;
   uint64_t command_hash = 0;   // see LoadCheckpoint
   uint32_t first_attempt = 0;  // above the attempts of the load's earlier drivers

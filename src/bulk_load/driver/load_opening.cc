@@ -16,6 +16,9 @@ constexpr uint64_t kRenewalsPerLease = 5;
 // Each driver of a load numbers its attempts in a range of its own, so that their outputs cannot collide.
 constexpr int kAttemptBits = 24;
 constexpr uint32_t kMaximumResumeCount = UINT32_MAX >> kAttemptBits;
+// The position of an extract with two bounds, from the lower one. Its 17 precedences follow those of that bound (see
+// extract_order.h), and precede the next commit, which is longer than an empty record of 34 bytes.
+constexpr uint64_t kUncertainExtractOffset = 18;
 
 // An expired label may have been published, and no longer tells.
 Status check_label_is_not_expired(const std::string& label, const LabelPage& labels) {
@@ -58,11 +61,11 @@ Task<Result<Lsn>> find_since_lsn(LoadContext& context) {
   SIDEDB_CO_ASSIGN(const LsnBounds bounds, co_await context.resources.clients.find_lsn_at_time(*time));
   // To a load, position zero means its begin.
   const Lsn lower = std::max(bounds.lower, Lsn(1));
-  context.since_lower_bound = bounds.upper > lower ? lower : Lsn();
-  if (!context.since_lower_bound) co_return lower;
+  context.since_upper_bound = bounds.upper > lower ? bounds.upper : Lsn();
+  if (!context.since_upper_bound) co_return lower;
   if (!bounds.is_between_records) co_return make_ambiguous_since_error(lower, bounds.upper);
-  // check_for_conflicts() proves that both bounds give the same rows. The upper one follows all earlier extracts.
-  co_return bounds.upper;
+  // check_for_conflicts() proves that both bounds give the same rows.
+  co_return Lsn(lower.value + kUncertainExtractOffset);
 }
 
 Task<Result<ProposalResult>> propose_begin(LoadContext& context, Term label_check_term) {
@@ -135,7 +138,7 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
 
     if (is_own_load) {
       if (open->resume_count == 0) context.earlier_checkpoint.reset();
-      if (context.earlier_checkpoint) context.since_lower_bound = context.earlier_checkpoint->since_lower_bound;
+      if (context.earlier_checkpoint) context.since_upper_bound = context.earlier_checkpoint->since_upper_bound;
       context.first_attempt = open->resume_count << kAttemptBits;
       context.plan.seed = draw_generation_seed(context.load);
       context.plan.schema_version = catalog->schema_version;
