@@ -12,6 +12,8 @@ agree with `--time-zone`, or the value is refused.
 
 **Rejected.** Applying every abbreviation. `CST` with `--time-zone Asia/Shanghai` was read correctly, and would have become American time.
 
+**Failed attempt.** A model tester of the fix showed that it applied only a part of `UTC+5.5`. Such spellings are now refused.
+
 **Limits.** A word that the input function does not know, such as `WIB`, is plain text. `AST` with `Asia/Riyadh` is refused, because the zone database has no
 abbreviation for that zone.
 

@@ -6,6 +6,8 @@
 
 **Fix.** A `date` column gets the day in the zone of the file's Arrow schema. If that zone is unknown, the load fails.
 
+**Failed attempt.** A model tester of the fix showed that it gave Java's `GMT+08:00` the sign of POSIX.
+
 **Rejected.** Applying `--time-zone`, which would move the UTC midnights that were read correctly. A file without an Arrow schema gives the day in UTC.
 
-**Test.** The two zoned `date` cases of `test_conversions` in `tests/cluster/test_load_parquet.py`.
+**Test.** The zoned `date` cases of `test_conversions` in `tests/cluster/test_load_parquet.py`.

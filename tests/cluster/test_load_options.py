@@ -62,6 +62,10 @@ CASES = {
     "literal_iana_zone": make_zone_case("%FT%T[Europe/Paris]", "2024-02-01T13:04:05[Europe/Paris]", None),
     "literal_hour_or_offset": make_zone_case("%F-12:00", "2024-02-01-12:00", None),
     "literal_time_and_offset": make_zone_case("%FT00:00:00-00:00", "2024-02-01T00:00:00-00:00", "00:00:00"),
+    "literal_fractional_offset": make_zone_case("%F %T UTC+5.5", "2024-02-01 13:04:05 UTC+5.5", None),
+    "literal_offset_with_spaces": make_zone_case("%F %T UTC + 05:30", "2024-02-01 13:04:05 UTC + 05:30", None),
+    "literal_milliseconds": make_zone_case("%F %T-000", "2024-02-01 13:04:05-000", "04:04:05"),
+    "literal_etc_utc": make_zone_case("%F %T Etc/UTC", "2024-02-01 13:04:05 Etc/UTC", "13:04:05"),
     "literal_minutes": make_zone_case("%F-%H-00", "2024-02-01-13-00", "04:00:00"),
     "literal_words": make_zone_case("%F z %R Uhr", "2024-02-01 z 13:04 Uhr", "04:04:00"),
     "time_like_an_offset": make_date_case(["%d/%m/%Y"], "01/02/2024 - 10:30", "does not match"),
@@ -384,3 +388,12 @@ def test_a_lone_recursive_wildcard_loads_the_working_directory(cluster, tmp_path
     with cluster.connect_primary() as primary:
         primary.execute("CREATE TABLE working_directory (id int)")
     assert run_load(cluster, "--table=working_directory", "**")["rows"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hours of this offset are recognized")
+def test_a_fractional_literal_offset_is_accepted_with_its_time_zone(cluster):
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE fractional_offset (at timestamptz)")
+    options = ["--table=fractional_offset", "--date-format=%F UTC+5.5", "--time-zone=Asia/Kolkata"]
+    result = cluster.run_command("load", *options, "-", input="at\n2024-02-01 UTC+5.5\n", check=False)
+    assert "may be a time zone" not in result.stderr

@@ -105,16 +105,19 @@ size_t get_token_length(std::string_view format) {
 std::optional<LiteralZone> parse_literal_zone(std::string_view prefix, const std::string& token,
                                               std::string_view suffix) {
   using enum LiteralZone::Kind;
+  // In UTC+5.5 and UTC + 05:30, token is only the start of the zone.
+  const bool is_complete = std::ranges::none_of(suffix.substr(0, suffix.find('%')), absl::ascii_isdigit);
   if (absl::ascii_isalpha(token[0])) {
     // Between fields, "z" and "est" are words of other languages.
     if (absl::ascii_islower(token[0]) && absl::StrContains(suffix, '%')) return std::nullopt;
     const Result<NamedTimeZone> zone = resolve_time_zone(token);
     if (!zone) return std::nullopt;
-    constexpr std::array<std::string_view, 3> kUtcNames = {"Z", "UTC", "GMT"};
+    constexpr std::array<std::string_view, 5> kUtcNames = {"Z", "UTC", "GMT", "ETC/UTC", "ETC/GMT"};
     const bool is_utc = std::ranges::count(kUtcNames, absl::AsciiStrToUpper(token)) > 0;
-    return LiteralZone{is_utc ? kUtcName : kAmbiguous, token, *zone};
+    return LiteralZone{is_utc && is_complete ? kUtcName : kAmbiguous, token, *zone};
   }
   if ((token[0] != '+' && token[0] != '-') || token.size() == 1 || suffix.starts_with('%')) return std::nullopt;
+  if (token == "-000") return std::nullopt;  // milliseconds
   // Timestamps count from this time in UTC.
   const Result<int64_t> epoch = parse_datetime(TypeId::kTimestampTz, "2000-01-01 00:00 " + token, TimeZone());
   if (!epoch) return std::nullopt;
@@ -123,7 +126,8 @@ std::optional<LiteralZone> parse_literal_zone(std::string_view prefix, const std
                          absl::StrContains(prefix, ":00") ||
                          (has_directive(prefix, "M") && token.size() >= std::string_view("-0500").size());
   if (!is_offset && *epoch == 0) return std::nullopt;
-  return LiteralZone{is_offset ? kOffset : kAmbiguous, token, {absl::FixedTimeZone(-*epoch / kMicrosecondsPerSecond)}};
+  return LiteralZone{
+      is_offset && is_complete ? kOffset : kAmbiguous, token, {absl::FixedTimeZone(-*epoch / kMicrosecondsPerSecond)}};
 }
 
 // The result is valid until the thread's next call.

@@ -7,6 +7,7 @@
 
 #include "bulk_load/formats/parquet/arrow_schema.h"
 #include "records/text_syntax.h"
+#include "types/datetime_text.h"
 
 namespace sidedb {
 namespace {
@@ -302,9 +303,13 @@ void add_leaves(ParquetField& field, std::vector<ParquetField*>& leaves) {
   for (ParquetField& child : field.children) add_leaves(child, leaves);
 }
 
-std::optional<TimeZone> find_arrow_time_zone(std::string name) {
-  // load_time_zone() follows POSIX, whose offsets have the opposite sign.
-  if (name[0] == '+' || name[0] == '-') name[0] = name[0] == '+' ? '-' : '+';
+std::optional<TimeZone> find_arrow_time_zone(std::string_view name) {
+  if (name == "Z") return TimeZone();
+  // load_time_zone() follows POSIX, whose offsets have the opposite sign. Java writes GMT+08:00.
+  if (const size_t sign = name.find_first_of("+-"); sign != std::string_view::npos && !absl::StrContains(name, '/')) {
+    const auto epoch = parse_datetime(TypeId::kTimestampTz, fmt::format("2000-01-01 00:00 {}", name.substr(sign)), {});
+    return epoch ? std::optional(absl::FixedTimeZone(-*epoch / kMicrosecondsPerSecond)) : std::nullopt;
+  }
   const Result<TimeZone> time_zone = load_time_zone(name);
   return time_zone ? std::optional(*time_zone) : std::nullopt;
 }
