@@ -54,26 +54,27 @@ grouping would otherwise fail.
 
 **Test.** Also `test_limit_stops_a_recursion` and the test after it in `tests/cluster/test_scan_shapes.py`.
 
-## A LIMIT over a recursion still kept groupings from spilling
+## A LIMIT near a recursion still kept groupings from spilling
 
-**Found by** a model tester of the previous fixes.
+**Found by** model testers of the previous fixes.
 
 | Cause | Fix |
 | --- | --- |
-| DuckDB's `LIMIT` finishes only at the first row beyond it, which a selective filter over an endless recursion never passes | Over a recursion, it finishes with its last row. That was the obstacle to the change rejected above |
-| The sort above a subquery in the select list counted as reading the whole recursion | It does not if it follows the outermost `LIMIT`, of at most 10,000 rows |
-| Several threads reorder the rows of a recursion with a sorted start | Without a join, a subquery or `UNION`, it runs on one thread |
-| Beside a recursion, every `WITH` query counted as reading it (found by a further model tester, like the next) | Each records whether it does |
+| DuckDB's `LIMIT` finishes only at the first row beyond it, which a selective filter over an endless recursion never passes | Over a recursion, it finishes with its last row |
+| Beside a recursion, every `WITH` query counted as reading it | Each records whether it does |
 | The rows of `LATERAL (VALUES ...)` had no position | After a grouping or a sort, they are numbered |
 
-The change was checked with 216 statements, most of them from earlier model testers, on PostgreSQL 17, release 0.2.0 and the builds before and after it.
-Its first version also trusted an inner `LIMIT`, and never ended for `LIMIT 1000000000` below `LIMIT 2`.
+**Undone.** Two more shapes were moved to DuckDB: a recursion with a sorted start, on one thread, and a small outermost `LIMIT` with a subquery in
+its select list. None of 216 statements, most of them from earlier model testers, became worse. A further model tester then found
+[wrong rows below an `IN` list](bug-scan-in-list-reorders-rows.md), errors of unneeded rows, and a walk by primary key that took 100 times as long,
+because DuckDB scans the table in each iteration. Both shapes are back on the row executor.
 
 **Rejected.** Starting again on DuckDB after the row executor's 53200: over a cyclic recursion, the statement would fill the disk instead of failing.
-Moving every recursive series with a subquery in `WHERE` to the row executor: a short calendar that is compared with a large table would become 100 times slower.
+Moving every recursive series with a subquery in `WHERE` to the row executor: a short calendar that is compared with a large table would become much slower.
 
-**Left.** Release 0.2.0 ran three shapes that have tests which are expected to fail. A subquery in `WHERE`, or a correlated `LIMIT`, over a
-recursion that may have no end keeps a grouping from spilling. A subquery in `WHERE` reads all rows of a recursive series with a condition.
+**Left.** Release 0.2.0 ran these shapes, whose tests are expected to fail. A recursion with a sorted start, or one that may have no end below a subquery
+or a correlated `LIMIT`, keeps a grouping from spilling. A subquery in `WHERE` reads all rows of a recursive series with a condition.
 A `LIMIT` over a lateral function is still slower than in that release.
 
-**Test.** `test_limit_over_a_recursion_lets_a_grouping_spill` and `test_limit_stops_a_recursion`.
+**Test.** `test_limit_stops_a_recursion`, `test_correlated_limit_beside_a_recursion_lets_a_grouping_spill` and
+`test_limit_over_lateral_values_lets_a_grouping_spill`.

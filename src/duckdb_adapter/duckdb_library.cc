@@ -485,6 +485,17 @@ duckdb::OperatorResultType duckdb::PhysicalStreamingLimit::Execute(ExecutionCont
   return row_count >= limit_val.GetConstantValue() + offset ? OperatorResultType::HAVE_MORE_OUTPUT : outcome;
 }
 
+// Filters and joins hold small chunks back, and larger ones overtake them. The original prevents that below a LIMIT or
+// a row number only if no join comes first, but a long IN list is a join that the translator expects to keep the order.
+bool duckdb::PhysicalOperator::OperatorCachingAllowed(ExecutionContext& context) {
+  static const auto kLibraryFunction = sidedb::find_library_function<decltype(OperatorCachingAllowed)>(
+      "_ZN6duckdb16PhysicalOperator22OperatorCachingAllowedERNS_16ExecutionContextE");
+  return kLibraryFunction(context) &&
+         std::ranges::none_of(context.pipeline->GetIntermediateOperators(), [](const PhysicalOperator& each) {
+           return each.OperatorOrder() == OrderPreservationType::FIXED_ORDER;
+         });
+}
+
 // Before it returns the unmatched rows, each thread of an outer range join spins until the others have returned their
 // matches. They never do after an interrupt, an error or a LIMIT, or while the client reads no rows.
 bool duckdb::Pipeline::ScheduleParallel(shared_ptr<Event>& event) {

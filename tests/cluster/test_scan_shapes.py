@@ -53,10 +53,8 @@ DUCKDB_QUERIES = [
     "SELECT * FROM (SELECT unnest(array_agg(-id ORDER BY id)) FROM serials WHERE bucket = 1 GROUP BY bucket) s LIMIT 3",
     "SELECT * FROM (SELECT generate_series(capacity, 9000) FROM crates JOIN docks USING (id)) s LIMIT 2 OFFSET 5000",
     "SELECT id, (SELECT tag FROM unnest(tags) tag LIMIT 1 OFFSET 1) FROM crates ORDER BY id",
-    "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT dock FROM r JOIN crates ON id = n)"
-    " SELECT n, (SELECT capacity FROM docks WHERE id = n) FROM r LIMIT 3",
-    f"WITH RECURSIVE r (n, k) AS (SELECT n, 0 FROM {DESCENDING} UNION ALL SELECT n, k + 1 FROM r WHERE k < n % 3)"
-    " TABLE r LIMIT 5 OFFSET 550000",
+    "SELECT n FROM generate_series(1, 9000) n WHERE n / 50 IN (1, 50, 51, 53, 57) LIMIT 2",
+    "SELECT array_agg(n) FROM generate_series(1, 9000) n WHERE n / 50 IN (1, 50, 51, 53, 57)",
     "SELECT k, sum(v), avg(v), sum(-v) FILTER (WHERE n < 200), sum(n / 7::float8 ORDER BY -n), sum(k::real ORDER BY k)"
     " FROM (SELECT id AS n, bucket % 5 AS k, CASE id WHEN 7 THEN 'NaN' ELSE (id % 3 - 1) * 1e57 + id / 4.0 END AS v"
     " FROM serials WHERE id < 9000) s GROUP BY k",
@@ -220,7 +218,13 @@ DUCKDB_QUERIES = [
 
 ROW_EXECUTOR_QUERIES = [
     "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT dock FROM r JOIN crates ON id = n)"
+    " SELECT n, (SELECT capacity FROM docks WHERE id = n) FROM r LIMIT 3",
+    "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT dock FROM r JOIN crates ON id = n)"
     " SELECT n FROM r WHERE n IN (SELECT id FROM docks) LIMIT 3",
+    "WITH RECURSIVE r (n, k) AS ((SELECT id, 0 FROM serials ORDER BY id) UNION ALL SELECT n, 1 FROM r"
+    " WHERE k = 0 AND n / 50 IN (1, 50, 51, 53, 57)) SELECT n FROM r WHERE k IN (1, 2, 3, 4, 5) LIMIT 2",
+    "WITH RECURSIVE r (n) AS ((SELECT id FROM crates ORDER BY -id) UNION ALL SELECT n + 5 FROM r WHERE n < 9)"
+    " SELECT n FROM r WHERE 100 / (n - 1) > 0 LIMIT 1",
     "SELECT (SELECT sum(c.id ORDER BY d.id) FROM docks d) FROM crates c",
     "SELECT (SELECT sum(coalesce(d.id * NULL, c.id)) FROM docks d) FROM crates c",
     "SELECT id, (SELECT count(*) FROM docks WHERE id = c.dock GROUP BY c.tags) FROM crates c",

@@ -140,6 +140,7 @@ def test_correlated_limit_over_sorted_rows_lets_a_grouping_spill(small_scan, con
     assert small_scan.execute(f"SELECT count(*) FROM ({groups}) g").fetchone() == (1_000_000,)
 
 
+@pytest.mark.xfail(strict=True, raises=errors.OutOfMemory, reason="only the row executor keeps this order")
 @pytest.mark.parametrize(
     "recursion",
     [

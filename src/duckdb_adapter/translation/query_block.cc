@@ -15,8 +15,6 @@ namespace {
 
 // DuckDB's limit for LIMIT and OFFSET is 2^62.
 constexpr int64_t kMaximumRowCount = int64_t{1} << 60;
-// A cursor computes about as many rows ahead anyway.
-constexpr int64_t kMaximumSmallLimit = 10'000;
 
 struct TargetOrder {
   size_t target_index;
@@ -150,8 +148,6 @@ class QueryBlockTranslator {
     // The sort above the subqueries would otherwise read all rows of the input, which may have no end.
     const bool limits_input = needs_input_order && !limit.empty() && order == OrderState::kStreamed && must_sort &&
                               !has_set_call && !query_.distinct_keys && query_.windows.empty();
-    // The outermost query is written last. The reader of any other may need fewer rows than its LIMIT.
-    context_.counts.limited_order_sorts = limits_input && limit_and_offset_ <= kMaximumSmallLimit ? 1 : 0;
     if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && must_sort))
       add_sort_column({window_input_.use_column(), " ASC NULLS LAST"});
     // DuckDB numbers rows on one thread, which is cheaper than a sort. It would remove a number that nothing reads.
@@ -268,9 +264,7 @@ class QueryBlockTranslator {
     const Value count = evaluate_constant(*expression, fmt::format("an argument of {}", clause_name)).value_or(Value());
     if (count.is_null()) return "";
     if (count.get_integer() < 0) throw_error(make_error(negative_count_code, "{} must not be negative", clause_name));
-    const int64_t row_count = std::min(count.get_integer(), kMaximumRowCount);
-    limit_and_offset_ += row_count;
-    return fmt::format(" {} {}", clause_name, row_count);
+    return fmt::format(" {} {}", clause_name, std::min(count.get_integer(), kMaximumRowCount));
   }
 
   // DuckDB moves no filter below a lateral join, so the function would run, and could fail, on rows that WHERE rejects.
@@ -397,7 +391,6 @@ class QueryBlockTranslator {
   std::optional<Subquery> combined_rows_;  // the input, if it is VALUES or a set operation
   Relation input_;
   bool has_correlated_filter_ = false;
-  int64_t limit_and_offset_ = 0;  // their sum
   RowNumbering aggregate_input_{context_};
   RowNumbering window_input_{context_};
   const size_t first_slot_ = context_.writer.get_slot_count();  // earlier columns belong to outer queries

@@ -129,14 +129,12 @@ TranslatedQuery translate_query(const QueryRequest& request, std::span<const Typ
   const bool may_spill =
       translation.counts.buffering_blocks > 0 || translation.query.description.table_reference_count > 1;
   if (translation.lacks_row_order && (may_spill || translation.needs_duckdb)) {
-    const ConstructCounts earlier = translation.counts;
+    const size_t sort_count = translation.counts.order_sorts;
     translation = translate_statement(request, parameter_types, parameter_values, RowOrderMode::kRestored);
     // A sort reads rows that the LIMIT does not need. They may have no end, or fail.
-    const ConstructCounts& counts = translation.counts;
-    const bool has_further_full_sort =
-        counts.order_sorts - counts.limited_order_sorts > earlier.order_sorts - earlier.limited_order_sorts;
-    translation.lacks_row_order |= has_further_full_sort && counts.unbounded_recursions > 0;
-    translation.query.description.has_fallible_subquery |= counts.order_sorts > earlier.order_sorts;
+    const bool has_further_sort = translation.counts.order_sorts > sort_count;
+    translation.lacks_row_order |= has_further_sort && translation.counts.unbounded_recursions > 0;
+    translation.query.description.has_fallible_subquery |= has_further_sort;
   }
   if (translation.lacks_row_order)
     throw_unsupported_error("LIMIT, OFFSET or DISTINCT ON that depends on this row order");

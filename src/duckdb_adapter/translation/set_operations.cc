@@ -164,14 +164,6 @@ Subquery translate_set_operation(TranslationContext& context, const SetOperation
                                                            keeps_duplicates ? "" : " AND " + number + " = 1"));
 }
 
-// The rows of query_sql, which DuckDB then produces on one thread. It would remove a number that nothing reads.
-std::string write_serial_query(TranslationContext& context, std::string_view query_sql) {
-  RowNumbering numbering(context);
-  const std::string position = numbering.use_column();
-  return fmt::format("SELECT * EXCLUDE ({0}) FROM {1} WHERE {0} > 0", position,
-                     numbering.write_rows(fmt::format("({})", query_sql), OrderState::kStreamed));
-}
-
 Subquery translate_recursive_union(TranslationContext& context, const SetOperationSource& source,
                                    std::vector<OutputColumn> columns) {
   const bool keeps_duplicates = source.options.keeps_duplicates;
@@ -184,7 +176,6 @@ Subquery translate_recursive_union(TranslationContext& context, const SetOperati
   context.working_tables[source.options.working_table.get()] = recursion;
   const size_t recursion_count = context.recursive_reference_count;
   const size_t correlated_query_count = context.counts.correlated_queries;
-  const size_t subquery_count = context.subquery_results.size();
   const Subquery right = translate_select(context, *source.right);
   // DuckDB resets only the state of simple operators between two iterations.
   if (context.counts.with_clauses != earlier_counts.with_clauses ||
@@ -199,23 +190,16 @@ Subquery translate_recursive_union(TranslationContext& context, const SetOperati
   if (is_series ? !term.predicate : keeps_duplicates) ++context.counts.unbounded_recursions;
   if (!keeps_duplicates && needs_grouping_keys(recursion.columns))
     throw_unsupported_error("a recursive UNION of numeric, interval, char or jsonb columns");
-  auto [left_sql, right_sql] = write_operands(context, left, right, recursion.columns);
+  const auto [left_sql, right_sql] = write_operands(context, left, right, recursion.columns);
+  recursion.sql = fmt::format("WITH RECURSIVE {0} AS ({1} UNION{2} {3}) FROM {0}", recursion.sql, left_sql,
+                              keeps_duplicates ? " ALL" : "", right_sql);
   // DuckDB returns one iteration after the other, but its threads may reorder the vectors of one iteration.
   const auto* values = source.left->source ? std::get_if<ValuesSource>(&source.left->source->definition) : nullptr;
   const bool starts_with_one_vector =
       left.has_at_most_one_row || (values != nullptr && values->rows.size() <= STANDARD_VECTOR_SIZE);
-  const bool may_keep_order = context.restores_row_order() && right.order == OrderState::kNone;
-  const bool keeps_order = may_keep_order && (left.order == OrderState::kNone || starts_with_one_vector);
-  const bool needs_one_thread = may_keep_order && !keeps_order && left.order == OrderState::kStreamed && is_series &&
-                                keeps_duplicates && context.subquery_results.size() == subquery_count;
-  if (needs_one_thread) {
-    left_sql = write_serial_query(context, left_sql);
-    right_sql = write_serial_query(context, right_sql);
-    ++context.counts.unbounded_recursions;  // below a sort, the row executor is no slower
-  }
-  recursion.sql = fmt::format("WITH RECURSIVE {0} AS ({1} UNION{2} {3}) FROM {0}", recursion.sql, left_sql,
-                              keeps_duplicates ? " ALL" : "", right_sql);
-  recursion.order = keeps_order || needs_one_thread ? OrderState::kStreamed : OrderState::kUnavailable;
+  const bool keeps_order = context.restores_row_order() && right.order == OrderState::kNone &&
+                           (left.order == OrderState::kNone || starts_with_one_vector);
+  recursion.order = keeps_order ? OrderState::kStreamed : OrderState::kUnavailable;
   return recursion;
 }
 

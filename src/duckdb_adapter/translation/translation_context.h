@@ -62,7 +62,6 @@ struct ConstructCounts {
   size_t with_clauses = 0;
   size_t buffering_blocks = 0;      // those that group or sort their rows
   size_t order_sorts = 0;           // those that the statement lacks, and that keep or restore a row order
-  size_t limited_order_sorts = 0;   // 1 if that of the outermost query reads only the rows of a small LIMIT
   size_t unbounded_recursions = 0;  // those that may end only through a LIMIT
   size_t recursion_reads = 0;       // recursive queries, and references to WITH queries that read one
   size_t grouping_set_keys = 0;     // the distinct keys of each grouping with several sets
