@@ -26,7 +26,7 @@ void map_locations(ProtobufCMessage& root, absl::FunctionRef<int32_t(int32_t)> m
   std::ignore = edit_messages(root, [&](ProtobufCMessage& message) -> Status {
     const ProtobufCFieldDescriptor* field =
         protobuf_c_message_descriptor_get_field_by_name(message.descriptor, "location");
-    if (field == nullptr) return Ok{};
+    if (field == nullptr || field->type != PROTOBUF_C_TYPE_INT32) return Ok{};  // that of a tablespace is a path
     int32_t& location = *reinterpret_cast<int32_t*>(reinterpret_cast<char*>(&message) + field->offset);
     location = map_location(location);
     return Ok{};
