@@ -5,7 +5,9 @@ changed, although another row of the union matched it. A correlated `IN` or `EXI
 
 **Cause.** PostgreSQL's recheck keeps the row of each table, and reads all rows of a union. SideDB kept both or read both.
 
-**Fix.** `union_recheck.cc` plans a copy of the join in which every other relation is its current row. It runs only if a joined column has changed.
+**Fix.** `union_recheck.cc` plans a copy of the join in which every other relation is its current row. It runs only if a joined column has changed,
+and the current row of the union no longer matches. A first version searched without that test and without volatile conditions, so it could replace a
+matching row by one that failed `expires_at > clock_timestamp()`. It also lost the index scan of a row list. A model tester of the fix found both.
 For a subquery it runs once for each match of the old version. The same comparison with PostgreSQL 17.10 led to these fixes:
 
 - A `WITH` query that is planned in place now counts as a subquery, so `NOT EXISTS` over a union in it no longer keeps its result.

@@ -266,6 +266,23 @@ def test_union_in_from_is_read_again_for_a_changed_row(sessions, join, order):
     assert fetch_changed_row(sessions, f"{join} WHERE id = 1 {order}") == [(1, 20, 20)]
 
 
+@pytest.mark.parametrize("condition", ["n <= value", "n = value - 5"])
+def test_search_of_a_union_applies_volatile_conditions(sessions, condition):
+    union = "(SELECT n, false FROM unnest('{5,15}'::int[]) n UNION ALL SELECT 5, true UNION ALL SELECT 15, true)"
+    join = f"JOIN {union} u (n, is_valid) ON {condition} AND is_valid = (random() < 2) WHERE id = 1"
+    assert [row[3] for row in fetch_changed_row(sessions, join)] == [True]
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+@pytest.mark.parametrize("condition", ["size * 10 <= value", "size * 10 = value"])
+def test_search_of_a_union_uses_the_keys_of_a_row_list(sessions, condition):
+    sessions[0].execute("""DROP INDEX parents_size_idx; CREATE UNIQUE INDEX ON parents (id, code);
+                           INSERT INTO parents SELECT i, i, 0 FROM generate_series(3, 999) i""")
+    sessions[1].execute("SET sidedb.statement_row_budget = 500")
+    join = f"JOIN (TABLE parents UNION ALL TABLE parents) u ON {condition}"
+    assert len(fetch_changed_row(sessions, f"{join} WHERE cells.id = 1 AND (u.id, code) IN ((1, 1), (2, 2))")) == 1
+
+
 def test_update_writes_the_value_of_the_union_row_that_matches_after_a_lock_wait(sessions, executor):
     writer, waiter, _ = sessions
     writer.execute("BEGIN; UPDATE cells SET value = 20 WHERE id = 1")

@@ -21,15 +21,29 @@ ExpressionPointer make_identity_test(const ExpressionList& left, const Expressio
   return make_conjunction(std::move(tests));
 }
 
+// True unless all of columns are NULL.
+ExpressionPointer make_presence_test(const ExpressionList& columns) {
+  ExpressionList tests = {make_constant({TypeId::kBoolean}, Value::make_boolean(false))};
+  for (const ExpressionPointer& column : columns)
+    tests.push_back(make_call(FunctionRegistry::get_instance().get_function(kIsNotNullFunction), {column}));
+  return make_logical_expression(ExpressionKind::kOr, std::move(tests));
+}
+
+enum class UnionRows : uint8_t { kCurrent, kAll };
+
 // Copies a FROM clause. A relation whose row is kept becomes a subquery that selects that row from arguments.
 class JoinCopier {
  public:
-  JoinCopier(Planner& planner, SlotSet& referenced_slots) : planner_(planner), referenced_slots_(referenced_slots) {}
+  // With UnionRows::kCurrent, the copy has a row only if the current row of each uncorrelated union still matches.
+  JoinCopier(Planner& planner, SlotSet& referenced_slots, UnionRows union_rows)
+      : planner_(planner), referenced_slots_(referenced_slots), union_rows_(union_rows) {}
 
   QueryBlockPointer copy_query(const RowSourcePointer& source, const ExpressionPointer& predicate) {
     auto copy = std::make_shared<QueryBlock>();
     copy->source = copy_source(source, false);
-    copy->predicate = copy_condition(predicate);
+    ExpressionList conjuncts = split_conjuncts(copy_condition(predicate));
+    conjuncts.insert(conjuncts.end(), union_presence_tests_.begin(), union_presence_tests_.end());
+    copy->predicate = make_conjunction(std::move(conjuncts));
     return copy;
   }
 
@@ -44,6 +58,12 @@ class JoinCopier {
     const bool is_read_again = contains_merged_union(*source) || is_computed_row(*source) ||
                                (query != nullptr && !source->outer_slots.empty());
     if (!is_read_again || source->is_volatile) return select_current_row(*source, is_nullable);
+    if (union_rows_ == UnionRows::kCurrent && source->outer_slots.empty() &&
+        std::holds_alternative<SetOperationSource>(source->definition)) {
+      RowSourcePointer row = select_current_row(*source, is_nullable);
+      if (is_nullable) union_presence_tests_.push_back(make_presence_test(row->columns));
+      return row;
+    }
     input_slots_.insert(source->outer_slots.begin(), source->outer_slots.end());
     reread_slots_.merge(list_output_slots(*source));
     return query != nullptr && query->source ? copy_subquery(*source, *query, is_nullable) : source;
@@ -53,6 +73,9 @@ class JoinCopier {
     const bool is_outer_join = join.kind == JoinKind::kLeft || join.kind == JoinKind::kFull;
     JoinSource copy{is_outer_join ? join.kind : JoinKind::kInner};
     copy.left = copy_source(join.left, is_nullable || join.kind == JoinKind::kFull);
+    if (join.row_list_condition && union_rows_ == UnionRows::kAll) {  // the list can drive an index scan of the union
+      return make_row_source(JoinSource{JoinKind::kSemi, copy.left, join.right, copy_condition(join.condition)});
+    }
     copy.right = copy_source(join.right, is_nullable || is_outer_join);
     copy.condition = copy_condition(get_rechecked_condition(join));
     if (is_outer_join && contains_merged_union(*join.right)) collect_slots(join.condition, input_slots_);
@@ -79,7 +102,6 @@ class JoinCopier {
   RowSourcePointer select_current_row(const RowSource& source, bool is_nullable) {
     auto row = std::make_shared<QueryBlock>();
     ExpressionList columns;
-    ExpressionList presence_tests = {make_constant({TypeId::kBoolean}, Value::make_boolean(false))};
     for (const size_t slot : list_output_slots(source)) {
       if (std::holds_alternative<BaseTableSource>(source.definition)) referenced_slots_.insert(slot);
       if (!referenced_slots_.contains(slot)) continue;
@@ -88,18 +110,19 @@ class JoinCopier {
       row->outer_slots.insert(argument_slot);
       row->targets.push_back(make_slot_reference({}, argument_slot));
       if (!is_nullable) constant_columns_.push_back({row->targets.back(), slot});
-      presence_tests.push_back(
-          make_call(FunctionRegistry::get_instance().get_function(kIsNotNullFunction), {row->targets.back()}));
     }
-    if (is_nullable) row->predicate = make_logical_expression(ExpressionKind::kOr, std::move(presence_tests));
+    if (is_nullable) row->predicate = make_presence_test(row->targets);
     return make_row_source(SubquerySource{std::move(row)}, std::move(columns));
   }
 
   ExpressionPointer copy_condition(const ExpressionPointer& condition) {
     ExpressionList conjuncts;
     for (ExpressionPointer& conjunct : remove_anti_joins(split_conjuncts(condition))) {
-      if (conjunct->volatility == Volatility::kVolatile) continue;
-      if (reads_any_slot(conjunct, reread_slots_)) collect_slots(conjunct, input_slots_);
+      if (reads_any_slot(conjunct, reread_slots_)) {
+        collect_slots(conjunct, input_slots_);
+      } else if (conjunct->volatility == Volatility::kVolatile) {
+        continue;  // it selects no row of a union, and the rest of the recheck evaluates it
+      }
       conjuncts.push_back(inline_projections(conjunct, constant_columns_));
     }
     return make_conjunction(std::move(conjuncts));
@@ -107,6 +130,8 @@ class JoinCopier {
 
   Planner& planner_;
   SlotSet& referenced_slots_;
+  const UnionRows union_rows_;
+  ExpressionList union_presence_tests_;
   std::vector<Projection> arguments_;
   // Conditions read these from the arguments, so a union is searched by an index or a hash table in any join order.
   std::vector<Projection> constant_columns_;
@@ -135,8 +160,16 @@ ExpressionPointer Planner::make_recheck_call(SubqueryFunction definition, QueryB
 
 void Planner::prepend_union_search(const QueryBlock& query, const ExpressionList& conjuncts, ExpressionPointer& recheck,
                                    std::vector<Projection>& old_values) {
-  JoinCopier copier(*this, referenced_slots_);
-  QueryBlockPointer copy = copier.copy_query(query.source, make_conjunction(conjuncts));
+  const auto make_search = [&](JoinCopier& copier) {
+    QueryBlockPointer copy = copier.copy_query(query.source, make_conjunction(conjuncts));
+    SubqueryFunction search(SubqueryKind::kExists);
+    search.exported_slots = list_output_slots(*query.source);
+    return make_recheck_call(std::move(search), std::move(copy), copier.get_arguments());
+  };
+  JoinCopier current_row_copier(*this, referenced_slots_, UnionRows::kCurrent);
+  const ExpressionPointer current_row_test = make_search(current_row_copier);
+  JoinCopier copier(*this, referenced_slots_, UnionRows::kAll);
+  const ExpressionPointer search = make_search(copier);
   ExpressionList old_inputs;
   ExpressionList new_inputs;
   for (const RowLockRequest& lock : query.locks) {
@@ -146,11 +179,8 @@ void Planner::prepend_union_search(const QueryBlock& query, const ExpressionList
       old_inputs.push_back(make_slot_reference({}, old_values.emplace_back(new_inputs.back(), allocate_slot()).slot));
     }
   }
-  SubqueryFunction search(SubqueryKind::kExists);
-  search.exported_slots = list_output_slots(*query.source);
-  const ExpressionPointer call = make_recheck_call(std::move(search), std::move(copy), copier.get_arguments());
-  const ExpressionPointer step =
-      make_logical_expression(ExpressionKind::kOr, {make_identity_test(old_inputs, new_inputs), call});
+  const ExpressionPointer step = make_logical_expression(
+      ExpressionKind::kOr, {make_identity_test(old_inputs, new_inputs), current_row_test, search});
   recheck = recheck ? make_conjunction({step, recheck}) : step;
 }
 
@@ -163,7 +193,7 @@ ExpressionPointer Planner::copy_union_subquery(const SubqueryFunction& original,
       is_comparison ? make_row_source(SubquerySource{std::make_shared<QueryBlock>(*subquery.query)}, subquery.columns)
                     : subquery.query->source;
   old_matches->predicate = is_comparison ? original.results[0] : subquery.query->predicate;
-  JoinCopier copier(*this, referenced_slots_);
+  JoinCopier copier(*this, referenced_slots_, UnionRows::kAll);
   QueryBlockPointer new_matches = copier.copy_query(old_matches->source, old_matches->predicate);
   // Both queries read the argument slots of original. The inner one runs for each row of the outer one.
   std::vector<Projection> outer_arguments;
