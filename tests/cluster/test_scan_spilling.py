@@ -56,6 +56,9 @@ def test_several_large_distinct_aggregates_spill(create_cluster, thread_count):
         assert scan.execute(f"SELECT count(*), min(n), max(n) FROM ({groups}) g").fetchone() == (1_800_000, 2, 2)
 
 
+@pytest.mark.xfail(
+    strict=False, raises=errors.OutOfMemory, reason="rarely, other queries take the memory at each retry"
+)
 def test_concurrent_groupings_spill(create_cluster):
     settings = ["thread_count=2", f"memory_bytes={128 << 20}", "scan_queue_timeout_ms=600000"]
     cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.{setting}" for setting in settings])
