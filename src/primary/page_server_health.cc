@@ -43,10 +43,9 @@ void PageServerHealth::assign_replicas(const Catalog& catalog, PutTable& change,
     return std::tuple(colocation_costs[name], !is_responsive, cluster_.get_state(name), table_counts[name],
                       total_counts[name]);
   };
+  // The catalog may be ahead of cluster_. If its records never commit, this process restarts.
+  cluster_.members.update_members(*catalog.members);
   std::vector<const NodeConfig*> candidates = cluster_.list_nodes(Role::kPageServer);
-  // The catalog may be ahead of cluster_.
-  std::erase_if(candidates,
-                [&](const NodeConfig* server) { return is_removed_member(*catalog.members, server->name); });
   const std::shared_ptr<const Table> existing = catalog.find_table(target ? target : change.table.get_object_id());
   change.replica_count =
       existing ? catalog.find_map(existing->id)->replica_count : std::min(replica_count_, candidates.size());

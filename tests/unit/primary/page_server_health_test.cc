@@ -29,5 +29,16 @@ TEST(PageServerHealthTest, ANewTableIsPlacedInAsManyHostsAndZonesAsPossible) {
   EXPECT_THAT(choose_replicas({{"a", ""}, {"a", ""}}, 3), ElementsAre("0", "1"));
 }
 
+TEST(PageServerHealthTest, CountsAServerThatOnlyTheCatalogHasAdded) {
+  ClusterConfig cluster;
+  cluster.nodes.push_back({"page-1", Role::kPageServer});
+  const std::vector<CatalogChange> changes{
+      PutMember{{.name = "page-2", .role = Role::kPageServer, .host = "page-2", .port = 1000}}};
+  PutTable change;
+  PageServerHealth(cluster, 2).assign_replicas(**Catalog().apply(changes, Lsn(10)), change);
+  EXPECT_EQ(change.replica_count, 2);
+  EXPECT_EQ(change.initial_replicas, (std::vector<NodeName>{"page-1", "page-2"}));
+}
+
 }  // namespace
 }  // namespace sidedb
