@@ -60,7 +60,7 @@ class ChangeApplier {
     // An index that becomes pending is being dropped. A staging table keeps its map for the remaining readers.
     for (const Index& index : definition.pending_indexes) {
       const ShardMap* map = catalog_.find_map(index.id);
-      if (map == nullptr || map->table != definition.id) continue;
+      if (map == nullptr || map->table != definition.id || std::ranges::count(map_ids, index.id) > 0) continue;
       edit_map(index.id).table = index.id;
       catalog_.tables[index.id] = std::make_shared<Table>(
           Table{.id = index.id, .name = index.name, .schema_lsn = catalog_.lsn, .schema_name = "", .is_staging = true});

@@ -93,6 +93,15 @@ TEST_P(CatalogFuzzTest, AcceptedRecordsKeepTheInvariants) {
 
 SIDEDB_INSTANTIATE_FUZZ_TEST(CatalogFuzzTest, 2);
 
+TEST(PendingIndexRecordTest, DoesNotTakeAMapThatItsTableUses) {
+  Table table = make_table(0, MapId(1));
+  table.pending_indexes.push_back(table.indexes.at(0));
+  const CatalogChange change = PutTable{table, {"a"}, 1};
+  const Result<CatalogPointer> catalog = Catalog().apply({&change, 1}, Lsn(1));
+  ASSERT_TRUE(catalog);
+  check_invariants(**catalog);
+}
+
 // encode_record() cannot produce these sizes, because finish_log_record() needs all fixed fields.
 TEST(TruncatedLogRecordTest, IsMalformedDespiteAValidChecksum) {
   constexpr size_t kVersionOffset = 2 * sizeof(uint32_t);
