@@ -118,6 +118,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [sidedb_current_lsn() was later than its own snapshot](bug-current-lsn-follows-snapshot.md)
 - [SCROLL and WITH HOLD cursors ignored a SET between fetches](bug-cursor-computed-at-declare.md)
 - [COMMIT and ROLLBACK without BEGIN left cursors open](bug-cursor-outlives-implicit-transaction.md)
+- [A cursor resolved a `regclass` literal at `FETCH`](bug-cursor-resolves-literal-late.md)
 - [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
 - [A load was published with lost or damaged files](bug-damaged-staged-files.md)
 - [DDL that waited for other DDL blocked its table's readers](bug-ddl-waits-with-table-lock.md)
@@ -134,12 +135,16 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
 - [`--since TIMESTAMP` undid the last commits of a term](bug-extract-during-last-commit.md)
 - [`--since TIMESTAMP` undid commits that were not yet durable at that time](bug-extract-misses-undurable-commit.md)
+- [`--since` refused every time in the outage of a busy primary](bug-extract-refused-after-failover.md)
+- [`keep-newer` skipped a row whose commit was acknowledged before `--since`](bug-extract-skips-acknowledged-commit.md)
 - [An earlier extract overwrote a later one on a quiet log](bug-extracts-of-one-position.md)
 - [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
 - [One far-future clock reading stopped tombstone collection](bug-far-future-clock.md)
+- [A load is published if all replicas lose its files after their last confirmation](bug-files-lost-after-last-confirmation.md)
 - [The files of a load outlived the accepted loss of its record](bug-files-of-lost-load.md)
 - [After the loss of a log majority, whole shards were lost](bug-flushed-commits-after-accepted-loss.md)
 - [Another segment's block or file passed the checksums](bug-foreign-block.md)
+- [A page server took no move after one copy had not fitted](bug-full-disk-mark-outlives-table.md)
 - [Full log disks were never truncated](bug-full-log-disks.md)
 - [`DROP TABLE` could not free a full page server disk](bug-full-page-server-disk.md)
 - [A cancel through another gateway missed a waiting statement](bug-gateway-cancel-waiting-statement.md)
@@ -147,9 +152,11 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
 - [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
 - [A node whose disk hung was shown as `up`](bug-hung-disk-shown-as-up.md)
+- [A log record could leave a table without the map of an index](bug-index-both-pending-and-used.md)
 - [An online index build beside TRUNCATE reported an internal id](bug-index-build-of-dropped-rows.md)
 - [A repeated `accept-data-loss --force` omitted its warning](bug-interrupted-force-warning.md)
 - [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
+- [The recheck after a lock wait did not read a joined `UNION ALL` again](bug-joined-union-recheck.md)
 - [keep-newer overwrote the commits during a stream](bug-keep-newer-stream.md)
 - [Can a role make another role's load be skipped?](bug-label-of-another-role.md)
 - [DDL on a large table ignored the session's time zone](bug-large-table-ddl-time-zone.md)
@@ -159,28 +166,40 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A load skipped a link without a target](bug-load-dangling-link.md)
 - [A load of a Delta Lake directory included removed rows](bug-load-delta-directory.md)
 - [A file that was rewritten during its decoding was published as a mixture](bug-load-file-rewritten.md)
+- [A load through one large loader stalled and exited with 75](bug-load-full-send-queue.md)
+- [An import directory with `[` in its path was skipped](bug-load-import-directory-as-pattern.md)
 - [Files on several loaders lost their order](bug-load-imported-file-order.md)
 - [Loads stored other values than their input had](bug-load-input-misread.md)
 - [Loads misread JSON intervals and decimal commas in arrays, and refused two writers](bug-load-intervals-and-arrays.md)
 - [A literal Z in --date-format was shifted by --time-zone](bug-load-literal-utc.md)
+- [A literal zone in --date-format was ignored](bug-load-literal-zone.md)
 - [Loads misread empty and bracketed option values](bug-load-option-values.md)
+- [A zoned Parquet midnight became the previous day](bug-load-parquet-zoned-day.md)
+- [`**` loaded only one level of directories](bug-load-recursive-wildcard.md)
 - [Loads repeated sequence values beside ALTER SEQUENCE](bug-load-repeats-sequence-values.md)
 - [A load exited with 0 after its publish record was lost](bug-load-reports-lost-publish.md)
+- [`--encoding SJIS` turned NULLs into text](bug-load-shift-jis-backslash.md)
 - [Three small differences of loads from their documentation](bug-load-small-differences.md)
+- [A partition of a Delta Lake table was loaded with its removed rows](bug-load-table-subdirectory.md)
+- [Wildcards loaded the uncommitted output of a job](bug-load-uncommitted-files.md)
 - [Loads refused valid input](bug-load-valid-input-refused.md)
 - [Loads waited far too long for a paused or full page server](bug-load-waits-for-page-server.md)
 - [Row and table locks differed from PostgreSQL](bug-lock-differences.md)
 - [A long queue for one lock stalled the primary](bug-lock-queue-stalls-primary.md)
+- [A scan under a lock lacked the previous holder's commit](bug-lock-reply-before-durable-commit.md)
 - [Nodes kept state from before an accepted loss](bug-log-checkpoint-after-accepted-loss.md)
+- [One log node that missed an upgrade made the others look rolled back](bug-log-node-of-earlier-release.md)
 - [A recovering log node never freed its full disk](bug-log-repair-on-full-disk.md)
 - [Printing arrays of long numbers ignored timeouts](bug-long-number-conversion-timeout.md)
 - [Commands exited with 0 although their output was lost](bug-lost-command-output.md)
 - [Files that were lost under a running log node went unnoticed](bug-lost-log-files.md)
+- [A `MERGE` with `SET (a, b) = ...` ended the node](bug-merge-crashes-parser.md)
 - [Transactions filled a disk that had no room for a whole shard](bug-merges-on-half-full-disk.md)
 - [The migration steps depended on the source's output formats](bug-migration-output-formats.md)
 - [Settings were misread or wrongly refused](bug-misread-settings.md)
 - [`cluster down` left a node running, and `cluster start` started nothing](bug-missed-node-processes.md)
 - [An unmounted volume made replace-table delete rows](bug-missing-import-directory.md)
+- [A missing table `public.pg_...` gave `0A000` instead of `42P01`](bug-missing-table-with-catalog-prefix.md)
 - [Parsing SET (a, b) = ... took exponential memory](bug-multiple-column-assignment-memory.md)
 - [Defaults, views and type changes differed from PostgreSQL](bug-names-in-stored-definitions.md)
 - [A rollback through nested savepoints hid committed rows](bug-nested-savepoint-hides-rows.md)
@@ -198,6 +217,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A page server that was paused during a restore served the abandoned rows](bug-page-server-paused-during-restore.md)
 - [Removing a page server failed DDL, or was refused after its drain](bug-page-server-removal.md)
 - [`log accept-data-loss` damaged page servers that it rewound](bug-page-server-rewind.md)
+- [`COPY FROM` through lib/pq failed when its input backed up](bug-parameter-status-during-copy.md)
 - [Partial partitions stopped maintenance](bug-partial-partitions.md)
 - [The test of a paused load timed out on a busy machine](bug-paused-load-test-timeout.md)
 - [A pinned scan lost its privileges on a dropped table](bug-pinned-scan-dropped-grants.md)
@@ -222,6 +242,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Reordered log nodes made an intact node declare its disk lost](bug-reordered-log-nodes.md)
 - [A page server that missed a restore served the abandoned history](bug-repeated-term-after-restore.md)
 - [Replaced large rows were never reclaimed](bug-replaced-large-rows.md)
+- [A table created just after `node add` got too few replicas](bug-replica-count-after-node-add.md)
 - [`TRUNCATE` and rewrites lowered a table's replica count](bug-replica-count-after-rewrite.md)
 - [DISCARD ALL dropped the role of the startup packet](bug-reset-drops-startup-role.md)
 - [A restart soon after a drop lost another table](bug-restart-after-drop.md)
@@ -235,14 +256,18 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A long cast in a scan ignored cancel and timeout](bug-scan-cast-ignores-cancel.md)
 - [Closing a scan raced with its running tasks](bug-scan-close-races-with-tasks.md)
 - [Collecting aggregates and wide sorts did not spill](bug-scan-collecting-aggregates.md)
+- [Queries that spill alone failed beside each other](bug-scan-concurrent-spilling.md)
 - [A correlated aggregate under IN was NULL in scans](bug-scan-correlated-total.md)
 - [Scan cursors computed rows that were never fetched](bug-scan-cursor-computes-ahead.md)
 - [Scan cursors ignored a SET between their fetches](bug-scan-cursor-ignores-settings.md)
 - [A regular expression with an empty group did not match in scans](bug-scan-empty-regex-group.md)
 - [A filter above a full join lost rows](bug-scan-full-join-filter.md)
+- [A grouping above a large join failed instead of spilling](bug-scan-grouping-above-join.md)
 - [Groupings failed instead of spilling](bug-scan-grouping-memory.md)
 - [A held scan cursor used the settings of later transactions](bug-scan-held-cursor-settings.md)
 - [Idle cursors took the memory of other scans, and exceeded every budget](bug-scan-idle-cursor-memory.md)
+- [A long IN list reordered the rows below a LIMIT](bug-scan-in-list-reorders-rows.md)
+- [A left join raised the error of a row that it did not have](bug-scan-left-join-filter-error.md)
 - [A filtered join with LIMIT crashed the scan worker](bug-scan-limit-flushes-earlier-operators.md)
 - [A correlated LIMIT ignored the order of its input](bug-scan-limit-ignores-input-order.md)
 - [A scan lost the rows of a subquery with LIMIT](bug-scan-limit-loses-rows.md)
@@ -256,7 +281,9 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Several large DISTINCT aggregates failed instead of spilling](bug-scan-several-distinct-aggregates.md)
 - [Grouping sets over an outer join returned uninitialized memory](bug-scan-shared-null-mask.md)
 - [A grouping that ended early leaked the strings of min() and max()](bug-scan-string-extremes-leak.md)
+- [A grouping that ended early leaked the states of some sums](bug-scan-sum-state-leaks.md)
 - [A scan worker used three times its memory_bytes](bug-scan-total-memory.md)
+- [A grouping that ran out of memory crashed its worker](bug-scan-uninitialized-states.md)
 - [Rows of more than 256 KiB of fixed-size columns killed a scan worker](bug-scan-wide-join.md)
 - [Window frames of scans had negative sizes, or missed infinite peers](bug-scan-window-frames.md)
 - [An idle scan worker kept gigabytes of free memory](bug-scan-worker-keeps-free-memory.md)
@@ -273,9 +300,11 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [The statement cache grew without a bound](bug-statement-cache-memory.md)
 - [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
 - [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
+- [A `CHECK` without an expression ended a loader](bug-stored-text-without-expression.md)
 - [Views of release 0.1.0 failed after the upgrade](bug-stored-views-after-upgrade.md)
 - [A subquery without an alias shifted the statements after it](bug-subquery-alias-offsets.md)
 - [Under systemd, bulk work competed with transactions as an equal](bug-systemd-scheduling-groups.md)
+- [`CREATE TABLESPACE` beside an edited statement ended the node](bug-tablespace-crashes-parser.md)
 - [The budget of bulk work accepted a p99 of more than twice the idle one](bug-tail-target-above-promise.md)
 - [Frequent TRUNCATEs beside a snapshot stalled the page servers](bug-truncates-stall-page-servers.md)
 - [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
@@ -287,6 +316,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Test changes and fixes without a second review](bug-unreviewed-test-changes.md)
 - [A page server whose writes failed counted as healthy](bug-unwritable-page-server.md)
 - [Update loads had no backpressure](bug-update-load-backpressure.md)
+- [The disk space for an update load is not reserved](bug-update-space-not-reserved.md)
 - [An UPDATE succeeded because of a commit that was not durable](bug-update-succeeds-on-lost-commit.md)
 - [Two single-row inserts deadlocked](bug-upsert-lock-order.md)
 - [VALIDATE CONSTRAINT missed an orphan that changed its key](bug-validation-misses-moved-orphan.md)
