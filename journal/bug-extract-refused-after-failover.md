@@ -10,8 +10,9 @@ load gets the upper bound from its checkpoint. Times that a clock has repeated a
 
 **Failed attempt.** The first fix took the upper bound. A model tester of the fix showed that a later extract which followed the refusal's hint then lost to it.
 
-**Limit.** An extract whose LSN lies between the bounds, so was read in the primary's last milliseconds, counts as the later one if it is published afterwards
-(`test_an_lsn_between_the_last_commits_precedes_a_time_in_the_outage`).
+With the second position, an earlier extract whose LSN lies between the bounds overwrote the outage's extract. A load with an LSN now looks up the bounds of its
+table's previous timestamp extract, which costs an empty record, and is refused for their common keys
+(`test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_outage`). By reasoning, that misses an extract which is published after this load's seal.
 
 **Costs.** A lookup of each key, only for such times. A refusal comes after the build instead of before it. The bounds and the checkpoint have a new trailing field.
 

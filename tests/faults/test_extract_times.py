@@ -173,9 +173,7 @@ def test_a_time_in_an_outage_is_refused_only_for_the_keys_of_the_last_commits(cr
     assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 6), (5, 5)]
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="a time in an outage has the position of its lower bound")
-def test_an_lsn_between_the_last_commits_precedes_a_time_in_the_outage(create_cluster):
-    """It passes if a heartbeat precedes the kill, or if the three statements start out of order."""
+def test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_outage(create_cluster):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=10000"])
     process_id = cluster.get_node("primary-1")["pid"]
     statements = [b"INSERT INTO t VALUES (2)", b"SELECT sidedb_current_lsn()", b"INSERT INTO t VALUES (3)"]
@@ -194,9 +192,8 @@ def test_an_lsn_between_the_last_commits_precedes_a_time_in_the_outage(create_cl
     query_rows(cluster.connect_primary, "SELECT 1")
     for since, value in extracts:
         result = load_extract(cluster, "u", since, f"k,v\n1,{value}\n")
-        assert result.returncode == 0, result.stderr
-    if query_rows(cluster.connect_primary, "TABLE u") != [(1, "later")]:
-        pytest.fail("the earlier extract has overwritten the later one")
+        assert result.returncode == 0 or "cannot be ordered" in result.stderr
+    assert query_rows(cluster.connect_primary, "TABLE u") == [(1, "later")]
 
 
 def test_a_resumed_load_is_also_refused_for_the_keys_of_the_last_commits(create_cluster, tmp_path):

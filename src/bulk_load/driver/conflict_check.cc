@@ -50,6 +50,24 @@ Task<Status> combine_checks(std::vector<Task<Status>> checks) {
   co_return result;
 }
 
+// The precedences of the published extracts of table whose time has bounds on both sides of lsn, or nullopt.
+Task<Result<std::optional<std::pair<Lsn, Lsn>>>> find_uncertain_extracts(ClusterClients& clients,
+                                                                         const Catalog& catalog, MapId table, Lsn lsn) {
+  const Extract* previous = nullptr;
+  for (const Extract& extract : catalog.published_extracts) {
+    if (extract.table == table && extract.unix_microseconds != kTimeOfLsnExtract &&
+        get_last_explicit_precedence(extract.lsn) < lsn) {
+      previous = &extract;
+    }
+  }
+  if (previous == nullptr) co_return std::nullopt;
+  const Result<LsnBounds> bounds = co_await clients.find_lsn_at_time(previous->unix_microseconds);
+  if (bounds.has_error(ErrorCode::kInvalidParameterValue)) co_return std::nullopt;  // the clock was set back since
+  SIDEDB_CO_TRY(bounds);
+  if (!bounds->is_between_records || bounds->lower >= previous->lsn || lsn >= bounds->upper) co_return std::nullopt;
+  co_return std::optional(std::pair(previous->lsn, get_last_explicit_precedence(previous->lsn)));
+}
+
 }  // namespace
 
 Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, const LoadManifest& manifest,
@@ -69,6 +87,9 @@ Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, c
       const Lsn first_lsn(get_last_explicit_precedence(load.extract_lsn).value + 1);
       precedence_ranges.emplace_back(std::pair(first_lsn, context.since_upper_bound));
     }
+    SIDEDB_CO_ASSIGN(const auto uncertain_range, co_await find_uncertain_extracts(context.resources.clients, catalog,
+                                                                                  table.id, context.options.since_lsn));
+    if (uncertain_range) precedence_ranges.push_back(uncertain_range);
     if (precedence_ranges.empty()) continue;
     const auto objects = std::ranges::equal_range(manifest.objects, table.id, {}, &LoadObject::map);
     for (const Shard& shard : catalog.find_map(table.id)->shards) {
