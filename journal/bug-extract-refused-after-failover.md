@@ -12,7 +12,8 @@ load gets the upper bound from its checkpoint. Times that a clock has repeated a
 
 With the second position, an earlier extract whose LSN lies between the bounds overwrote the outage's extract. A load with an LSN now looks up the bounds of its
 table's previous timestamp extract, which costs an empty record, and is refused for their common keys
-(`test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_outage`). By reasoning, that misses an extract which is published after this load's seal.
+(`test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_outage`). That misses an extract which is published after this load's seal
+(`test_a_sealed_lsn_extract_does_not_overwrite_an_extract_of_the_outage` is expected to fail).
 
 **Costs.** A lookup of each key, only for such times. A refusal comes after the build instead of before it. The bounds and the checkpoint have a new trailing field.
 

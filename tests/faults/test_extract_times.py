@@ -16,7 +16,7 @@ from datetime import UTC, datetime, timedelta
 import psycopg
 import pytest
 from support.cluster import wait_until
-from support.loading import run_failing_load, start_load, sum_loader_metric, write_csv
+from support.loading import get_load_state, run_failing_load, start_load, sum_loader_metric, write_csv
 
 from faults.scenario import pause_node
 from faults.test_log_recovery import compile_library, kill_nodes, query_rows, start_cluster_with_row, start_nodes
@@ -173,8 +173,8 @@ def test_a_time_in_an_outage_is_refused_only_for_the_keys_of_the_last_commits(cr
     assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 6), (5, 5)]
 
 
-def test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_outage(create_cluster):
-    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=10000"])
+def restart_primary_after_reading_lsn(cluster):
+    """Creates table u. Returns an LSN between the primary's last two commits, and a time in its outage."""
     process_id = cluster.get_node("primary-1")["pid"]
     statements = [b"INSERT INTO t VALUES (2)", b"SELECT sidedb_current_lsn()", b"INSERT INTO t VALUES (3)"]
     with contextlib.ExitStack() as stack:
@@ -186,14 +186,37 @@ def test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_ou
                 time.sleep(0.1)
         results = [connection.pgconn.get_result() for connection in connections]
         os.kill(process_id, signal.SIGKILL)
-    extracts = [(datetime.now(UTC), "later"), (int(results[1].get_value(0, 0)), "earlier")]
+    outage_time = datetime.now(UTC)
     cluster.stop()
     cluster.start()
     query_rows(cluster.connect_primary, "SELECT 1")
-    for since, value in extracts:
+    return int(results[1].get_value(0, 0)), outage_time
+
+
+def test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_outage(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=10000"])
+    lsn, outage_time = restart_primary_after_reading_lsn(cluster)
+    for since, value in [(outage_time, "later"), (lsn, "earlier")]:
         result = load_extract(cluster, "u", since, f"k,v\n1,{value}\n")
         assert result.returncode == 0 or "cannot be ordered" in result.stderr
     assert query_rows(cluster.connect_primary, "TABLE u") == [(1, "later")]
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="these two extracts are compared only at a seal")
+def test_a_sealed_lsn_extract_does_not_overwrite_an_extract_of_the_outage(create_cluster, tmp_path):
+    """It passes if a heartbeat precedes the kill, or if the primary's last statements start out of order."""
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=10000"])
+    lsn, outage_time = restart_primary_after_reading_lsn(cluster)
+    path = write_csv(tmp_path / "a.csv", [[1, "earlier"], [2, "earlier"]], ["k", "v"])
+    with cluster.connect_primary() as blocker:
+        blocker.execute("BEGIN; INSERT INTO u VALUES (2, 'blocker')")
+        with start_load(cluster, "--label=a", "--table=u", "--on-conflict=keep-newer", f"--since={lsn}", path) as load:
+            wait_until(lambda: get_load_state(cluster, "a") == "sealed", "the earlier extract is sealed")
+            result = load_extract(cluster, "u", outage_time, "k,v\n1,later\n")
+            blocker.execute("ROLLBACK")
+            load.communicate(timeout=300)
+    if result.returncode == 0 and query_rows(cluster.connect_primary, "SELECT v FROM u WHERE k = 1") != [("later",)]:
+        pytest.fail("the earlier extract has overwritten the later one")
 
 
 def test_a_resumed_load_is_also_refused_for_the_keys_of_the_last_commits(create_cluster, tmp_path):
