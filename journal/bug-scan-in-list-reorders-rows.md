@@ -10,6 +10,10 @@ query and `array_agg` without `ORDER BY` had the same fault, and a `LIMIT` did n
 
 **Fix.** No operator holds chunks back in a pipeline with a `LIMIT` or a streaming row number.
 
-**Cost.** Selective joins in such a pipeline pass on smaller chunks. That was not measured.
+A second model tester showed that this missed a large sort below the list, which several threads then read at once. The planner
+now treats such a join as keeping the order of a sort.
 
-**Test.** The `IN` lists over series and recursions in `DUCKDB_QUERIES` of `tests/cluster/test_scan_shapes.py`.
+**Cost.** Selective joins in such a pipeline pass on smaller chunks, and one thread reads the sort. That was not measured.
+
+**Test.** The `IN` lists over series and recursions in `DUCKDB_QUERIES` of `tests/cluster/test_scan_shapes.py`, and
+`test_long_in_list_keeps_the_order_of_a_large_sort`.

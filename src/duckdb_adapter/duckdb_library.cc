@@ -496,6 +496,18 @@ bool duckdb::PhysicalOperator::OperatorCachingAllowed(ExecutionContext& context)
          });
 }
 
+// The original reports no order above that join, so several threads would read a sort below it at once.
+duckdb::OrderPreservationType duckdb::PhysicalPlanGenerator::OrderPreservationRecursive(PhysicalOperator& op) {
+  static const auto kLibraryFunction = sidedb::find_library_function<decltype(OrderPreservationRecursive)>(
+      "_ZN6duckdb21PhysicalPlanGenerator26OrderPreservationRecursiveERNS_16PhysicalOperatorE");
+  const bool is_in_list = op.type == PhysicalOperatorType::HASH_JOIN &&
+                          op.Cast<PhysicalJoin>().join_type == JoinType::MARK &&
+                          op.children[1].get().type == PhysicalOperatorType::COLUMN_DATA_SCAN;
+  if (is_in_list && OrderPreservationRecursive(op.children[0]) == OrderPreservationType::FIXED_ORDER)
+    return OrderPreservationType::FIXED_ORDER;
+  return kLibraryFunction(op);
+}
+
 // Before it returns the unmatched rows, each thread of an outer range join spins until the others have returned their
 // matches. They never do after an interrupt, an error or a LIMIT, or while the client reads no rows.
 bool duckdb::Pipeline::ScheduleParallel(shared_ptr<Event>& event) {

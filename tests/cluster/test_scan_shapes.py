@@ -357,6 +357,15 @@ def test_subquery_fails_only_for_a_row_that_needs_it(connections, query):
     assert_same_outcome(connections, query)
 
 
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT n, n IN (1, 5, 9, 22, 30) FROM {} LIMIT 3", "SELECT n FROM {} WHERE n % 7 IN (1, 2, 3, 4, 5) LIMIT 3"],
+)
+def test_long_in_list_keeps_the_order_of_a_large_sort(connections, query):
+    for _ in range(3):
+        assert_same_outcome(connections, query.format(DESCENDING))
+
+
 def expect_timeout(reason):
     return pytest.mark.xfail(strict=True, raises=errors.QueryCanceled, reason=reason)
 
