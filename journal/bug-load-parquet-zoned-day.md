@@ -11,3 +11,6 @@
 **Rejected.** Applying `--time-zone`, which would move the UTC midnights that were read correctly. A file without an Arrow schema gives the day in UTC.
 
 **Test.** The zoned `date` cases of `test_conversions` in `tests/cluster/test_load_parquet.py`.
+
+**Later mistake.** Reading Java's `GMT+08:00` also reversed the POSIX zone `JST-9` and refused `NZ-CHAT`, as a model tester of that fix found. Only
+`GMT`, `UTC` and `UT` may now precede such an offset.

@@ -226,6 +226,7 @@ def test_random_nested_values_are_the_json_of_pyarrow(cluster, primary, tmp_path
         (pa.array([-3600, -3601], pa.timestamp("s", "Europe/Berlin")), "date", ["1970-01-01", "1969-12-31"]),
         (pa.array([[0]], pa.list_(pa.timestamp("s", "-05:00"))), "date[]", ["{1969-12-31}"]),
         *((pa.array([0], pa.timestamp("s", zone)), "date", ["1970-01-01"]) for zone in ("GMT+08:00", "+0800", "Z")),
+        *((pa.array([-1], pa.timestamp("s", zone)), "date", ["1970-01-01"]) for zone in ("JST-9", "NZ-CHAT")),
         (pa.array([0.1], pa.float32()), "numeric", ["0.1"]),
         (pa.array([b"Z\xc3\xbcrich"]), "text", ["Zürich"]),
         (pa.array([[[1, 2], [None, 4]]]), "integer[]", ["{{1,2},{NULL,4}}"]),

@@ -306,7 +306,9 @@ void add_leaves(ParquetField& field, std::vector<ParquetField*>& leaves) {
 std::optional<TimeZone> find_arrow_time_zone(std::string_view name) {
   if (name == "Z") return TimeZone();
   // load_time_zone() follows POSIX, whose offsets have the opposite sign. Java writes GMT+08:00.
-  if (const size_t sign = name.find_first_of("+-"); sign != std::string_view::npos && !absl::StrContains(name, '/')) {
+  const size_t sign = name.find_first_of("+-");
+  const std::string_view prefix = name.substr(0, sign);
+  if (prefix != name && (prefix.empty() || prefix == "GMT" || prefix == "UTC" || prefix == "UT")) {
     const auto epoch = parse_datetime(TypeId::kTimestampTz, fmt::format("2000-01-01 00:00 {}", name.substr(sign)), {});
     return epoch ? std::optional(absl::FixedTimeZone(-*epoch / kMicrosecondsPerSecond)) : std::nullopt;
   }
