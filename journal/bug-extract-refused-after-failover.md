@@ -15,6 +15,9 @@ table's previous timestamp extract, which costs an empty record, and is refused 
 (`test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_outage`). That misses an extract which is published after this load's seal
 (`test_a_sealed_lsn_extract_does_not_overwrite_an_extract_of_the_outage` is expected to fail).
 
+The hint's lower LSN is now the position of all extracts of the outage, and an LSN counts as the latest of its position. So an earlier extract that
+follows the hint overwrites a later one, as another model tester showed. An LSN carries no time, so only the hint and the manual changed.
+
 **Costs.** A lookup of each key, only for such times. A refusal comes after the build instead of before it. The bounds and the checkpoint have a new trailing field.
 
 **Still open.** A load with a key of those commits is refused (`test_a_time_in_the_outage_of_a_busy_primary_is_exact`). The primary would have to make the

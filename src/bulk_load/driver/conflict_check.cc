@@ -112,7 +112,8 @@ Error make_ambiguous_since_error(Lsn lower, Lsn upper) {
                  "it is not known which of the commits between LSN {} and LSN {} precede --since", lower, upper);
   error.hint = fmt::format(
       "Pass --since {} to keep their rows, or --since {} to overwrite them. A whole second of the last 48 hours has an "
-      "exact position, except around a stop of the primary or a step of its clock.",
+      "exact position, except around a stop of the primary or a step of its clock. An LSN overwrites the other "
+      "extracts of its position, so load later ones again, in order, with the same LSN.",
       lower, upper);
   return error;
 }
