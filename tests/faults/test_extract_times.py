@@ -173,6 +173,20 @@ def test_a_time_in_an_outage_is_refused_only_for_the_keys_of_the_last_commits(cr
     assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 6), (5, 5)]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an LSN is the latest extract of its position")
+def test_the_lsn_for_a_refused_time_does_not_overwrite_a_later_extract(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE u (k int PRIMARY KEY, v text)")
+    outage_time = restart_primary_during_commit(cluster, "INSERT INTO u VALUES (1, 'committed')")
+    assert load_extract(cluster, "u", outage_time, "k,v\n2,later\n").returncode == 0
+    earlier_rows = "k,v\n1,earlier\n2,earlier\n"
+    refusal = load_extract(cluster, "u", outage_time - timedelta(microseconds=1), earlier_rows).stderr
+    load_extract(cluster, "u", re.search(r"--since (\d+) to keep", refusal)[1], earlier_rows)
+    if query_rows(cluster.connect_primary, "SELECT v FROM u WHERE k = 2") != [("later",)]:
+        pytest.fail("the earlier extract has overwritten the later one")
+
+
 def restart_primary_after_reading_lsn(cluster):
     """Creates table u. Returns an LSN between the primary's last two commits, and a time in its outage."""
     process_id = cluster.get_node("primary-1")["pid"]
