@@ -14,3 +14,4 @@
 
 **Later mistake.** Reading Java's `GMT+08:00` also reversed the POSIX zone `JST-9` and refused `NZ-CHAT`, as a model tester of that fix found. Only
 `GMT`, `UTC` and `UT` may now precede such an offset.
+Other spellings, such as `utc+8`, get the POSIX sign, as in PostgreSQL's `AT TIME ZONE`.

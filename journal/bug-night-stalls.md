@@ -56,7 +56,9 @@ directions: with 2.6 stolen cores the idle p99 was 9.3 ms, against 2.4 ms with n
 2.6-5.8 ms in each second of the repair. Its backlog came 20 s later, when the host took 9 cores and bulk work was at its smallest disk share.
 
 **Still open.** With a session for each node, transaction threads wait for cores even when none is stolen: Linux then shares the CPU
-equally between the sessions, whatever the priorities of their threads.
+equally between the sessions, whatever the priorities of their threads. On 716800c such a night had a ratio of 3.20, with 0.67, 1.70 and 0.39 stolen
+cores. Another, with 19 written to `/proc/PID/autogroup` of each loader and scan worker, had 1.20, but its stolen cores (2.08, 0.95, 1.07) flatter that.
+Their loaded p99 was 9.7 and 5.8 ms. One pair of runs on such a host proves little, and the nodes do not write that file themselves.
 
 A long backlog may also sustain itself; this is inferred from the code and from [one interactive night](cost-of-the-fixes.md) with a
 ratio of 397, which was not traced. Transactions that wait for a connection of the client's pool are invisible to the primary. After about 7 s
