@@ -53,3 +53,16 @@ were not kept; the last row is the host's count for both nights of a run.
 
 The three interactive nights with a transaction ratio above 2 are those of the three runs on a contended host. That suggests that the
 host is the cause, but does not prove it. An interactive transaction's idle median is 4.6-5.3 ms, against 2.8-3.2 ms (once 4.5) in 0.2.0.
+
+A fourth series alternated 0.2.0 with 8a3893d, like the third. All runs finished, without a wrong answer, a failed transaction or a failed query.
+[The benchmarks](../docs/benchmarks.md#figures) have more figures of 8a3893d.
+
+| | 0.2.0, pipelined | 8a3893d, pipelined | 0.2.0, interactive | 8a3893d, interactive |
+| --- | --- | --- | --- | --- |
+| Transaction p99 ratio | 2.26, 1.70, 1.57 | 1.53, 1.47, 1.33 | 2,140, 1.90, 1.33 | 1.84, 118, 1.61 |
+| Commit p99 ratio | 2.05, 1.54, 1.33 | 1.37, 1.24, 1.16 | 4.11, 1.77, 1.42 | 1.34, 1.95, 1.38 |
+| Idle p99, ms | 3.1, 3.2, 3.3 | 3.2, 3.4, 3.7 | 7.4, 6.9, 6.9 | 9.0, 8.3, 8.6 |
+| Loaded p99, ms | 7.1, 5.4, 5.2 | 4.9, 5.0, 4.9 | 15,797, 13.2, 9.3 | 16.5, 973, 13.9 |
+| Refresh, thousand rows/s | 287, 279, 307 | 269, 320, 273 | 42, 99, 96 | 126, 75, 204 |
+| Scans, million rows/s | 19, 21, 25 | 14, 37, 19 | 12, 11, 32 | 24, 18, 14 |
+| Most stolen cores in a period | 0.48, 0.19, 0.06 | 0.08, 0, 0.04 | 0.40, 0.49, 0.04 | 0.07, 1.38, 0.02 |
