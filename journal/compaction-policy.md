@@ -37,7 +37,7 @@ by 30%. A segment that a split left mostly outside a shard's range is not rewrit
 
 ## A space budget for large tables
 
-Code: `src/page_server/merge_policy.cc`. Benchmark: `bench/measure_refresh_series.py`, on 32 busy hyperthreads with the
+Code: `src/page_server/compaction/merge_policy.cc`. Benchmark: `bench/measure_refresh_series.py`, on 32 busy hyperthreads with the
 data in memory. Byte counts are exact, and CPU times vary by about a third between runs.
 
 **Problem.** A load lowered the first limit to 15%, so a nightly refresh rewrote the whole table on both replicas: 10 rows

@@ -1,6 +1,6 @@
 # Sweeping stale index entries
 
-Code: `src/page_server/index_sweeper.cc`, `stale_entry_finder.cc`. Benchmark: `bench/measure_index_sweep.py`.
+Code: `src/page_server/indexes/index_sweeper.cc`, `stale_entry_finder.cc`. Benchmark: `bench/measure_index_sweep.py`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Constraints in loads
 
-Code: `src/bulk_load/constraints`, `src/page_server/load_preview.cc`, `src/primary/publish/conflict_checker.cc`. Tests:
+Code: `src/bulk_load/constraints`, `src/page_server/loads/load_preview.cc`, `src/primary/publish/conflict_checker.cc`. Tests:
 `tests/cluster/test_load_constraints.py`. Benchmark: `bench/measure_load_constraints.py`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Loads that depend on existing rows
 
-Code: `src/storage/deferred_runs.cc`, `version_cursor.cc`, `src/primary/rows/cache_entry.cc`, `record_times.cc`.
+Code: `src/storage/shard/deferred_runs.cc`, `version_cursor.cc`, `src/primary/rows/cache_entry.cc`, `record_times.cc`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One merge for all replicas
 
-Code: `src/page_server/shared_merge_messages.h`, `merge_sender.cc`, `merge_receiver.cc`, `compactor.cc`. Benchmark:
+Code: `src/page_server/compaction/shared_merge_messages.h`, `merge_sender.cc`, `merge_receiver.cc`, `compactor.cc`. Benchmark:
 `bench/measure_refresh_series.py`. The figures are from 32 hyperthreads that other work kept at a load average of 30 to
 60, with the data in memory. Byte counts are exact; CPU times vary by about a third between runs.
 

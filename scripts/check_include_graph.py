@@ -8,10 +8,10 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-ROLES = {"log_node", "page_server", "primary", "controller", "loader", "scan"}
+ROLES = {"log_node", "page_server", "primary", "controller", "loader", "scan", "gateway"}
 # The executable starts every role.
 EXECUTABLE = "cli"
-CLIENTS = {"log_client", "page_client"}
+CLIENTS = {"log_client", "page_client", "bulk_load"}
 INCLUDE_LINE = re.compile(r'\s*#\s*include\s*["<](?:\.\./)*(\w+)/')
 
 

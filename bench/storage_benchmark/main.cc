@@ -12,10 +12,10 @@
 
 #include "runtime/system_environment.h"
 #include "shipment_rows.h"
-#include "storage/compaction.h"
-#include "storage/scan_batch.h"
-#include "storage/segment_file_sink.h"
-#include "storage/value_index.h"
+#include "storage/encoding/value_index.h"
+#include "storage/scan/scan_batch.h"
+#include "storage/segment/segment_file_sink.h"
+#include "storage/shard/compaction.h"
 
 namespace sidedb {
 namespace {

@@ -11,6 +11,7 @@ target_link_libraries(sidedb PRIVATE
   sidedb_controller
   sidedb_primary
   sidedb_scan
+  sidedb_gateway
   sidedb_log_node
   sidedb_page_server
   sidedb_loader

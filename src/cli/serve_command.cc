@@ -10,6 +10,7 @@
 #include "bench/loader_tasks.h"
 #include "cli/node_process.h"
 #include "controller/controller.h"
+#include "gateway/gateway.h"
 #include "loader/loader.h"
 #include "log_client/history_guard.h"
 #include "log_client/log_reader.h"
@@ -21,7 +22,6 @@
 #include "runtime/core_affinity.h"
 #include "runtime/node.h"
 #include "runtime/rpc.h"
-#include "scan/gateway.h"
 #include "scan/scan_worker.h"
 
 namespace sidedb {

@@ -7,7 +7,7 @@
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/nan_handling.h"
 #include "duckdb_adapter/type_mapping.h"
-#include "storage/vectorization.h"
+#include "storage/encoding/vectorization.h"
 
 namespace sidedb {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <duckdb/common/types/vector.hpp>
 
-#include "storage/decoded_column.h"
+#include "storage/encoding/decoded_column.h"
 #include "types/sql_type.h"
 
 namespace sidedb {

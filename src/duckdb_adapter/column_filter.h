@@ -5,7 +5,7 @@
 
 #include "catalog/schema.h"
 #include "duckdb_adapter/join_key_set.h"
-#include "storage/cell_filter.h"
+#include "storage/scan/cell_filter.h"
 
 namespace sidedb {
 

@@ -5,7 +5,7 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
-#include "storage/vectorization.h"
+#include "storage/encoding/vectorization.h"
 
 namespace sidedb {
 namespace {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "common/bytes.h"
-#include "storage/vectorization.h"
+#include "storage/encoding/vectorization.h"
 
 namespace sidedb {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "storage/cell_filter.h"
+#include "storage/scan/cell_filter.h"
 
 namespace sidedb {
 namespace {

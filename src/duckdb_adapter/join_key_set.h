@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "storage/decoded_column.h"
+#include "storage/encoding/decoded_column.h"
 
 namespace sidedb {
 

@@ -4,7 +4,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 #include <numeric>
 
-#include "storage/vectorization.h"
+#include "storage/encoding/vectorization.h"
 
 namespace sidedb {
 namespace {

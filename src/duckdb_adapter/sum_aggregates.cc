@@ -18,7 +18,7 @@
 #include "duckdb_adapter/inline_numeric.h"
 #include "duckdb_adapter/routine.h"
 #include "sql/functions/function.h"
-#include "storage/vectorization.h"
+#include "storage/encoding/vectorization.h"
 
 namespace sidedb {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "catalog/catalog.h"
 #include "runtime/environment.h"
-#include "storage/scan_batch.h"
-#include "storage/scan_request.h"
+#include "storage/scan/scan_batch.h"
+#include "storage/scan/scan_request.h"
 
 namespace sidedb {
 

@@ -1,7 +1,7 @@
 // Rejects, with kProtocolViolation, the requests that a loader's tasks could not run safely.
 #pragma once
 
-#include "protocol/loader_messages.h"
+#include "bulk_load/loader_messages.h"
 
 namespace sidedb {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/page_server_messages.h"
-#include "storage/key_filter.h"
+#include "storage/segment/key_filter.h"
 
 namespace sidedb {
 

@@ -10,8 +10,8 @@
 #include "common/error_reason.h"
 #include "common/lsn_set.h"
 #include "protocol/load_manifest.h"
-#include "storage/scan_request.h"
-#include "storage/segment_metadata.h"
+#include "storage/scan/scan_request.h"
+#include "storage/segment/segment_metadata.h"
 
 namespace sidedb {
 

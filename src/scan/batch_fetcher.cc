@@ -6,7 +6,7 @@
 
 #include "scan/batch_queue.h"
 #include "scan/scan_schedule.h"
-#include "storage/chunk_cache.h"
+#include "storage/cache/chunk_cache.h"
 
 namespace sidedb {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "duckdb_adapter/table_source.h"
 #include "page_client/page_client.h"
-#include "scan/scan_metrics.h"
+#include "protocol/scan_metrics.h"
 
 namespace sidedb {
 

@@ -4,7 +4,7 @@
 
 #include "runtime/synchronization.h"
 #include "scan/batch_queue.h"
-#include "storage/scan_batch_writer.h"
+#include "storage/scan/scan_batch_writer.h"
 #include "types/table_codec.h"
 
 namespace sidedb {

@@ -3,8 +3,8 @@
 
 #include "duckdb_adapter/query_engine.h"
 #include "pgwire/session_handler.h"
+#include "protocol/scan_metrics.h"
 #include "runtime/future.h"
-#include "scan/scan_metrics.h"
 
 namespace sidedb {
 

@@ -1,13 +1,13 @@
 // Mutated RPC requests and log files for the nodes of a simulated cluster. A node may refuse them, or end itself with
 // an error, but no input may fail a check or reach undefined behavior. The requests are variations of the cluster's own
 // traffic, so they name loads, shards and LSNs that exist.
+#include "bulk_load/loader_messages.h"
 #include "fuzz/mutator.h"
 #include "log_node/log_file.h"
-#include "page_server/peer_messages.h"
-#include "page_server/shared_merge_messages.h"
+#include "page_server/compaction/shared_merge_messages.h"
+#include "page_server/transfer/peer_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/load_preview_messages.h"
-#include "protocol/loader_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/page_server_messages.h"
 #include "protocol/primary_messages.h"

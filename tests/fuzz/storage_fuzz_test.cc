@@ -1,10 +1,10 @@
 // Malformed segments and scan batches whose checksums are valid, as a faulty builder would produce them.
 #include "fuzz/mutator.h"
-#include "storage/chunk_checksum.h"
-#include "storage/frame.h"
-#include "storage/page.h"
-#include "storage/scan_batch.h"
-#include "storage/scan_batch_format.h"
+#include "storage/encoding/chunk_checksum.h"
+#include "storage/scan/scan_batch.h"
+#include "storage/scan/scan_batch_format.h"
+#include "storage/segment/frame.h"
+#include "storage/segment/page.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace sidedb {

@@ -18,6 +18,8 @@ SCRIPT_PATH = Path(__file__).parents[2] / "scripts" / "check_include_graph.py"
         ("scan/a.cc", "../page_server/b.h", False),
         ("protocol/a.h", "log_node/b.h", False),
         ("protocol/a.h", "log_client/b.h", False),
+        ("protocol/a.h", "bulk_load/input/b.h", False),
+        ("gateway/a.cc", "scan/b.h", False),
         ("page_client/a.h", "page_server/b.h", False),
         ("storage/a.cc", "cli/b.h", False),
     ],

@@ -2,8 +2,8 @@
 // changes at its seal, and the primary what later commits change.
 #pragma once
 
+#include "bulk_load/constraints/constraint_messages.h"
 #include "bulk_load/constraints/preview_reader.h"
-#include "protocol/constraint_messages.h"
 
 namespace sidedb {
 

@@ -1,8 +1,8 @@
 #include "bulk_load/driver/constraint_stage.h"
 
+#include "bulk_load/constraints/constraint_messages.h"
 #include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/input/input_errors.h"
-#include "protocol/constraint_messages.h"
 #include "sql/constraints/table_constraints.h"
 
 namespace sidedb {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bulk_load/load_driver.h"
-#include "protocol/loader_messages.h"
+#include "bulk_load/loader_messages.h"
 
 namespace sidedb {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bulk_load/driver/loader_pool.h"
-#include "protocol/loader_messages.h"
+#include "bulk_load/loader_messages.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {

@@ -3,7 +3,7 @@
 #include "bulk_load/driver/map_stage.h"
 #include "protocol/controller_messages.h"
 #include "protocol/page_server_messages.h"
-#include "storage/shared_symbols.h"
+#include "storage/encoding/shared_symbols.h"
 
 namespace sidedb {
 namespace {

@@ -5,9 +5,9 @@
 
 #include <set>
 
+#include "bulk_load/constraints/constraint_messages.h"
 #include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/driver/constraint_stage.h"
-#include "protocol/constraint_messages.h"
 #include "runtime/node.h"
 #include "runtime/retry.h"
 

@@ -1,7 +1,7 @@
 // Samples the keys of a split, from which the driver chooses shard and partition boundaries.
 #pragma once
 
-#include "protocol/loader_messages.h"
+#include "bulk_load/loader_messages.h"
 
 namespace sidedb {
 

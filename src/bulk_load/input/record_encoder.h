@@ -4,8 +4,8 @@
 #include "bulk_load/formats/text_split.h"
 #include "bulk_load/input/field_converter.h"
 #include "records/tokenizer.h"
-#include "storage/shared_symbols.h"
-#include "storage/value_index.h"
+#include "storage/encoding/shared_symbols.h"
+#include "storage/encoding/value_index.h"
 #include "types/table_codec.h"
 
 namespace sidedb {
@@ -20,8 +20,8 @@ class RecordEncoder {
   // layout must outlive the encoder.
   static Result<RecordEncoder> create(const InputFile& file, const RowLayout& layout);
 
-  // The rows will hold the forms of storage/shared_symbols.h in these columns, which must outlive the encoder. Call it
-  // before the first record.
+  // The rows will hold the forms of storage/encoding/shared_symbols.h in these columns, which must outlive the encoder.
+  // Call it before the first record.
   void set_coded_columns(const CodedColumns& columns);
   // Continues with the records of text, which it modifies, and from which line offsets then count.
   void start_text(SplitText& text);

@@ -5,8 +5,8 @@
 #include "loader/worker/segment_uploader.h"
 #include "loader/worker/shuffle_store.h"
 #include "runtime/bulk_pacing.h"
-#include "storage/key_order.h"
-#include "storage/segment_builder.h"
+#include "storage/encoding/key_order.h"
+#include "storage/segment/segment_builder.h"
 
 namespace sidedb {
 namespace {

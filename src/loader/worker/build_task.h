@@ -1,9 +1,9 @@
 // A build task: fetches one partition from the loaders that mapped it, sorts it, and uploads its segments.
 #pragma once
 
+#include "bulk_load/loader_messages.h"
 #include "bulk_load/memory_budget.h"
 #include "bulk_load/spill_file.h"
-#include "protocol/loader_messages.h"
 #include "runtime/memory_quota.h"
 #include "runtime/rpc.h"
 #include "runtime/synchronization.h"

@@ -4,7 +4,7 @@
 
 #include "common/varint_writer.h"
 #include "loader/worker/shuffle_block.h"
-#include "storage/packed_integers.h"
+#include "storage/encoding/packed_integers.h"
 
 namespace sidedb {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "storage/segment_metadata.h"
+#include "storage/segment/segment_metadata.h"
 
 namespace sidedb {
 

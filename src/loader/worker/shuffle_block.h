@@ -5,7 +5,7 @@
 //   entry   length-prefixed key | length-prefixed row | varint split | varint line offset
 #pragma once
 
-#include "protocol/loader_messages.h"
+#include "bulk_load/loader_messages.h"
 
 namespace sidedb {
 

@@ -3,10 +3,10 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "bulk_load/constraints/constraint_messages.h"
 #include "pgwire/scoped_timer.h"
 #include "primary/publish/cache_prober.h"
 #include "primary/publish/holder_drain.h"
-#include "protocol/constraint_messages.h"
 
 namespace sidedb {
 namespace {

@@ -3,7 +3,7 @@
 #include "runtime/rpc.h"
 #include "simulation/cluster/clients.h"
 #include "simulator/simulated_process.h"
-#include "storage/scan_batch.h"
+#include "storage/scan/scan_batch.h"
 
 namespace sidedb {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "page_server/server_checkpoint.h"
-#include "storage/segment_salvage.h"
+#include "page_server/persistence/server_checkpoint.h"
+#include "storage/segment/segment_salvage.h"
 
 namespace sidedb {
 namespace {

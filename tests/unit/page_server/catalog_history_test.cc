@@ -1,4 +1,4 @@
-#include "page_server/catalog_history.h"
+#include "page_server/history/catalog_history.h"
 
 #include <gtest/gtest.h>
 

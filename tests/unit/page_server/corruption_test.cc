@@ -1,7 +1,7 @@
 // Detection and repair of corrupt pages.
 #include <gmock/gmock.h>
 
-#include "storage/segment.h"
+#include "storage/segment/segment.h"
 #include "unit/page_server/recovery_fixture.h"
 
 namespace sidedb {

@@ -1,4 +1,4 @@
-#include "page_server/history_retention.h"
+#include "page_server/history/history_retention.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 // Upload, prepare, publish and collection of loads.
 #include <gtest/gtest-spi.h>
 
-#include "page_server/peer_messages.h"
+#include "page_server/transfer/peer_messages.h"
 #include "runtime/synchronization.h"
 #include "unit/page_server/page_server_cluster.h"
 

@@ -1,8 +1,8 @@
 #include "unit/page_server/page_server_cluster.h"
 
 #include "page_server/page_server.h"
-#include "storage/scan_batch.h"
-#include "storage/segment_builder.h"
+#include "storage/scan/scan_batch.h"
+#include "storage/segment/segment_builder.h"
 
 namespace sidedb {
 namespace {

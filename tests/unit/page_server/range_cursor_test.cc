@@ -1,11 +1,11 @@
-#include "page_server/range_cursor.h"
+#include "page_server/loads/range_cursor.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 #include <set>
 
-#include "storage/memtable.h"
+#include "storage/shard/memtable.h"
 
 namespace sidedb {
 namespace {

@@ -1,5 +1,5 @@
 // Shard copies, and lost, old and full disks.
-#include "page_server/data_directory.h"
+#include "page_server/persistence/data_directory.h"
 #include "protocol/recovery_messages.h"
 #include "unit/page_server/recovery_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "page_server/replica_placement.h"
+#include "page_server/replicas/replica_placement.h"
 
 #include <gtest/gtest.h>
 

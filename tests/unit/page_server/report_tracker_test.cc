@@ -1,4 +1,4 @@
-#include "page_server/report_tracker.h"
+#include "page_server/reports/report_tracker.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

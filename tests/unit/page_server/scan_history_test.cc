@@ -1,4 +1,4 @@
-#include "page_server/scan_history.h"
+#include "page_server/reads/scan_history.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 // One replica merges and the other stores its output. Any failure leaves each replica to merge by itself.
 #include "page_client/read_lease.h"
-#include "page_server/shared_merge_messages.h"
-#include "storage/segment_builder.h"
+#include "page_server/compaction/shared_merge_messages.h"
+#include "storage/segment/segment_builder.h"
 #include "unit/page_server/page_server_cluster.h"
 
 namespace sidedb {

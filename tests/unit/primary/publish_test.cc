@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "protocol/constraint_messages.h"
+#include "bulk_load/constraints/constraint_messages.h"
 #include "unit/primary/engine_fixture.h"
 
 namespace sidedb {

@@ -1,5 +1,5 @@
 // The eviction policy of ColumnCache under cyclic scans.
-#include "storage/column_cache.h"
+#include "storage/cache/column_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
 // Damaged segments and scan batches yield kDataCorrupted, never a crash or wrong data.
 #include <random>
 
-#include "storage/column_encoder.h"
-#include "storage/key_chunk.h"
-#include "storage/page_stream_verifier.h"
-#include "storage/scan_batch.h"
-#include "storage/segment_salvage.h"
+#include "storage/encoding/column_encoder.h"
+#include "storage/encoding/key_chunk.h"
+#include "storage/scan/scan_batch.h"
+#include "storage/segment/page_stream_verifier.h"
+#include "storage/segment/segment_salvage.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace sidedb {

@@ -1,4 +1,4 @@
-#include "storage/deferred_runs.h"
+#include "storage/shard/deferred_runs.h"
 
 #include <ranges>
 

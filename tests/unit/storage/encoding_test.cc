@@ -1,8 +1,8 @@
 // Packed integers, symbol compression and key filters.
 #include <random>
 
-#include "storage/packed_integers.h"
-#include "storage/symbol_encoder.h"
+#include "storage/encoding/packed_integers.h"
+#include "storage/encoding/symbol_encoder.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace sidedb {

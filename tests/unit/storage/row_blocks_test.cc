@@ -1,8 +1,8 @@
 // What row blocks, column copies and readahead read from the disk. The model test checks their answers.
 #include <random>
 
-#include "storage/page.h"
-#include "storage/readahead_page_loader.h"
+#include "storage/segment/page.h"
+#include "storage/shard/readahead_page_loader.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace sidedb {

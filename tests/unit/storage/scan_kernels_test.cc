@@ -5,8 +5,8 @@
 #include <numeric>
 #include <random>
 
-#include "storage/bit_unpacking.h"
-#include "storage/substring_screen.h"
+#include "storage/encoding/bit_unpacking.h"
+#include "storage/scan/substring_screen.h"
 
 namespace sidedb {
 namespace {

@@ -2,7 +2,7 @@
 #include <fstream>
 #include <random>
 
-#include "storage/segment_file_sink.h"
+#include "storage/segment/segment_file_sink.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace sidedb {

@@ -2,9 +2,9 @@
 #include <thread>
 
 #include "simulator/simulation.h"
-#include "storage/batch_extent.h"
-#include "storage/page_fetcher.h"
-#include "storage/scan_batch.h"
+#include "storage/scan/batch_extent.h"
+#include "storage/scan/scan_batch.h"
+#include "storage/shard/page_fetcher.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace sidedb {

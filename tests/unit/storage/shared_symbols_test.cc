@@ -1,5 +1,5 @@
 // Coded strings, from training through segments and compactions.
-#include "storage/shared_symbols.h"
+#include "storage/encoding/shared_symbols.h"
 
 #include <random>
 

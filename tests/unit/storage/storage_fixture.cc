@@ -1,6 +1,6 @@
 #include "unit/storage/storage_fixture.h"
 
-#include "storage/scan_batch.h"
+#include "storage/scan/scan_batch.h"
 
 namespace sidedb {
 namespace {

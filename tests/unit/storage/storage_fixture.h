@@ -6,8 +6,8 @@
 #include <map>
 
 #include "simulator/simulated_disk.h"
-#include "storage/chunk_cache.h"
-#include "storage/compaction.h"
+#include "storage/cache/chunk_cache.h"
+#include "storage/shard/compaction.h"
 
 namespace sidedb {
 

@@ -1,0 +1,91 @@
+#include "page_server/history/catalog_history.h"
+
+#include "catalog/log_record.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kVersionsPerCatalog = 128;
+
+}  // namespace
+
+CatalogHistory::CatalogHistory(Lsn begin_lsn, const CatalogPointer& catalog) {
+  versions_[begin_lsn].catalog = omit_labels(catalog);
+}
+
+Result<CatalogHistory> CatalogHistory::restore(const StoredCatalogHistory& stored) {
+  CatalogHistory history(stored.begin_lsn, stored.first_catalog);
+  for (const auto& [record_lsn, changes] : stored.changes) SIDEDB_TRY(history.append_changes(record_lsn, changes));
+  return history;
+}
+
+StoredCatalogHistory CatalogHistory::make_stored_history() const {
+  StoredCatalogHistory stored{versions_.begin()->first, versions_.begin()->second.catalog};
+  for (auto version = std::next(versions_.begin()); version != versions_.end(); ++version) {
+    stored.changes.emplace_back(version->first, version->second.changes);
+  }
+  return stored;
+}
+
+Status CatalogHistory::append_changes(Lsn record_lsn, std::string changes) {
+  SIDEDB_ASSIGN(const std::vector<CatalogChange> parsed_changes, parse_catalog_changes(changes));
+  SIDEDB_ASSIGN(CatalogPointer catalog, get_latest_catalog()->apply(parsed_changes, record_lsn));
+  if (++appended_count_ % kVersionsPerCatalog != 0 && versions_.size() > 1) versions_.rbegin()->second.catalog.reset();
+  versions_[record_lsn] = {std::move(catalog), std::move(changes)};
+  return Ok{};
+}
+
+CatalogPointer CatalogHistory::compute_catalog(VersionIterator version) {
+  auto base = version;
+  while (!base->second.catalog) --base;
+  CatalogPointer catalog = base->second.catalog;
+  // append_changes() has applied each of these changes before.
+  while (base++ != version) catalog = *catalog->apply(*parse_catalog_changes(base->second.changes), base->first);
+  return catalog;
+}
+
+void CatalogHistory::discard_before(Lsn lsn) {
+  if (lsn < get_begin_lsn()) return;
+  const auto first = std::prev(versions_.upper_bound(lsn));
+  first->second.catalog = compute_catalog(first);
+  versions_.erase(versions_.begin(), first);
+}
+
+void CatalogHistory::prepend_history(CatalogHistory earlier) {
+  versions_.erase(versions_.begin());  // the last of earlier is the same catalog
+  versions_.merge(earlier.versions_);
+}
+
+std::vector<LogPosition> CatalogHistory::list_term_ends() const {
+  std::vector<LogPosition> term_ends;
+  Term term = versions_.begin()->second.catalog->term;
+  for (auto version = std::next(versions_.begin()); version != versions_.end(); ++version) {
+    const std::vector<CatalogChange> changes = *parse_catalog_changes(version->second.changes);
+    const auto* start = std::get_if<StartTerm>(&changes.front());
+    if (start == nullptr) continue;
+    std::string record;
+    begin_log_record(record, changes);
+    term_ends.push_back({std::exchange(term, start->term), Lsn(version->first.value - record.size())});
+  }
+  return term_ends;
+}
+
+Result<CatalogUpdate> CatalogHistory::make_update(Lsn known_lsn, Lsn lsn) const {
+  const auto next_version = versions_.upper_bound(lsn);
+  if (next_version == versions_.begin()) {
+    return make_error(ErrorCode::kSnapshotTooOld, "the catalog at LSN {} was collected; history begins at LSN {}", lsn,
+                      next_version->first);
+  }
+  const auto get_catalog_lsn = [](VersionIterator version) {
+    return version->second.catalog ? version->second.catalog->lsn : version->first;
+  };
+  auto version = versions_.lower_bound(known_lsn);
+  if (!known_lsn || known_lsn > get_catalog_lsn(std::prev(next_version)) || get_catalog_lsn(version) != known_lsn) {
+    return CatalogUpdate{compute_catalog(std::prev(next_version))};
+  }
+  CatalogUpdate update;
+  while (++version != next_version) update.changes.emplace_back(version->first, version->second.changes);
+  return update;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,106 @@
+#include "page_server/persistence/server_checkpoint.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+// open_segments holds the segments of earlier replicas, which the children of a split share.
+Result<ReplicaPointer> recover_replica(DataDirectory& directory, const StoredReplica& stored,
+                                       std::map<std::string, Result<SegmentPointer>>& open_segments) {
+  Replica replica = make_replica(stored.metadata, stored.range);
+  for (auto stored_run = stored.runs.rbegin(); stored_run != stored.runs.rend(); ++stored_run) {
+    SortedRun run{.load_stamp = stored_run->load_stamp, .kind = stored_run->kind};
+    for (const StoredSegment& file : stored_run->segments) {
+      if (!open_segments.contains(file.file_name)) {
+        open_segments.emplace(file.file_name, directory.open_stored_segment(file));
+      }
+      const Result<SegmentPointer>& segment = open_segments.at(file.file_name);
+      if (segment.has_error(ErrorCode::kDataCorrupted) || segment.has_error(ErrorCode::kUndefinedFile)) {
+        spdlog::warn("the replica of shard {} is incomplete: {}", replica.shard, segment.get_error());
+        replica.state = ReplicaState::kIncomplete;
+        continue;
+      }
+      SIDEDB_TRY(segment);
+      run.segments.push_back(*segment);
+    }
+    replica.add_run(run);
+  }
+  return std::make_shared<Replica>(std::move(replica));
+}
+
+Result<std::string> read_checkpoint_payload(DataDirectory& directory) {
+  return read_metadata_file(directory.get_file_system(), directory.get_checkpoint_path(), kPageServerFormatVersion);
+}
+
+}  // namespace
+
+std::vector<StoredRun> make_stored_runs(const Replica& replica) {
+  std::vector<StoredRun> stored_runs;
+  for (const RunPointer& run : replica.contents.runs) {
+    StoredRun& stored_run = stored_runs.emplace_back(StoredRun{.load_stamp = run->load_stamp, .kind = run->kind});
+    for (const SegmentPointer& segment : run->segments) {
+      const SegmentSummary& summary = segment->get_summary();
+      stored_run.segments.push_back({get_file_name(*segment), summary.size_bytes, summary.footer_hash});
+    }
+  }
+  return stored_runs;
+}
+
+FileNameSet list_file_names(const std::vector<ReplicaPointer>& replicas) {
+  FileNameSet file_names;
+  for (const ReplicaPointer& replica : replicas) {
+    for (const RunPointer& run : replica->contents.runs) {
+      for (const SegmentPointer& segment : run->segments) file_names.insert(get_file_name(*segment));
+    }
+  }
+  return file_names;
+}
+
+ServerCheckpoint make_checkpoint(ReplicaStore& store) {
+  ServerCheckpoint checkpoint{store.get_config().name, store.get_catalog_position(),
+                              store.get_retention().get_horizon(), store.get_catalog_history().make_stored_history()};
+  const ServerViewPointer view = store.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
+    checkpoint.replicas.push_back({*replica, replica->contents.range, make_stored_runs(*replica)});
+  }
+  checkpoint.history_gaps = store.get_retention().get_gaps();
+  checkpoint.cluster_id = get_environment().log_identity.get_identity().cluster_id;
+  return checkpoint;
+}
+
+Result<uint64_t> write_checkpoint(DataDirectory& directory, const ServerCheckpoint& checkpoint) {
+  SIDEDB_TRY(directory.sync_segment_directory());
+  const std::string payload = serialize(checkpoint);
+  SIDEDB_TRY(write_metadata_file(directory.get_file_system(), directory.get_checkpoint_path(), kPageServerFormatVersion,
+                                 payload));
+  return compute_checksum(payload);
+}
+
+Result<uint64_t> read_checkpoint_checksum(DataDirectory& directory) {
+  SIDEDB_ASSIGN(const std::string payload, read_checkpoint_payload(directory));
+  return compute_checksum(payload);
+}
+
+Result<RecoveredState> recover_state(DataDirectory& directory) {
+  const Result<std::string> payload = read_checkpoint_payload(directory);
+  if (payload.has_error(ErrorCode::kUndefinedFile)) return RecoveredState{};
+  if (payload.has_error(ErrorCode::kDataCorrupted)) {
+    spdlog::warn("restoring all replicas from the log and from peers: {}", payload.get_error());
+    return RecoveredState{};
+  }
+  SIDEDB_TRY(payload);
+  SIDEDB_ASSIGN(const ServerCheckpoint checkpoint, deserialize<ServerCheckpoint>(*payload));
+  SIDEDB_TRY(directory.check_owner(checkpoint.server));
+  RecoveredState state{checkpoint.catalog_position, checkpoint.history_horizon};
+  state.history_gaps = checkpoint.history_gaps;
+  state.cluster_id = checkpoint.cluster_id;
+  SIDEDB_ASSIGN(state.catalog_history, CatalogHistory::restore(checkpoint.catalog_history));
+  std::map<std::string, Result<SegmentPointer>> open_segments;
+  for (const StoredReplica& stored : checkpoint.replicas) {
+    SIDEDB_ASSIGN(state.replicas.emplace_back(), recover_replica(directory, stored, open_segments));
+  }
+  return state;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,18 @@
+// Finds corrupt, missing and replaced files that no read touches.
+#pragma once
+
+#include "page_server/persistence/checkpointer.h"
+
+namespace sidedb {
+
+// Verifies segment on pool. If it is corrupt, marks the replicas that use it as damaged and returns false.
+Task<bool> scrub_segment(ReplicaStore& store, DataDirectory& directory, Executor& pool, const Segment& segment);
+
+using StagedSegmentLister = std::function<Task<std::vector<SegmentPointer>>()>;
+
+// Verifies the checkpoint and all segments, staged ones too, on pool, slowly, with a pause of scrub_interval_ms before
+// each pass. Never returns.
+Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool,
+                      StagedSegmentLister list_staged_segments);
+
+}  // namespace sidedb

@@ -1,0 +1,221 @@
+#include "storage/encoding/bit_unpacking.h"
+
+#include <immintrin.h>
+
+#include <array>
+#include <bit>
+#include <numeric>
+
+#include "common/bytes.h"
+#include "storage/encoding/vectorization.h"
+
+namespace sidedb {
+namespace {
+
+// A group's values 0 to 3 are in the first 16-byte lane, which is loaded from the group's start, and 4 to 7 in the
+// second. A group of at most 8 bytes is loaded into both.
+constexpr uint32_t get_second_lane_offset(uint32_t width) { return width <= 8 ? 0 : width / 2; }
+
+struct GroupLayout {
+  std::array<uint8_t, 32> byte_indexes;  // the 4 bytes that cover each value, within its lane
+  std::array<uint32_t, kUnpackingGroupSize> shifts;
+};
+
+constexpr auto kGroupLayouts = [] {
+  std::array<GroupLayout, kMaximumNarrowWidth + 1> layouts{};
+  for (uint32_t width = 1; width <= kMaximumNarrowWidth; ++width) {
+    for (uint32_t i = 0; i < kUnpackingGroupSize; ++i) {
+      const uint32_t first_byte = i * width / 8 - (i < 4 ? 0 : get_second_lane_offset(width));
+      for (uint32_t byte = 0; byte < 4; ++byte) layouts[width].byte_indexes[i * 4 + byte] = first_byte + byte;
+      layouts[width].shifts[i] = i * width % 8;
+    }
+  }
+  return layouts;
+}();
+
+// Returns the number of values written. The two 16-byte loads of a wide group may reach 12 bytes beyond it, so they
+// are used only where 4 more values follow.
+[[gnu::target("avx2")]] size_t unpack_groups(const char* data, uint32_t width, size_t count, uint32_t* output) {
+  const __m256i byte_indexes = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&kGroupLayouts[width].byte_indexes));
+  const __m256i shifts = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&kGroupLayouts[width].shifts));
+  const __m256i mask = _mm256_set1_epi32((1 << width) - 1);
+  const size_t margin = width <= 8 ? 1 : kUnpackingGroupSize + 4;
+  size_t index = 0;
+  for (; index + margin <= count; index += kUnpackingGroupSize, data += width) {
+    const __m256i bytes =
+        width <= 8 ? _mm256_set1_epi64x(load_fixed<int64_t>(data))
+                   : _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(data + get_second_lane_offset(width)),
+                                         reinterpret_cast<const __m128i*>(data));
+    const __m256i values = _mm256_and_si256(_mm256_srlv_epi32(_mm256_shuffle_epi8(bytes, byte_indexes), shifts), mask);
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(output + index), values);
+  }
+  return index;
+}
+
+// Returns the number of values moved. Eight indexes that are within 16 consecutive values take two permutations.
+[[gnu::target("avx2")]] size_t select_groups(uint32_t* values, const uint16_t* indexes, size_t count) {
+  size_t i = 0;
+  for (; i + 8 <= count; i += 8) {
+    const int first = indexes[i];
+    if (indexes[i + 7] - first >= 16) [[unlikely]] {
+      for (size_t j = i; j < i + 8; ++j) values[j] = values[indexes[j]];
+      continue;
+    }
+    const __m256i offsets =
+        _mm256_sub_epi32(_mm256_cvtepu16_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(indexes + i))),
+                         _mm256_set1_epi32(first));
+    const auto* const source = reinterpret_cast<const __m256i*>(values + first);
+    const __m256i low = _mm256_permutevar8x32_epi32(_mm256_loadu_si256(source), offsets);
+    const __m256i high = _mm256_permutevar8x32_epi32(_mm256_loadu_si256(source + 1), offsets);
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(values + i),
+                        _mm256_blendv_epi8(low, high, _mm256_cmpgt_epi32(offsets, _mm256_set1_epi32(7))));
+  }
+  return i;
+}
+
+// Sixteen indexes that are within 64 consecutive values take two permutations. No load reaches beyond the last index.
+[[gnu::target("avx512f")]] size_t select_wide_groups(uint32_t* values, const uint16_t* indexes, size_t count) {
+  size_t i = 0;
+  for (const int last = indexes[count - 1]; i + 16 <= count && indexes[i] + 63 <= last; i += 16) {
+    const int first = indexes[i];
+    if (indexes[i + 15] - first >= 64) [[unlikely]] {
+      for (size_t j = i; j < i + 16; ++j) values[j] = values[indexes[j]];
+      continue;
+    }
+    const __m512i offsets = _mm512_sub_epi32(
+        _mm512_maskz_cvtepu16_epi32(0xffff, _mm256_loadu_si256(reinterpret_cast<const __m256i*>(indexes + i))),
+        _mm512_set1_epi32(first));
+    const uint32_t* const source = values + first;
+    const __m512i low = _mm512_permutex2var_epi32(_mm512_loadu_si512(source), offsets, _mm512_loadu_si512(source + 16));
+    const __m512i high =
+        _mm512_permutex2var_epi32(_mm512_loadu_si512(source + 32), offsets, _mm512_loadu_si512(source + 48));
+    _mm512_storeu_si512(values + i,
+                        _mm512_mask_blend_epi32(_mm512_test_epi32_mask(offsets, _mm512_set1_epi32(32)), low, high));
+  }
+  return i;
+}
+
+// Each returns the number of rows that it has read.
+[[gnu::target("avx512f,avx512bw,avx512vl")]] size_t compact_groups(uint32_t* rows, const uint8_t* flags, size_t count,
+                                                                   size_t& retained_count) {
+  size_t i = 0;
+  for (; i + 16 <= count; i += 16) {
+    const __m128i group = _mm_loadu_si128(reinterpret_cast<const __m128i*>(flags + i));
+    const __mmask16 mask = _mm_test_epi8_mask(group, group);
+    _mm512_storeu_si512(rows + retained_count, _mm512_maskz_compress_epi32(mask, _mm512_loadu_si512(rows + i)));
+    retained_count += std::popcount(mask);
+  }
+  return i;
+}
+[[gnu::target("avx512f,avx512bw,avx512vl,avx512vbmi2")]] size_t compact_groups(uint16_t* rows, const uint8_t* flags,
+                                                                               size_t count, size_t& retained_count) {
+  size_t i = 0;
+  for (; i + 32 <= count; i += 32) {
+    const __m256i group = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(flags + i));
+    const __mmask32 mask = _mm256_test_epi8_mask(group, group);
+    _mm512_storeu_si512(rows + retained_count, _mm512_maskz_compress_epi16(mask, _mm512_loadu_si512(rows + i)));
+    retained_count += std::popcount(mask);
+  }
+  return i;
+}
+
+// The positions of the set bits of each byte.
+constexpr auto kBitPositions = [] {
+  std::array<std::array<uint16_t, 8>, 256> positions{};
+  for (size_t byte = 0; byte < positions.size(); ++byte) {
+    for (size_t bits = byte, count = 0; bits != 0; bits &= bits - 1) positions[byte][count++] = std::countr_zero(bits);
+  }
+  return positions;
+}();
+
+[[gnu::target("avx512f,avx512bw,avx512vbmi2")]] size_t list_set_bits_by_words(std::string_view bitmap,
+                                                                              uint16_t* output) {
+  std::array<uint16_t, 32> first_positions;
+  std::iota(first_positions.begin(), first_positions.end(), 0);
+  __m512i positions = _mm512_loadu_si512(first_positions.data());
+  size_t count = 0;
+  for (size_t offset = 0; offset < bitmap.size(); offset += sizeof(uint32_t)) {
+    const auto bits = load_fixed<uint32_t>(&bitmap[offset]);
+    _mm512_storeu_si512(output + count, _mm512_maskz_compress_epi16(bits, positions));
+    count += std::popcount(bits);
+    positions = _mm512_add_epi16(positions, _mm512_set1_epi16(first_positions.size()));
+  }
+  return count;
+}
+
+// Returns the number of values replaced.
+[[gnu::target("avx512f")]] size_t accumulate_groups(uint32_t* values, size_t count) {
+  constexpr __mmask16 kAllLanes = 0xffff;
+  const __m512i zeros = _mm512_setzero_si512();
+  __m512i total = zeros;
+  size_t i = 0;
+  for (; i + 16 <= count; i += 16) {
+    __m512i sums = _mm512_loadu_si512(values + i);
+    sums = _mm512_add_epi32(sums, _mm512_maskz_alignr_epi32(kAllLanes, sums, zeros, 15));
+    sums = _mm512_add_epi32(sums, _mm512_maskz_alignr_epi32(kAllLanes, sums, zeros, 14));
+    sums = _mm512_add_epi32(sums, _mm512_maskz_alignr_epi32(kAllLanes, sums, zeros, 12));
+    sums = _mm512_add_epi32(sums, _mm512_maskz_alignr_epi32(kAllLanes, sums, zeros, 8));
+    _mm512_storeu_si512(values + i, _mm512_add_epi32(sums, total));
+    total = _mm512_add_epi32(total, _mm512_maskz_permutexvar_epi32(kAllLanes, _mm512_set1_epi32(15), sums));
+  }
+  return i;
+}
+
+}  // namespace
+
+uint64_t accumulate_values(uint32_t* values, size_t count) {
+  constexpr size_t kMinimumVectorizedCount = 64;
+  size_t i = 0;
+  uint64_t sum = 0;
+  if (count >= kMinimumVectorizedCount && has_fast_avx512()) {
+    sum = run_with_avx512([=] { return std::accumulate(values, values + count / 16 * 16, uint64_t{0}); });
+    i = accumulate_groups(values, count);
+  }
+  for (; i < count; ++i) values[i] = sum += values[i];
+  return sum;
+}
+
+size_t list_set_bits(std::string_view bitmap, uint16_t* output) {
+  if (has_fast_avx512()) return list_set_bits_by_words(bitmap, output);
+  size_t count = 0;
+  for (size_t offset = 0; offset < bitmap.size(); ++offset) {
+    const auto byte = static_cast<uint8_t>(bitmap[offset]);
+    std::array<uint16_t, 8> positions = kBitPositions[byte];
+    for (uint16_t& position : positions) position += offset * 8;
+    std::memcpy(output + count, positions.data(), sizeof positions);
+    count += std::popcount(byte);
+  }
+  return count;
+}
+
+template <typename Row>
+size_t compact_rows(Row* rows, const uint8_t* flags, size_t count) {
+  size_t retained_count = 0;
+  for (size_t i = has_fast_avx512() ? compact_groups(rows, flags, count, retained_count) : 0; i < count; ++i) {
+    rows[retained_count] = rows[i];
+    retained_count += flags[i];
+  }
+  return retained_count;
+}
+template size_t compact_rows(uint16_t*, const uint8_t*, size_t);
+template size_t compact_rows(uint32_t*, const uint8_t*, size_t);
+
+void select_values(uint32_t* values, const uint16_t* indexes, size_t count) {
+  const bool is_dense = count * 3 >= size_t{indexes[count - 1]} * 2;
+  size_t i = 0;
+  if (has_fast_avx512() && count * 3 >= indexes[count - 1]) {
+    i = select_wide_groups(values, indexes, count);
+  } else if (is_dense && __builtin_cpu_supports("avx2")) {
+    i = select_groups(values, indexes, count);
+  }
+  for (; i < count; ++i) values[i] = values[indexes[i]];
+}
+
+void unpack_narrow_values(const char* data, uint32_t width, size_t count, uint32_t* output) {
+  size_t index = __builtin_cpu_supports("avx2") ? unpack_groups(data, width, count, output) : 0;
+  for (; index < count; ++index) {
+    output[index] = load_fixed<uint32_t>(data + index * width / 8) >> index * width % 8 & ((1u << width) - 1);
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,74 @@
+// Tests decoded cells against ColumnBounds, on page servers and on scan workers.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/result.h"
+#include "storage/encoding/bit_unpacking.h"
+#include "storage/encoding/column_chunk.h"
+#include "storage/encoding/vectorization.h"
+#include "storage/scan/scan_request.h"
+#include "storage/scan/substring_screen.h"
+
+namespace sidedb {
+
+constexpr size_t kMaximumFilteredRows = 2048;
+
+// Keeps the elements of rows for whose position is_retained() is true, and returns their count. It has no branch,
+// which selectivities near one half would mispredict.
+template <typename Row, typename Predicate>
+size_t retain_rows(std::span<Row> rows, Predicate is_retained) {
+  SIDEDB_CHECK(rows.size() <= kMaximumFilteredRows);
+  uint8_t flags[kMaximumFilteredRows];
+  run_vectorized([is_retained, row_count = rows.size(), &flags] {
+    for (size_t i = 0; i < row_count; ++i) flags[i] = is_retained(i);
+  });
+  return compact_rows(rows.data(), flags, rows.size());
+}
+
+// The observed work of one filter of a conjunction.
+class FilterStatistics {
+ public:
+  void record_rows(const DecodedColumn& cells, size_t row_count, size_t retained_count);
+  // Filters run in ascending order of it.
+  double estimate_removal_cost() const { return cost_ / (removed_row_count_ + 1); }
+
+ private:
+  double cost_ = 0;
+  double removed_row_count_ = 0;
+};
+
+// Not thread-safe.
+class CellFilter {
+ public:
+  explicit CellFilter(ColumnBounds bounds) : bounds_(std::move(bounds)) {}
+
+  // cells has one cell per element of rows. Keeps the rows whose cell is within the bounds or absent, because that
+  // stands for a default value that storage does not know, and returns their count. Row is uint16_t or uint32_t.
+  template <typename Row>
+  size_t filter_rows(const DecodedColumn& cells, std::span<Row> rows);
+  // Tests the first row_count rows of a chunk while they are compressed, and sets a flag to 0 for most of those that
+  // filter_rows() would remove, and to 1 for the others. Returns false, and does nothing, if it cannot.
+  bool try_screen_rows(const ColumnChunk& chunk, size_t row_count, uint8_t* flags);
+  // Whether screening row_count rows costs less than decoding the tested_count of them that are still to be tested.
+  bool should_screen_rows(size_t tested_count, size_t row_count) const {
+    return !bounds_.substring.empty() && tested_count * kScreenedRowsPerDecodedRow >= row_count;
+  }
+  // As filter_rows(), for one cell.
+  bool matches_cell(const Cell& cell) const;
+
+ private:
+  static constexpr size_t kScreenedRowsPerDecodedRow = 5;
+
+  bool matches_string(std::string_view value) const;
+  const uint8_t* match_dictionary(const Dictionary& dictionary);
+  // Sets string_matches_.
+  void match_strings(const DecodedColumn& cells, size_t row_count);
+
+  ColumnBounds bounds_;
+  absl::flat_hash_map<uint64_t, std::vector<uint8_t>> dictionary_matches_;         // by dictionary id and code
+  absl::flat_hash_map<uint64_t, std::unique_ptr<const SubstringScreen>> screens_;  // by dictionary id
+  std::vector<uint8_t> string_matches_;
+};
+
+}  // namespace sidedb

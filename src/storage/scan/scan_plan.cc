@@ -1,0 +1,179 @@
+#include "storage/scan/scan_plan.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+// These bound the time and memory of one batch when its columns are narrow.
+constexpr uint64_t kMaximumBatchRows = 256 << 10;
+constexpr uint64_t kMaximumBatchDiskBytes = 32 << 20;
+constexpr uint64_t kMaximumBatchBytes = 64 << 20;
+
+class BatchBudget {
+ public:
+  explicit BatchBudget(const ScanRequest& request)
+      : target_bytes_(std::clamp<uint64_t>(request.target_bytes, 1, kMaximumBatchBytes)) {}
+
+  bool is_exhausted() const {
+    return batch_bytes_ >= target_bytes_ || row_count_ >= kMaximumBatchRows || disk_bytes_ >= kMaximumBatchDiskBytes;
+  }
+
+  void add_stripe(const PlannedStripe& stripe) {
+    const Segment& segment = *stripe.segment;
+    const size_t begin = segment.get_first_page(stripe.stripe);
+    const size_t end = segment.get_first_page(stripe.stripe + 1);
+    const uint64_t discount = stripe.is_skipped ? kSkippedStripeDiscount : 1;
+    row_count_ += (segment.get_first_row(end) - segment.get_first_row(begin)) / discount;
+    disk_bytes_ += (segment.get_page_offset(end) - segment.get_page_offset(begin)) / discount;
+    batch_bytes_ += stripe.column_bytes;
+  }
+
+  void add_memtable_entry(const MemtableEntry& entry) {
+    ++row_count_;
+    batch_bytes_ += entry.version->row.size();
+  }
+
+ private:
+  uint64_t target_bytes_;
+  uint64_t batch_bytes_ = 0;
+  uint64_t row_count_ = 0;
+  uint64_t disk_bytes_ = 0;
+};
+
+// The sort prefix of bound, if the statistics are comparable with it. An absent cell stands for a default value that
+// storage does not know, so it prevents skipping.
+std::optional<uint64_t> get_comparable_prefix(const std::optional<ColumnBounds::Bound>& bound,
+                                              const ColumnStatistics& statistics) {
+  if (!bound) return std::nullopt;
+  const CellKind kind = std::holds_alternative<int64_t>(*bound) ? CellKind::kInteger : CellKind::kBytes;
+  if ((statistics.kind_mask & ~(get_kind_bit(kind) | get_kind_bit(CellKind::kNull))) != 0) return std::nullopt;
+  return std::visit([](const auto& value) { return get_sort_prefix(value); }, *bound);
+}
+
+bool is_outside_bounds(const StripeMetadata& stripe, const ColumnBounds& bounds) {
+  const ColumnStatistics* statistics = find_statistics(stripe, bounds.column);
+  return statistics != nullptr &&
+         (get_comparable_prefix(bounds.minimum, *statistics).value_or(0) > statistics->maximum ||
+          get_comparable_prefix(bounds.maximum, *statistics).value_or(UINT64_MAX) < statistics->minimum);
+}
+
+PlannedStripe describe_stripe(size_t run_index, const Segment& segment, size_t stripe, const ScanRequest& request) {
+  const StripeMetadata& metadata = segment.get_metadata().stripes[stripe];
+  PlannedStripe result{run_index, &segment, stripe, metadata.first_key,
+                       segment.get_metadata().pages[metadata.end_page - 1].last_key};
+  result.is_skipped = is_stripe_skipped(metadata, request.bounds);
+  if (result.is_skipped) return result;
+  for (const ColumnId column : request.columns) {
+    if (const auto* statistics = find_statistics(metadata, column)) result.column_bytes += statistics->size_bytes;
+  }
+  return result;
+}
+
+// Adds the stripes of a run in the plan's range, and shortens the range if they alone exhaust a budget.
+void add_run_stripes(const SortedRun& run, size_t run_index, const ScanRequest& request, ScanPlan& plan) {
+  BatchBudget budget(request);
+  visit_stripes(run, plan.range, request.lsn, [&](const Segment& segment, size_t index) {
+    const PlannedStripe stripe = describe_stripe(run_index, segment, index, request);
+    if (budget.is_exhausted() && stripe.first_key > plan.range.begin) {
+      plan.range.end = stripe.first_key;
+      return false;
+    }
+    budget.add_stripe(stripe);
+    plan.stripes.push_back(stripe);
+    return true;
+  });
+}
+
+// Shortens the range to where the stripes of all runs, which are sorted by first key, exhaust the budget.
+void limit_total_size(const ScanRequest& request, ScanPlan& plan) {
+  BatchBudget budget(request);
+  for (const PlannedStripe& stripe : plan.stripes) {
+    if (!plan.range.is_before_end(stripe.first_key)) return;
+    if (budget.is_exhausted() && stripe.first_key > plan.range.begin) {
+      plan.range.end = stripe.first_key;
+      return;
+    }
+    budget.add_stripe(stripe);
+  }
+}
+
+void add_memtable_entries(const Memtable& memtable, const ScanRequest& request, ScanPlan& plan) {
+  BatchBudget budget(request);
+  std::vector<MemtableEntry>& entries = plan.memtables.emplace_back();
+  for (const auto* node = memtable.find_at_or_after(plan.range.begin);
+       node != nullptr && plan.range.is_before_end(node->key); node = node->get_next()) {
+    if (budget.is_exhausted()) {
+      plan.range.end = node->key;
+      return;
+    }
+    if (const Memtable::Version* version = node->find_version(request.lsn)) {
+      budget.add_memtable_entry(entries.emplace_back(node->key, version));
+    }
+  }
+}
+
+bool overlaps_memtable(const PlannedStripe& stripe, const ScanPlan& plan) {
+  return std::ranges::any_of(plan.memtables, [&](const std::vector<MemtableEntry>& entries) {
+    const auto found = std::ranges::lower_bound(entries, stripe.first_key, {}, &MemtableEntry::key);
+    return found != entries.end() && found->key <= stripe.last_key;
+  });
+}
+
+// The stripes are sorted by first key.
+void mark_merged_stripes(const ShardView& view, Lsn lsn, ScanPlan& plan) {
+  for (auto stripe = plan.stripes.begin(); stripe != plan.stripes.end(); ++stripe) {
+    for (auto other = stripe + 1; other != plan.stripes.end() && other->first_key <= stripe->last_key; ++other) {
+      if (!stripe->is_skipped || !other->is_skipped) stripe->needs_merge = other->needs_merge = true;
+    }
+    const StripeMetadata& metadata = stripe->segment->get_metadata().stripes[stripe->stripe];
+    const bool is_wholly_selected = are_all_rows_visible(*view.runs[stripe->run_index], metadata, lsn) &&
+                                    plan.range.contains(stripe->first_key) && plan.range.contains(stripe->last_key);
+    if ((!stripe->is_skipped && !is_wholly_selected) || overlaps_memtable(*stripe, plan)) stripe->needs_merge = true;
+  }
+}
+
+void set_page_range(const KeyRange& range, PlannedStripe& stripe) {
+  const Segment& segment = *stripe.segment;
+  stripe.begin_page =
+      stripe.first_key < range.begin ? segment.find_page(range.begin) : segment.get_first_page(stripe.stripe);
+  stripe.end_page = range.is_before_end(stripe.last_key) ? segment.get_first_page(stripe.stripe + 1)
+                                                         : segment.find_page(range.end) + 1;
+}
+
+}  // namespace
+
+bool is_stripe_skipped(const StripeMetadata& stripe, std::span<const ColumnBounds> bounds) {
+  return std::ranges::any_of(bounds, [&](const ColumnBounds& element) { return is_outside_bounds(stripe, element); });
+}
+
+void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn, StripeVisitor visit) {
+  for (const SegmentPointer& segment : run.find_segments(range)) {
+    if (!run.has_visible_version(*segment, lsn)) continue;
+    const std::vector<StripeMetadata>& stripes = segment->get_metadata().stripes;
+    for (size_t index = segment->find_stripe_of_page(segment->find_page(range.begin)); index < stripes.size();
+         ++index) {
+      if (!range.is_before_end(stripes[index].first_key) || !visit(*segment, index)) return;
+    }
+  }
+}
+
+ScanPlan plan_scan(const ShardView& view, const ScanRequest& request) {
+  ScanPlan plan{intersect_ranges(view.range, request.range)};
+  for (size_t i = 0; i < view.runs.size(); ++i) add_run_stripes(*view.runs[i], i, request, plan);
+  std::ranges::stable_sort(plan.stripes, {}, &PlannedStripe::first_key);
+  limit_total_size(request, plan);
+  for (const MemtablePointer& memtable : view.memtables) add_memtable_entries(*memtable, request, plan);
+
+  std::erase_if(plan.stripes, [&](const PlannedStripe& stripe) { return !plan.range.is_before_end(stripe.first_key); });
+  for (std::vector<MemtableEntry>& entries : plan.memtables) {
+    while (!entries.empty() && !plan.range.is_before_end(entries.back().key)) entries.pop_back();
+  }
+  mark_merged_stripes(view, request.lsn, plan);
+  std::erase_if(plan.stripes, [](const PlannedStripe& stripe) { return stripe.is_skipped && !stripe.needs_merge; });
+  std::ranges::stable_sort(plan.stripes, {}, &PlannedStripe::run_index);
+  for (PlannedStripe& stripe : plan.stripes) set_page_range(plan.range, stripe);
+  return plan;
+}
+
+}  // namespace sidedb

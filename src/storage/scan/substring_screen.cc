@@ -1,0 +1,98 @@
+#include "storage/scan/substring_screen.h"
+
+#include <immintrin.h>
+
+#include "storage/encoding/vectorization.h"
+
+namespace sidedb {
+namespace {
+
+// Only this prefix of a longer pattern is searched.
+constexpr size_t kMaximumPatternBytes = 16;
+constexpr uint32_t kContainsBit = 1 << 15;
+constexpr size_t kCodeMask = kSymbolCodeCount - 1;
+
+// The two bytes that hold each of 32 packed codes.
+constexpr auto kCodeByteIndexes = [] {
+  std::array<uint8_t, 64> indexes{};
+  for (size_t i = 0; i < indexes.size(); ++i) indexes[i] = i / 2 * 3 / 2 + i % 2;
+  return indexes;
+}();
+
+// Returns a bit for each code of group that is in the bitmap. It ignores the bits of a lane above the code.
+[[gnu::target("avx512f,avx512bw"), gnu::always_inline]] inline uint32_t find_codes(const uint16_t* bitmap,
+                                                                                   __m512i group) {
+  const __m512i word_indexes = _mm512_srli_epi16(group, 4);
+  __m512i quarters[4];
+  for (size_t i = 0; i < 4; ++i) {
+    quarters[i] = _mm512_permutex2var_epi16(_mm512_loadu_si512(bitmap + 64 * i), word_indexes,
+                                            _mm512_loadu_si512(bitmap + 64 * i + 32));
+  }
+  const __mmask32 is_odd_quarter = _mm512_test_epi16_mask(group, _mm512_set1_epi16(1 << 10));
+  const __m512i words = _mm512_mask_blend_epi16(_mm512_test_epi16_mask(group, _mm512_set1_epi16(1 << 11)),
+                                                _mm512_mask_blend_epi16(is_odd_quarter, quarters[0], quarters[1]),
+                                                _mm512_mask_blend_epi16(is_odd_quarter, quarters[2], quarters[3]));
+  return _mm512_test_epi16_mask(
+      words, _mm512_sllv_epi16(_mm512_set1_epi16(1), _mm512_and_si512(group, _mm512_set1_epi16(15))));
+}
+
+}  // namespace
+
+SubstringScreen::SubstringScreen(const SymbolTable& symbols, std::string_view pattern) {
+  pattern = pattern.substr(0, kMaximumPatternBytes);
+  std::array<uint32_t, 256> positions{};  // of each byte in pattern
+  for (size_t i = 0; i < pattern.size(); ++i) positions[static_cast<uint8_t>(pattern[i])] |= 1 << i;
+  const uint32_t last_position = 1 << (pattern.size() - 1);
+  const uint64_t later_positions = UINT64_MAX << pattern.size();
+  for (size_t code = 0; code < kSymbolCodeCount; ++code) {
+    const auto [words, size] = symbols.get_symbol(code);
+    const auto bytes = std::bit_cast<std::array<uint8_t, kMaximumSymbolBytes>>(words);
+    uint32_t prefixes = 0;
+    uint32_t earlier_prefixes = 0;
+    uint64_t continued_prefixes = UINT64_MAX;
+    for (size_t i = 0; i < size; ++i) {
+      earlier_prefixes |= prefixes = (prefixes << 1 | 1) & positions[bytes[i]];
+      continued_prefixes &= (positions[bytes[i]] | later_positions) >> (i + 1);
+    }
+    beginnings_[code] = (prefixes & (last_position - 1)) | ((earlier_prefixes & last_position) != 0 ? kContainsBit : 0);
+    continuations_[code] = continued_prefixes | kContainsBit;
+    containing_codes_[code / 16] |= static_cast<int>((earlier_prefixes & last_position) != 0) << code % 16;
+    beginning_codes_[code / 16] |= static_cast<int>((prefixes & (last_position - 1)) != 0) << code % 16;
+    continuing_codes_[code / 16] |= static_cast<int>((continued_prefixes & (last_position - 1)) != 0) << code % 16;
+  }
+}
+
+bool SubstringScreen::test_code_pair(SymbolCodes codes, size_t index) const {
+  return (beginnings_[codes.load_code(index) & kCodeMask] & continuations_[codes.load_code(index + 1) & kCodeMask]) !=
+         0;
+}
+
+[[gnu::target("avx512f,avx512bw,avx512vbmi")]] size_t SubstringScreen::skip_code_groups(SymbolCodes codes) const {
+  constexpr size_t kGroupCodeCount = 32;
+  constexpr __mmask64 kAllBytes = UINT64_MAX;
+  const __m512i byte_indexes = _mm512_loadu_si512(kCodeByteIndexes.data());
+  const __m512i shifts = _mm512_set1_epi32(4 << 16);
+  // The last code of a group is only tested as a continuation, and an even step keeps the groups on byte boundaries.
+  size_t index = codes.begin / 2 * 2;
+  for (; index * 3 / 2 + sizeof(__m512i) <= codes.end * 3 / 2; index += kGroupCodeCount - 2) {
+    const __m512i bytes =
+        _mm512_maskz_permutexvar_epi8(kAllBytes, byte_indexes, _mm512_loadu_si512(codes.data + index * 3 / 2));
+    const __m512i group = _mm512_srlv_epi16(bytes, shifts);
+    const uint32_t beginnings = find_codes(beginning_codes_.data(), group);
+    uint32_t candidates = find_codes(containing_codes_.data(), group);
+    candidates |= beginnings & find_codes(continuing_codes_.data(), group) >> 1;
+    for (; candidates != 0; candidates &= candidates - 1) {
+      const size_t candidate = index + std::countr_zero(candidates);
+      if (candidate >= codes.begin && test_code_pair(codes, candidate)) return candidate;
+    }
+  }
+  return std::max(index, codes.begin);
+}
+
+size_t SubstringScreen::find_candidate(SymbolCodes codes) const {
+  size_t index = has_fast_avx512() ? skip_code_groups(codes) : codes.begin;
+  while (index < codes.end && !test_code_pair(codes, index)) ++index;
+  return index;
+}
+
+}  // namespace sidedb
