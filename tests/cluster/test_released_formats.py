@@ -56,6 +56,18 @@ def check_rows(cluster):
             assert read_text_rows(scan, query) == expected_rows, query
 
 
+def repeat_load(cluster, load):
+    return run_load(cluster, "--label", load["label"], *load["options"], cluster.import_directory / load["file"])
+
+
+def read_sources(cluster, table):
+    """Returns the source column by id, on which both endpoints must agree."""
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        sources = dict(primary.execute(f"TABLE {table}"))
+        assert dict(scan.execute(f"TABLE {table}")) == sources
+    return sources
+
+
 def read_segment_versions(cluster):
     """A segment file ends with its format version and a magic number."""
     versions = set()
@@ -67,7 +79,7 @@ def read_segment_versions(cluster):
 
 
 def test_each_release_has_an_archive():
-    assert [path.name for path in ARCHIVES] == ["format-1.tar.xz", "format-2.tar.xz"]
+    assert [path.name for path in ARCHIVES] == ["format-1.tar.xz", "format-2.tar.xz", "format-3.tar.xz"]
 
 
 @pytest.mark.parametrize("released_cluster", ARCHIVES[1:], indirect=True, ids=lambda path: path.name)
@@ -108,9 +120,49 @@ def test_segments_migrate_to_the_current_format_without_any_write(released_clust
 def test_labels_do_not_apply_again(released_cluster):
     cluster = released_cluster
     for load in read_expected(cluster, "loads"):
-        result = run_load(cluster, "--label", load["label"], *load["options"], cluster.import_directory / load["file"])
-        assert result["state"] == "already_published"
+        assert repeat_load(cluster, load)["state"] == "already_published"
     check_rows(cluster)
+
+
+@pytest.mark.parametrize("released_cluster", ARCHIVES[2:], indirect=True, ids=lambda path: path.name)
+def test_new_extracts_are_ordered_against_published_ones(released_cluster):
+    cluster = released_cluster
+    extracts = [load for load in read_expected(cluster, "loads") if "key" in load]
+    assert [extract["label"] for extract in extracts] == ["by-lsn", "by-time", "by-outage-time"]
+    expected_sources = read_sources(cluster, "extracts")
+    for extract in extracts:
+        for order, expected_source in [("earlier", extract["label"]), ("later", "later")]:
+            path = write_csv(cluster.directory / "next.csv", [[extract["key"], order]], ["id", "source"])
+            run_load(
+                cluster, "--table=extracts", "--on-conflict=keep-newer", "--since", extract[f"{order}_since"], path
+            )
+            expected_sources[extract["key"]] = expected_source
+            assert read_sources(cluster, "extracts") == expected_sources
+
+
+@pytest.mark.parametrize("released_cluster", ARCHIVES[2:], indirect=True, ids=lambda path: path.name)
+def test_a_sealed_extract_finishes_and_keeps_later_extracts_and_commits(released_cluster):
+    cluster = released_cluster
+    load = read_expected(cluster, "open_loads")[0]
+    expected_sources = read_sources(cluster, "extracts") | {8: "sealed", 9: "sealed"}
+    for expected_state in ("published", "already_published"):
+        assert repeat_load(cluster, load)["state"] == expected_state
+        assert read_sources(cluster, "extracts") == expected_sources
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a repeated load takes a new default --since")
+@pytest.mark.parametrize("released_cluster", ARCHIVES[2:], indirect=True, ids=lambda path: path.name)
+def test_a_sealed_load_keeps_its_default_since(released_cluster):
+    assert repeat_load(released_cluster, read_expected(released_cluster, "open_loads")[1])["state"] == "published"
+    assert read_sources(released_cluster, "rates") == {1: "commit", 3: "sealed-default", 4: "sealed-default"}
+
+
+@pytest.mark.parametrize("released_cluster", ARCHIVES[2:], indirect=True, ids=lambda path: path.name)
+def test_a_sequence_keeps_its_increment_and_repeats_no_value(released_cluster):
+    with released_cluster.connect_primary() as primary:
+        [last_value] = primary.execute("SELECT max(position) FROM keyless WHERE note = 'invoice'").fetchone()
+        [next_value] = primary.execute("SELECT nextval('sales.invoice_numbers')").fetchone()
+    assert next_value > last_value >= 1030 and next_value % 10 == 0
 
 
 def test_sequences_constraints_and_loads_continue(released_cluster):

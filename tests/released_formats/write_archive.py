@@ -6,6 +6,7 @@ Run it once for each release that changes a stored format. An existing archive i
 The archive has no credentials, because certificates expire.
 """
 
+import contextlib
 import json
 import signal
 import sys
@@ -14,6 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import extract_history
 from support.cluster import Cluster, wait_until
 from support.loading import (
     create_items_table,
@@ -37,6 +39,7 @@ CREATE VIEW sales.fees AS SELECT name, sum(fee) AS total FROM sales.ports JOIN s
 COMMENT ON TABLE sales.calls IS 'Port calls';
 CREATE TABLE typed_values (id uuid PRIMARY KEY, a smallint, b boolean, c bytea, d numeric, e numeric(30,4), f float8,
     g varchar(20), h date, i time, j timestamp, k timestamptz, l interval, m json, n jsonb, o int[], p text[], q text);
+CREATE SEQUENCE sales.invoice_numbers START 1000 INCREMENT 10;
 CREATE TABLE keyless (position int, note text);
 CREATE TABLE truncated (id int PRIMARY KEY);
 CREATE TABLE dropped (id int PRIMARY KEY);
@@ -65,6 +68,7 @@ INSERT INTO typed_values SELECT md5(n::text)::uuid, n % 999, n % 2 = 0, decode(m
     ARRAY['a b', n::text], repeat('Zürich ', CASE WHEN n % 100 = 0 THEN 9000 ELSE n % 4 END)
     FROM generate_series({first}, {first} + 199) n;
 INSERT INTO keyless SELECT n % 50, 'note' FROM generate_series({first}, {first} + 99) n;
+INSERT INTO keyless VALUES (nextval('sales.invoice_numbers'), 'invoice');
 INSERT INTO truncated VALUES ({first});
 UPDATE items SET counter = counter + 1, category = category + 1 WHERE id BETWEEN {first} AND {first} + 400;
 DELETE FROM items WHERE id BETWEEN {first} + 300 AND {first} + 500
@@ -90,16 +94,16 @@ QUERIES = [
     "SELECT rolname, rolcanlogin FROM pg_roles WHERE rolname NOT LIKE 'pg%' ORDER BY 1",
     "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1",
     "SELECT obj_description('sales.calls'::regclass, 'pg_class')",
+    *extract_history.QUERIES,
 ]
 SETTINGS = ["log_file_bytes=262144", "flush_interval_ms=500", "minimum_shard_bytes=65536", "publish_timeout_ms=60000"]
-PAGE_SERVER_MEMORY_BYTES = 128 << 20
-SETTINGS += [f"page_server.memory_bytes={PAGE_SERVER_MEMORY_BYTES}"]
+SETTINGS += [f"page_server.memory_bytes={128 << 20}"]
 PRIVILEGE_QUERY = """SELECT name, has_table_privilege(%s, name, 'SELECT')
     FROM unnest(ARRAY['items', 'keyless', 'ranked_categories', 'sales.calls', 'sales.fees']) name"""
 
 
 def write_history(cluster, connection):
-    """Returns the published loads. Their input stays in the cluster's import directory."""
+    """Returns the loads, and a function that publishes the last one. Their input stays in the import directory."""
     loads = []
 
     def prepare_load(label, table, rows, *options, **csv_options):
@@ -119,12 +123,10 @@ def write_history(cluster, connection):
     run_load(cluster, *prepare_load("swap", "swapped", generate_items(range(50), 3), "--mode=replace-table"))
     wait_until(lambda: len(list(cluster.directory.glob("data/log-*/checkpoint"))) == 3, "the log is truncated")
 
-    # The page servers flush nothing after this restart, so the last writes are only in the log. They merge nothing
-    # either, because a merge leaves memory_bytes of the disk free.
+    # The page servers flush nothing after this restart, so the last writes are only in the log.
     cluster.stop()
     cluster_text = cluster.cluster_file.read_text()
-    changed_text = cluster_text.replace("flush_interval_ms = 500", "flush_interval_ms = 600000")
-    cluster.cluster_file.write_text(changed_text.replace(str(PAGE_SERVER_MEMORY_BYTES), str(1 << 40)))
+    cluster.cluster_file.write_text(cluster_text.replace("flush_interval_ms = 500", "flush_interval_ms = 600000"))
     cluster.start()
     with cluster.connect_primary() as connection:
         since_lsn = connection.execute("SELECT sidedb_current_lsn()").fetchone()[0]
@@ -145,13 +147,16 @@ def write_history(cluster, connection):
     # page-1 is stopped between the seal and the publish, so it has this load only as staged files.
     rows = [[n, 99] for n in range(0, 6000, 7)]
     arguments = prepare_load("counters", "items", rows, "--mode=update", header=["id", "counter"])
-    with lock_row(cluster, "items", 7) as holder, start_load(cluster, *arguments) as process:
-        wait_until(lambda: get_load_state(cluster, "counters") == "sealed", "the load is sealed")
-        cluster.signal_node("page-1", signal.SIGSTOP)
-        holder.commit()
-        wait_for_load(process)
+
+    def publish_staged_load():
+        with lock_row(cluster, "items", 7) as holder, start_load(cluster, *arguments) as process:
+            wait_until(lambda: get_load_state(cluster, "counters") == "sealed", "the load is sealed")
+            cluster.signal_node("page-1", signal.SIGSTOP)
+            holder.commit()
+            wait_for_load(process)
+
     cluster.cluster_file.write_text(cluster_text)
-    return loads
+    return loads, publish_staged_load
 
 
 def write_archive(executable, output_path):
@@ -159,9 +164,14 @@ def write_archive(executable, output_path):
         cluster = Cluster(Path(directory) / "cluster", executable)
         try:
             cluster.start("--loaders=2", "--scan-workers=1", settings=SETTINGS)
+            extracts, first_lsn = extract_history.publish_extracts(cluster)
             with cluster.connect_primary() as connection:
-                loads = write_history(cluster, connection)
-            with cluster.connect_primary() as connection:
+                loads, publish_staged_load = write_history(cluster, connection)
+            with (
+                extract_history.hold_sealed_loads(cluster, first_lsn) as open_loads,
+                contextlib.closing(cluster.connect_primary()) as connection,
+            ):
+                publish_staged_load()
                 rows_by_query = {query: read_text_rows(connection, query) for query in QUERIES}
                 roles = [
                     {
@@ -171,9 +181,10 @@ def write_archive(executable, output_path):
                     }
                     for name, password in PASSWORDS.items()
                 ]
+                cluster.stop()
         finally:
             cluster.stop()
-        expected = {"loads": loads, "rows_by_query": rows_by_query, "roles": roles}
+        expected = {"loads": loads + extracts, "open_loads": open_loads, "rows_by_query": rows_by_query, "roles": roles}
         (cluster.directory / "expected.json").write_text(json.dumps(expected))
         with tarfile.open(output_path, "x:xz") as archive:
             for name in ("cluster.toml", "expected.json", "data", "import"):
