@@ -27,13 +27,12 @@ struct CompareImportDirectories {
   NodeName loader;
 };
 
-// The matching files inside the loader's import directories.
+// The matching files inside the loader's import directories. Fails as check_volumes_are_mounted() does.
 struct ListImportFiles {
   static constexpr std::string_view kMethod = "loader.list_import_files";
   using Response = std::vector<InputFile>;
   std::string pattern;
   ReadOptions options;
-  bool requires_all_volumes = false;  // as check_volumes_are_mounted()
 };
 
 // Decodes an imported file, keeps its text until the load is no longer open, and returns the completed description.

@@ -43,6 +43,8 @@ struct ReadOptions {
   // The input is a sequence of UTF-8 records that each end with LF, as COPY passes them on. No bytes of it are a
   // signature, a byte order mark or an end-of-data marker. The skipped lines are empty.
   bool has_only_records = false;
+  // The files that are named without a wildcard come from the metadata of a table format such as Delta Lake.
+  bool names_current_table_files = false;
 };
 
 constexpr bool is_valid_delimiter(char delimiter) {

@@ -53,6 +53,8 @@ void add_input_options(CLI::App& command, LoadArguments& arguments) {
   command.add_option("--ignore-column", options.ignored_columns, "A field that is not loaded; repeatable")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  command.add_flag("--current-table-files", options.names_current_table_files,
+                   "The named files are the current ones of a Delta Lake, Iceberg or Hudi table");
   command.option_defaults()->group("OPTIONS");
 }
 
@@ -154,6 +156,10 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
       ->capture_default_str();
   command.add_flag("--on-workers", arguments.options.is_on_workers,
                    "The loaders read the files from their import directories");
+  command.add_option("--expect-rows", arguments.options.expected_row_count, "Fail unless the input has exactly N rows")
+      ->type_name("N");
+  command.add_flag("--allow-empty", arguments.options.allows_empty_input,
+                   "replace-table: accept a table or a pipe without rows");
   command.add_flag("--dry-run", arguments.options.is_dry_run, "Run every check, but publish nothing");
   command.add_flag("--json", arguments.is_json, "Print the result as a JSON object");
   add_input_options(command, arguments);

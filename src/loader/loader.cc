@@ -107,9 +107,7 @@ class Loader : public Node {
 
   Task<Result<std::vector<InputFile>>> list_files(ListImportFiles request) {
     co_return co_await run_blocking(resources_.compute_pool, [&]() -> Result<std::vector<InputFile>> {
-      if (request.requires_all_volumes) {
-        SIDEDB_TRY(check_volumes_are_mounted(file_system_, request.pattern, config_.import_directories));
-      }
+      SIDEDB_TRY(check_volumes_are_mounted(file_system_, request.pattern, config_.import_directories));
       return list_import_files(file_system_, request.pattern, request.options, config_.import_directories);
     });
   }

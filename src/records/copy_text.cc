@@ -38,13 +38,27 @@ std::string_view remove_escapes(std::span<char> field) {
   return {field.data(), size};
 }
 
+Error make_line_terminator_error(char character) {
+  Error error =
+      make_error(ErrorCode::kBadCopyFileFormat, "literal {} found in data; all lines must end as the first one does",
+                 character == '\n' ? "newline" : "carriage return");
+  error.hint = R"(Inside a value, write a carriage return as \r and a newline as \n.)";
+  return error;
+}
+
 class CopyTextTokenizer final : public Tokenizer {
  public:
   using Tokenizer::Tokenizer;
 
   Result<std::span<const TextField>> read_record() override {
+    const size_t line_begin = record_begin_;
     const std::span<char> characters = read_line();
     const std::string_view line(characters.data(), characters.size());
+    // No quotes tell a CR at the end of the last value from that of a CRLF, so the terminators cannot be mixed.
+    const size_t terminator_size = record_begin_ - line_begin - line.size();
+    if (terminator_size == (syntax_.has_crlf_terminator ? 1 : 2)) {
+      return make_line_terminator_error(syntax_.has_crlf_terminator ? '\n' : '\r');
+    }
     if (line == "\\.") return make_error(ErrorCode::kBadCopyFileFormat, "data follows the end-of-data marker \\.");
     fields_.clear();
     preserves_validity_ = true;
@@ -62,12 +76,15 @@ class CopyTextTokenizer final : public Tokenizer {
       field_begin = field_end + 1;
     };
     for (size_t offset = 0; offset < line.size(); offset += kCharacterMaskBytes) {
-      for (uint64_t mask = match_characters(line, offset, syntax_.delimiter, '\\'); mask != 0; mask &= mask - 1) {
+      for (uint64_t mask = match_characters(line, offset, syntax_.delimiter, '\\', '\n', '\r'); mask != 0;
+           mask &= mask - 1) {
         const size_t position = offset + std::countr_zero(mask);
         if (position < escape_end) continue;
-        if (line[position] != '\\') {
+        if (line[position] == syntax_.delimiter) {
           add_field(position);
           if (fields_.size() == kMaximumFieldCount) return make_field_count_error();
+        } else if (line[position] != '\\') {
+          return make_line_terminator_error(line[position]);
         } else if (escape_end = position + 2; escape_end > line.size()) {
           return make_error(ErrorCode::kBadCopyFileFormat, "the line ends with a backslash; write a newline as \\n");
         }

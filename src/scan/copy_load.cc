@@ -15,6 +15,8 @@ constexpr std::string_view kModeSetting = "sidedb.load_mode";
 constexpr std::string_view kPolicySetting = "sidedb.load_on_conflict";
 constexpr std::string_view kSinceSetting = "sidedb.load_since_lsn";
 constexpr std::string_view kDuplicatesSetting = "sidedb.load_duplicates";
+constexpr std::string_view kAllowEmptySetting = "sidedb.load_allow_empty";
+constexpr std::string_view kExpectRowsSetting = "sidedb.load_expect_rows";
 constexpr size_t kChunkBytes = size_t{256} << 10;
 
 // In the orders of LoadMode and of ConflictPolicy.
@@ -25,6 +27,11 @@ constexpr auto kDuplicateActionNames = std::to_array<std::string_view>({"fail", 
 template <const auto& kNames>
 Result<std::string> validate_name(std::string_view name, std::string_view value) {
   return validate_choice_setting(name, value, kNames);
+}
+
+Result<std::string> validate_optional_count(std::string_view name, std::string_view value) {
+  if (value.empty()) return std::string();
+  return validate_unsigned_setting(name, value);
 }
 
 LoadOptions read_load_settings(const SessionSettings& settings) {
@@ -41,6 +48,8 @@ LoadOptions read_load_settings(const SessionSettings& settings) {
     options.policy = ConflictPolicy::kReplace;
   options.keeps_last_duplicate = get_value(kDuplicatesSetting) == "last";
   options.since_lsn = Lsn(std::stoull(get_value(kSinceSetting)));
+  options.allows_empty_input = get_value(kAllowEmptySetting) == "on";
+  if (!get_value(kExpectRowsSetting).empty()) options.expected_row_count = std::stoull(get_value(kExpectRowsSetting));
   options.read_options.value_format.time_zone = get_value("TimeZone");
   return options;
 }
@@ -79,6 +88,9 @@ bool may_show_stored_values(ErrorCode code) {
 
 // The hints of these errors name options of `sidedb load`.
 Error replace_command_line_hint(Error error) {
+  if (error.code == ErrorCode::kCardinalityViolation && !error.hint.empty()) {
+    error.hint = fmt::format("If it is meant to be empty, set {} to on.", kAllowEmptySetting);
+  }
   const bool is_input_error = is_data_exception(error.code) || error.code == ErrorCode::kUndefinedColumn;
   if (error.hint.empty() || (!is_input_error && error.code != ErrorCode::kUniqueViolation)) return error;
   error.hint.clear();
@@ -93,8 +105,9 @@ Error replace_command_line_hint(Error error) {
 // they need an option that loaders lack; they are then parsed here and written in COPY's default format.
 class LoadText {
  public:
-  LoadText(const CopyOptions& options, SessionContext& connection, ResultWriter& writer)
+  LoadText(const CopyOptions& options, LoadMode mode, SessionContext& connection, ResultWriter& writer)
       : options_(options),
+        mode_(mode),
         connection_(connection),
         reader_(options, connection, writer),
         values_(options.columns.size()) {}
@@ -125,6 +138,12 @@ class LoadText {
       is_at_end_ = !has_data;
     }
     if (chunk.empty()) {
+      // The chunks end every record, so the driver cannot see this.
+      if (mode_ == LoadMode::kReplaceTable && !reader_.is_terminated()) {
+        co_return make_error(ErrorCode::kBadCopyFileFormat,
+                             "the COPY data ends without a line terminator or a binary trailer, so its writer may have "
+                             "failed; replace-table would delete the missing rows");
+      }
       // The error of a later statement could not undo the load.
       SIDEDB_CO_ASSIGN(const bool is_in_pipeline, co_await connection_.has_pipelined_request());
       if (is_in_pipeline) {
@@ -164,6 +183,7 @@ class LoadText {
   }
 
   const CopyOptions& options_;
+  const LoadMode mode_;
   SessionContext& connection_;
   const bool is_converted_ = needs_conversion(options_);
   CopyReader reader_;
@@ -179,6 +199,8 @@ std::vector<SettingDefinition> list_copy_load_settings() {
           {kModeSetting, "upsert", validate_name<kModeNames>, false, "As --mode of sidedb load."},
           {kPolicySetting, "fail", validate_name<kPolicyNames>, false, "As --on-conflict of sidedb load."},
           {kSinceSetting, "0", validate_unsigned_setting, false, "As --since of sidedb load; 0 for the load's begin."},
+          {kAllowEmptySetting, "off", validate_boolean_setting, false, "As --allow-empty of sidedb load."},
+          {kExpectRowsSetting, "", validate_optional_count, false, "As --expect-rows of sidedb load."},
           {kDuplicatesSetting, "fail", validate_name<kDuplicateActionNames>, false, "As --duplicates of sidedb load."}};
 }
 
@@ -191,8 +213,8 @@ Task<Result<ExecutionResult>> load_from_client(LoadDriver& driver, const PgQuery
                    resolve_table(*catalog, {statement.relation->schemaname, statement.relation->relname},
                                  settings.get_search_path()));
   SIDEDB_CO_ASSIGN(const CopyOptions copy_options, read_input_options(statement, *table));
-  LoadText text(copy_options, connection, writer);
   LoadOptions options = read_load_settings(settings);
+  LoadText text(copy_options, options.mode, connection, writer);
   SessionAuthorization& authorization = connection.get_settings().get_authorization();
   authorization.update_access(catalog->access);
   SIDEDB_CO_TRY(authorization.check_requirements(

@@ -185,7 +185,7 @@ def test_referenced_values_cannot_be_removed(schema, has_indexes):
     assert_contains(schema.run_failing_load("--mode delete", parents=["id", [2]]), "(code)=(20)")
     assert_contains(schema.run_failing_load("--on-conflict replace", parents=[(2, None, "a")]), "line 2", "(code)=(20)")
     assert_contains(schema.run_failing_load("--mode replace-table", parents=[(2, 20, "a")]), "(id)=(1)")
-    assert_contains(schema.run_failing_load("--mode replace-table", parents=[]), "is still referenced")
+    assert_contains(schema.run_failing_load("--mode replace-table --allow-empty", parents=[]), "is still referenced")
     schema.run_load("--mode delete", parents=["id", [5]])
     schema.run_load("--mode replace-table", parents=[(1, 20, "a")])
     schema.run_load("--mode replace-table", parents=[(7, 70, "a"), (8, 80, "a")], children=[(1, 7, 70)])
@@ -218,7 +218,7 @@ def test_one_violation_is_found_among_many_partitions_and_batches(schema):
     assert_contains(schema.run_failing_load(children=[*children, (9, 9, None)]), f"line {len(children) + 2}")
     schema.run_load(children=children)
     assert_contains(schema.run_failing_load("--mode replace-table", parents=parents[:-1]), "is still referenced")
-    schema.run_load("--mode replace-table", parents=[], children=[])
+    schema.run_load("--mode replace-table --allow-empty", parents=[], children=[])
 
 
 # The options and inputs of a load with parent 5 or child 1, a conflicting statement, and a part of the error.

@@ -130,6 +130,7 @@ def test_updates_and_transactions_keep_each_others_columns(cluster, primary, tab
 
 def test_replace_table_waits_for_a_transaction_on_a_key_that_it_lacks(cluster, primary, table, tmp_path):
     arguments = ["--table", table, "--label", table, "--mode=replace-table", write_input(tmp_path, "replace-table", [])]
+    arguments.append("--allow-empty")
     with lock_row(cluster, table, 5) as locker, start_load(cluster, *arguments) as load:
         wait_until(lambda: get_load_state(cluster, table) == "sealed", "the load is sealed")
         assert locker.execute(f"UPDATE {table} SET counter = 1 WHERE id = 5").rowcount == 1

@@ -29,6 +29,10 @@ def make_zone_case(date_format, value, expected_utc_time, time_zone="Asia/Tokyo"
     return Case("at timestamptz, day date", {"a.csv": f"at,day\n{value},{value}\n"}, options, expected)
 
 
+def make_text_case(contents, expected):
+    return Case("remark text", {"a.txt": contents}, ["--format=text", "--no-header"], expected)
+
+
 KEY_ONLY = "SELECT 1 AS id"
 FIRST_MEBIBYTE = ('{"ID": 1' + " " * 1000 + "}\n") * 1100
 CASES = {
@@ -68,6 +72,26 @@ CASES = {
     "literal_etc_utc": make_zone_case("%F %T Etc/UTC", "2024-02-01 13:04:05 Etc/UTC", "13:04:05"),
     "literal_minutes": make_zone_case("%F-%H-00", "2024-02-01-13-00", "04:00:00"),
     "literal_words": make_zone_case("%F z %R Uhr", "2024-02-01 z 13:04 Uhr", "04:04:00"),
+    "literal_pm": make_date_case(["%F %H:%M PM"], "2024-02-01 01:04 PM", "literal AM or PM"),
+    "literal_pm_with_points": make_date_case(["%F %R p. m."], "2024-02-01 01:04 p. m.", "literal AM or PM"),
+    "literal_pm_before_time": make_date_case(["%F 오후"], "2024-02-01 오후 1:04", "literal AM or PM"),
+    "literal_am_at_midnight": make_date_case(["%F %Ram"], "2024-02-01 12:04am", "literal AM or PM"),
+    "literal_pm_that_agrees": make_date_case(["%F %R PM"], "2024-02-01 13:04 PM", ['("2024-02-01 13:04:00")']),
+    "literal_midnight": make_date_case(["%D 12:00:00 AM"], "02/01/24 12:00:00 AM", ['("2024-02-01 00:00:00")']),
+    "literal_time": make_date_case(["%F 23:59:59"], "2024-02-01 23:59:59", "literal number"),
+    "literal_fraction": make_date_case(["%FT%T.999Z"], "2024-02-01T23:59:59.999Z", "literal number"),
+    "literal_hour_after_hyphen": make_date_case(["%F-12"], "2024-02-01-12", "literal number"),
+    "literal_era": make_date_case(["%F BC"], "1200-02-01 BC", "literal BC"),
+    "literal_century": make_date_case(["%d/%m/19%y"], "01/02/1950", "literal century"),
+    "literal_century_that_agrees": make_date_case(["%d/%m/20%y"], "01/02/2024", ['("2024-02-01 00:00:00")']),
+    "text_with_cr_in_first_record": make_text_case("door\rdented\nb\nc\n", "line 2: literal newline"),
+    "text_with_cr_in_later_record": make_text_case("a\nb\rc\rd\n", "line 2: literal carriage return"),
+    "text_with_cr_at_end_of_value": make_text_case("a\nb\r\n", "line 2: literal carriage return"),
+    "text_with_lf_in_crlf_file": make_text_case("a\r\nb\nc\r\n", "line 2: literal newline"),
+    "text_with_cr_terminators": make_text_case("a\rb\\nc\r", ['("b\nc")', "(a)"]),
+    "skipped_lines_with_cr": Case("a text", {"a": "ti\rtle\nb\nc\n"}, ["--skip-lines=2", "--no-header"], "ambiguous"),
+    "skipped_lines_with_lf": Case("a text", {"a": "title\nb\rc\rd\r"}, ["--skip-lines=2", "--no-header"], "ambiguous"),
+    "json_with_cr_in_first_record": Case("a int", {"a.jsonl": '{"a":1}\r{"a":2}\n{"a":3}\n'}, [], "one JSON object"),
     "time_like_an_offset": make_date_case(["%d/%m/%Y"], "01/02/2024 - 10:30", "does not match"),
     "seconds_like_a_fraction": make_date_case(["%d.%m.%Y %H.%M"], "01.02.2024 10.30.45", "does not match"),
     "both_orders": make_date_case(["%d/%m/%Y", "%m/%d/%Y"], "01/02/2024", "but 2024-01-02"),
@@ -211,7 +235,7 @@ def test_a_link_without_a_target_fails_the_load(cluster, options):
         assert "second is a symbolic link whose target does not exist" in message
 
 
-def test_replace_table_fails_if_a_loader_lacks_its_import_directory(create_cluster):
+def test_a_load_fails_if_a_loader_lacks_its_import_directory(create_cluster):
     cluster = create_cluster("--loaders=2", "--scan-workers=1")
     cluster.stop()
     cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("[ 'import' ]", "[ 'volume' ]", 1))
@@ -221,10 +245,10 @@ def test_replace_table_fails_if_a_loader_lacks_its_import_directory(create_clust
     arguments = ["--table=parts", "--on-workers", "*.csv"]
     with cluster.connect_primary() as primary:
         primary.execute("CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts VALUES (2)")
-        message = run_failing_load(cluster, "--mode=replace-table", *arguments)
-        assert "volume of import_directories does not exist on loader-1" in message
-        assert "the load lacks its files" in cluster.run_command("load", *arguments).stderr
-        assert primary.execute("SELECT id FROM parts ORDER BY id").fetchall() == [(1,), (2,)]
+        for mode in ("upsert", "update", "delete", "replace-table"):
+            message = run_failing_load(cluster, f"--mode={mode}", *arguments)
+            assert "volume of import_directories does not exist on loader-1" in message
+        assert primary.execute("SELECT id FROM parts").fetchall() == [(2,)]
         (cluster.directory / "volume").mkdir()
         assert "volume is empty on loader-1" in run_failing_load(cluster, "--mode=replace-table", *arguments)
         (cluster.directory / "volume/.keep").touch()
@@ -283,7 +307,7 @@ def test_an_older_cluster_file_misses_no_import_directory(create_cluster):
 
 
 @pytest.mark.parametrize("restarts_other_loader", [False, True])
-def test_replace_table_fails_if_only_a_dead_loader_knew_its_import_directory(create_cluster, restarts_other_loader):
+def test_a_load_fails_if_only_a_dead_loader_knew_its_import_directory(create_cluster, restarts_other_loader):
     cluster = create_cluster("--loaders=2", "--scan-workers=1")
     older_file = shutil.copy(cluster.cluster_file, cluster.directory / "older.toml")
     write_csv(cluster.import_directory / "a.csv", [[1]], ["id"])
@@ -298,10 +322,10 @@ def test_replace_table_fails_if_only_a_dead_loader_knew_its_import_directory(cre
             cluster.kill_node("loader-2")
             cluster.start_node("loader-2")
             shutil.copy(older_file, cluster.cluster_file)
-        result = run_program(*command, "--mode=replace-table", check=False)
-        assert result.returncode == 75 and "loader-1 does not respond" in result.stderr
-        assert "loader-1 does not respond" in run_program(*command).stderr
-        assert primary.execute("SELECT id FROM parts ORDER BY id").fetchall() == [(1,), (1,), (2,)]
+        for mode in ("upsert", "replace-table"):
+            result = run_program(*command, f"--mode={mode}", check=False)
+            assert result.returncode == 75 and "loader-1 does not respond" in result.stderr
+        assert primary.execute("SELECT id FROM parts ORDER BY id").fetchall() == [(1,), (2,)]
 
 
 def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster):
@@ -326,13 +350,24 @@ def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster)
         assert "different versions" in run_failing_load(cluster, "--table=parts", "--on-workers", "large.csv")
 
 
-def test_the_directory_of_a_delta_table_is_refused_but_its_files_are_not(cluster, tmp_path):
+def test_the_files_of_a_delta_table_load_only_if_they_are_named_as_current(cluster, tmp_path):
     path = write_csv(tmp_path / "events" / "part-0.csv", [[1]], ["id"])
     (path.parent / "_delta_log").mkdir()
     with cluster.connect_primary() as connection:
         connection.execute("CREATE TABLE delta_events (id int)")
-    assert "Delta Lake" in run_failing_load(cluster, "--table=delta_events", tmp_path)
-    assert run_load(cluster, "--table=delta_events", path.parent / "*.csv")["rows"] == 1
+    arguments = [cluster, "--table=delta_events", "--current-table-files"]
+    for pattern in (tmp_path, path.parent / "*.csv"):
+        assert "Delta Lake" in run_failing_load(*arguments, pattern)
+    assert run_load(*arguments, path)["rows"] == 1
+
+
+def test_an_import_directory_inside_a_delta_table_is_refused(create_cluster):
+    cluster = create_cluster("--loaders=1", "--scan-workers=0")
+    write_csv(cluster.import_directory / "a.csv", [[1]], ["id"])
+    (cluster.import_directory.parent / "_delta_log").mkdir()
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE events (id int)")
+    assert "Delta Lake" in run_failing_load(cluster, "--table=events", "--on-workers", "a.csv")
 
 
 NESTED_FILES = ["a.csv", "x/a.csv", "x/y/a.csv", "z.csv", ".staging/a.csv"]
@@ -357,6 +392,9 @@ PATTERN_CASES = {
     "delta_partition": (DELTA_FILES, "day=1/hour=2", "Delta Lake"),
     "delta_partitions": (DELTA_FILES, "day=*", "Delta Lake"),
     "delta_recursive": (DELTA_FILES, "day=1/**/*.csv", "Delta Lake"),
+    "delta_wildcard": (DELTA_FILES, "*/*/*.csv", "Delta Lake"),
+    "delta_expanded_by_shell": (DELTA_FILES, DELTA_FILES[0], "Delta Lake"),
+    "iceberg_wildcard": (["data/a.csv", "metadata/1.metadata.json.gz", "metadata/1.avro"], "data/*", "Iceberg"),
     "delta_export": (DELTA_FILES, "_export", [2]),
     "hudi": (["x/a.csv", ".hoodie/hoodie.properties"], "", "Hudi"),
     "iceberg": (["data/a.csv", "metadata/v1.metadata.json", "metadata/snap-1.avro"], "data", "Iceberg"),

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bulk_load/driver/input_completeness.h"
 #include "bulk_load/input/record_encoder.h"
 
 namespace sidedb {
@@ -53,6 +54,10 @@ Task<Result<LoadManifest>> BuildStage::run() {
       context_.report_notice(fmt::format("empty lines or records that were skipped: {}", skipped_count));
     }
   }
+  // After the loop, because a resumed load may have no partition left to build.
+  std::vector<uint64_t> split_row_counts(context_.plan.splits.size());
+  for (size_t i = 0; i < split_row_counts.size(); ++i) split_row_counts[i] = map_stage_.get_record_count(i);
+  SIDEDB_CO_TRY(check_row_counts(context_.options, context_.plan, split_row_counts));
   co_return make_manifest();
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "bulk_load/driver/decoding_stage.h"
+#include "bulk_load/driver/input_completeness.h"
 #include "bulk_load/driver/load_identity.h"
 #include "bulk_load/input/check_evaluator.h"
 #include "bulk_load/input/default_evaluator.h"
@@ -108,6 +109,10 @@ class FileSource final : public InputSource {
       files_[i].file = file;
     }
     SIDEDB_CO_TRY(co_await decode_files(context, files_));
+    SIDEDB_CO_TRY(co_await run_blocking(context.resources.file_pool, [&]() -> Status {
+      for (const ListedFile& listed : files_) SIDEDB_TRY(check_stream_is_complete(context.options, listed));
+      return Ok{};
+    }));
     LoadPlan& plan = context.plan;
     for (size_t i = 0; i < files_.size(); ++i)
       plan.tables[bindings_[i].table_index].input_bytes += files_[i].file->data_end;

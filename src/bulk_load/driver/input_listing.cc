@@ -19,8 +19,10 @@ using LoaderGroup = std::vector<const NodeConfig*>;
 using GroupKey = std::pair<std::string, std::vector<std::string>>;
 
 Error make_unknown_files_error(const NodeConfig& loader) {
-  return make_error(ErrorCode::kUnavailable, "{} does not respond, so the files that only it can see are unknown",
-                    loader.name);
+  Error error = make_error(ErrorCode::kUnavailable,
+                           "{} does not respond, so the files that only it can see are unknown", loader.name);
+  error.hint = "Start the loader, or remove it with \"sidedb node remove\".";
+  return error;
 }
 
 template <typename Request>
@@ -47,7 +49,7 @@ Task<std::optional<GroupKey>> find_group_of_loader(const std::map<GroupKey, Load
 }
 
 // The cluster file of the driver may be older than that of a loader, so only the loaders of a host know its import
-// directories. The other modes than replace-table delete nothing, and use the driver's file if those do not respond.
+// directories.
 Task<Result<std::vector<LoaderGroup>>> group_loaders(LoadContext& context) {
   const std::vector<const NodeConfig*> loaders = context.resources.clients.get_cluster().list_nodes(Role::kLoader);
   RpcChannelPool channels;
@@ -65,22 +67,15 @@ Task<Result<std::vector<LoaderGroup>>> group_loaders(LoadContext& context) {
   std::vector<LoaderGroup> groups;
   for (size_t i = 0; i < loaders.size(); ++i) {
     const NodeConfig* loader = loaders[i];
-    GroupKey key{loader->host, responses[i] ? *responses[i] : loader->import_directories};
-    if (!responses[i]) {
-      if (std::optional<GroupKey> confirmed_key = co_await find_group_of_loader(responsive_groups, *loader)) {
-        key = *std::move(confirmed_key);
-      } else if (context.options.mode == LoadMode::kReplaceTable) {
-        Error error = make_unknown_files_error(*loader);
-        error.hint =
-            "replace-table would delete the rows of those files. Start the loader, or remove it with \"sidedb node "
-            "remove\".";
-        co_return error;
-      } else {
-        context.report_notice(make_unknown_files_error(*loader).message);
-      }
+    std::optional<GroupKey> key;
+    if (responses[i]) {
+      key.emplace(loader->host, *responses[i]);
+    } else {
+      key = co_await find_group_of_loader(responsive_groups, *loader);
     }
-    if (key.second.empty()) continue;
-    const auto [entry, is_new] = group_indexes.try_emplace(std::move(key), groups.size());
+    if (!key) co_return make_unknown_files_error(*loader);
+    if (key->second.empty()) continue;
+    const auto [entry, is_new] = group_indexes.try_emplace(*std::move(key), groups.size());
     if (is_new) groups.emplace_back();
     groups[entry->second].push_back(loader);
   }
@@ -133,34 +128,25 @@ Task<Status> add_imported_file(const ClusterConfig& cluster, std::vector<ListedF
   co_return Ok{};
 }
 
-// A volume that may be unmounted fails a replace-table load. For the other modes, it sets volume_notice.
-Task<Result<Files>> list_group_files(const LoaderGroup& group, LoadMode mode, ListImportFiles request,
-                                     std::string& volume_notice) {
-  request.requires_all_volumes = true;
+Task<Result<Files>> list_group_files(const LoaderGroup& group, const ListImportFiles& request) {
   Result<Files> files = co_await call_group(group, request);
   if (!files.has_error(ErrorCode::kConfigFileError)) co_return files;
-  const std::string cause =
-      fmt::format("{} on {}; if a volume is not mounted there", files.get_error().message, group.front()->name);
-  if (mode == LoadMode::kReplaceTable) {
-    Error error =
-        make_error(ErrorCode::kConfigFileError, "{}, replace-table would delete the rows of its files", cause);
-    error.hint = "Mount the volume. If the directory is meant to have no input, create a file named .keep in it.";
-    co_return error;
-  }
-  volume_notice = cause + ", the load lacks its files";
-  request.requires_all_volumes = false;
-  co_return co_await call_group(group, request);
+  Error error = make_error(ErrorCode::kConfigFileError,
+                           "{} on {}; if a volume is not mounted there, the load would lack its files",
+                           files.get_error().message, group.front()->name);
+  error.hint = "Mount the volume. If the directory is meant to have no input, create a file named .keep in it.";
+  co_return error;
 }
 
-Task<Status> add_imported_files(const ClusterConfig& cluster, const std::vector<LoaderGroup>& groups, LoadMode mode,
+Task<Status> add_imported_files(const ClusterConfig& cluster, const std::vector<LoaderGroup>& groups,
                                 const std::string& table, const ListImportFiles& request,
-                                std::vector<ListedFile>& listed_files, std::string& volume_notice) {
+                                std::vector<ListedFile>& listed_files) {
   if (groups.empty()) {
     co_return make_error(ErrorCode::kConfigFileError, "--on-workers needs a loader with import_directories");
   }
   std::vector<Task<Result<Files>>> listings;
   listings.reserve(groups.size());
-  for (const LoaderGroup& group : groups) listings.push_back(list_group_files(group, mode, request, volume_notice));
+  for (const LoaderGroup& group : groups) listings.push_back(list_group_files(group, request));
   std::vector<Result<Files>> results = co_await wait_for_all(std::move(listings));
 
   // Equal paths keep their order, so the row ranges of a Parquet file stay together.
@@ -196,8 +182,10 @@ Task<Status> add_stream(LoadContext& context, const LoadInput& input, std::share
                      return describe_input_file(*stream, input.stream_name, context.options.read_options);
                    }));
   for (InputFile& file : files) {
-    listed_files.push_back(
-        {.table = input.table, .file = std::make_shared<InputFile>(std::move(file)), .spooled_file = stream});
+    listed_files.push_back({.table = input.table,
+                            .file = std::make_shared<InputFile>(std::move(file)),
+                            .spooled_file = stream,
+                            .is_stream = true});
   }
   co_return Ok{};
 }
@@ -218,7 +206,6 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
   if (options.is_on_workers) {
     SIDEDB_CO_ASSIGN(groups, co_await group_loaders(context));
   }
-  std::string volume_notice;
   for (size_t i = 0; i < options.inputs.size(); ++i) {
     const LoadInput& input = options.inputs[i];
     if (streams[i]) {
@@ -227,14 +214,12 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
     }
     for (const std::string& pattern : input.patterns) {
       const ListImportFiles request{pattern, options.read_options};
-      Task<Status> listing =
-          options.is_on_workers
-              ? add_imported_files(cluster, groups, options.mode, input.table, request, files, volume_notice)
-              : add_local_files(context.resources.file_pool, input.table, request, files);
+      Task<Status> listing = options.is_on_workers
+                                 ? add_imported_files(cluster, groups, input.table, request, files)
+                                 : add_local_files(context.resources.file_pool, input.table, request, files);
       SIDEDB_CO_TRY(co_await listing);
     }
   }
-  if (!volume_notice.empty()) context.report_notice(volume_notice);
   if (files.empty()) co_return make_error(ErrorCode::kInvalidParameterValue, "the load has no input files");
   co_return files;
 }

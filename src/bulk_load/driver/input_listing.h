@@ -13,6 +13,7 @@ struct ListedFile {
   std::optional<LoaderHandle> decoder;  // imported files: the loader that has the decoded text
   std::vector<NodeName> helpers;        // imported files: further readers, which parse the decoder's text
   std::shared_ptr<File> spooled_file;   // files of the driver: the copy of a stream, and later the decoded text
+  bool is_stream = false;
 
   // Blocks. Returns spooled_file, or else opens the file itself.
   Result<std::shared_ptr<File>> open_on_driver() const;

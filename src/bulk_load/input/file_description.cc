@@ -1,6 +1,7 @@
 #include "bulk_load/input/file_description.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include <filesystem>
 
@@ -92,21 +93,36 @@ TextSyntax choose_syntax(const std::string& path, const ReadOptions& options) {
 }
 
 // As in PostgreSQL, the first line's terminator is that of all lines.
-char find_line_terminator(std::string_view text, bool has_quotes) {
+std::string_view find_line_terminator(std::string_view text, bool has_quotes) {
   bool is_in_quotes = false;
   for (size_t i = 0; i < text.size(); ++i) {
     is_in_quotes ^= has_quotes && text[i] == '"';
     if (is_in_quotes) continue;
-    if (text[i] == '\n' || text.substr(i).starts_with("\r\n")) break;
-    if (text[i] == '\r') return '\r';
+    if (text[i] == '\n') break;
+    if (text[i] == '\r') return text.substr(i).starts_with("\r\n") ? "\r\n" : "\r";
   }
-  return '\n';
+  return "\n";
 }
 
 // Moves input's data_begin past the next line of head.
 void skip_line(std::string_view head, InputFile& input) {
   input.data_begin = std::min(head.find(input.syntax.line_terminator, input.data_begin), head.size() - 1) + 1;
   ++input.first_line;
+}
+
+// Skips line_count lines. One that contains another terminator may be several lines, among them records.
+Status skip_title_lines(std::string_view head, InputFile& input, uint64_t line_count) {
+  for (uint64_t i = 0; i < line_count && input.data_begin < head.size(); ++i) {
+    std::string_view line = head.substr(input.data_begin);
+    line = absl::StripSuffix(line.substr(0, line.find(input.syntax.line_terminator)), "\r");
+    if (line.find_first_of("\r\n") != std::string_view::npos) {
+      input.header_line = input.first_line;
+      return make_error(ErrorCode::kBadCopyFileFormat,
+                        "--skip-lines is ambiguous, because the skipped lines have different line terminators");
+    }
+    skip_line(head, input);
+  }
+  return Ok{};
 }
 
 bool starts_with_space(const TextField& field) { return field.text.starts_with(' '); }
@@ -188,9 +204,11 @@ Status describe_text(File& file, InputFile& input, const ReadOptions& options) {
     SIDEDB_ASSIGN(head, read_head(file, input, head_bytes));
   }
   const bool has_quotes = input.syntax.format == FileFormat::kCsv && options.skipped_line_count == 0;
-  input.syntax.line_terminator = find_line_terminator(head, has_quotes);
+  const std::string_view terminator = find_line_terminator(head, has_quotes);
+  input.syntax.line_terminator = terminator.back();
+  input.syntax.has_crlf_terminator = terminator == "\r\n";
   if (head.starts_with(kByteOrderMark)) input.data_begin = kByteOrderMark.size();
-  for (uint64_t i = 0; i < options.skipped_line_count && input.data_begin < head.size(); ++i) skip_line(head, input);
+  SIDEDB_TRY(skip_title_lines(head, input, options.skipped_line_count));
 
   if (is_json) {
     if (head.size() == kMaximumRecordBytes && head.find(input.syntax.line_terminator) == std::string::npos) {

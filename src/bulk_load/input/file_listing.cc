@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "bulk_load/input/file_description.h"
 #include "bulk_load/input/read_only_file.h"
@@ -55,7 +56,7 @@ Status check_is_not_table_root(FileSystem& file_system, const Path& directory, c
   const auto make_table_error = [&](std::string_view format) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "{} is a table of {}, whose directories also keep files of removed or uncommitted rows; export "
-                      "the table, or name its current files",
+                      "the table, or name its current files without a wildcard and pass --current-table-files",
                       directory.native(), format);
   };
   if (has_entry("_delta_log")) return make_table_error("Delta Lake");
@@ -66,7 +67,8 @@ Status check_is_not_table_root(FileSystem& file_system, const Path& directory, c
   const auto has_suffix = [&](std::string_view suffix) {
     return names && std::ranges::any_of(*names, [&](const std::string& name) { return name.ends_with(suffix); });
   };
-  if (has_suffix(".metadata.json") && has_suffix(".avro")) return make_table_error("Iceberg");
+  if ((has_suffix(".metadata.json") || has_suffix(".metadata.json.gz")) && has_suffix(".avro"))
+    return make_table_error("Iceberg");
   return Ok{};
 }
 
@@ -74,7 +76,10 @@ Status check_is_not_table_root(FileSystem& file_system, const Path& directory, c
 Status check_is_outside_tables(FileSystem& file_system, const Path& directory, const DirectoryFilter& may_list) {
   SIDEDB_ASSIGN(Path path, file_system.resolve_path(directory.empty() ? Path(".") : directory));
   for (; path.has_relative_path(); path = path.parent_path()) {
-    SIDEDB_TRY(check_is_not_table_root(file_system, path, may_list));
+    // An import directory may be a partition of a table, so the directories above it are checked too.
+    const Result<bool> is_listable = may_list(path);
+    const DirectoryFilter allow_all = [](const Path&) { return true; };
+    SIDEDB_TRY(check_is_not_table_root(file_system, path, is_listable && *is_listable ? may_list : allow_all));
     if (is_internal_name(path.filename().native())) break;
   }
   return Ok{};
@@ -186,6 +191,20 @@ Status check_file_is_committed(const Path& file) {
   return make_error(ErrorCode::kInvalidParameterValue,
                     "{} is uncommitted output of a job; name the directory that contains _temporary to skip it",
                     file.native());
+}
+
+// Fails if a file belongs to a table format. A shell may have expanded a wildcard, so named files are checked too.
+Status check_files_are_outside_tables(FileSystem& file_system, const Path& pattern, std::span<const Path> files,
+                                      const ReadOptions& options, const DirectoryFilter& may_list) {
+  std::set<Path> directories;
+  for (const Path& file : files) {
+    if (options.names_current_table_files && file == pattern) continue;
+    // A path in /dev/fd does not resolve if its file has been unlinked.
+    if (const auto resolved_path = file_system.resolve_path(file))
+      directories.insert(Path(*resolved_path).parent_path());
+  }
+  for (const Path& directory : directories) SIDEDB_TRY(check_is_outside_tables(file_system, directory, may_list));
+  return Ok{};
 }
 
 Result<std::vector<Path>> expand_pattern(FileSystem& file_system, const Path& pattern,
@@ -307,6 +326,7 @@ Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const s
     return false;
   };
   SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, pattern, may_list));
+  SIDEDB_TRY(check_files_are_outside_tables(file_system, pattern, paths, options, may_list));
   std::vector<InputFile> files;
   for (const Path& path : paths) {
     SIDEDB_ASSIGN(const auto file, file_system.open_file(path, OpenMode::kRead, Caching::kBuffered));
@@ -326,6 +346,7 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
   std::vector<InputFile> files;
   for (const std::string& directory : import_directories) {
     SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, Path(directory) / pattern, may_list));
+    SIDEDB_TRY(check_files_are_outside_tables(file_system, Path(directory) / pattern, paths, options, may_list));
     for (const Path& path : paths) {
       SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, path, import_directories));
       if (!import_path) return make_removal_error(path);

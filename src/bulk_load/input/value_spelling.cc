@@ -184,6 +184,79 @@ Status apply_literal_zones(const std::string& format, const std::string& time_zo
   return Ok{};
 }
 
+// The parts of a value, other than a zone, that a format has as literal text. strptime() matches and then ignores them.
+struct LiteralFields {
+  bool has_era = false;             // BC
+  bool has_century = false;         // as in 19%y
+  bool has_time = false;            // a number other than zero, as in %F 23:59:59
+  bool has_time_or_offset = false;  // as in %F-12
+  bool has_am = false;
+  bool has_pm = false;
+};
+
+LiteralFields find_literal_fields(const std::string& format) {
+  // This is midnight, which a format without a time means anyway.
+  const std::string normalized =
+      absl::StrReplaceAll(normalize_directives(format), {{"12:00:00 AM", ""}, {"12:00 AM", ""}});
+  const std::string_view view = normalized;
+  LiteralFields fields;
+  std::string words;
+  for (size_t offset = 0, length = 0; offset < view.size(); offset += length) {
+    length = get_token_length(view.substr(offset));
+    const std::string token = normalized.substr(offset, length);
+    const std::string_view suffix = absl::ClippedSubstr(view, offset + length);
+    if (absl::ascii_isalpha(token[0])) {
+      words += absl::AsciiStrToLower(token) + ' ';
+    } else if (token.find_first_of("123456789") == std::string::npos) {
+      continue;
+    } else if (suffix.substr(count_leading_digits(suffix)).starts_with("%y")) {
+      fields.has_century = true;
+    } else if (const std::optional<LiteralZone> zone = parse_literal_zone(view.substr(0, offset), token, suffix)) {
+      fields.has_time_or_offset |= zone->kind == LiteralZone::Kind::kAmbiguous;
+    } else {
+      fields.has_time = true;
+    }
+  }
+  const std::string text = fmt::format(" {}{}", words, normalized);
+  const auto has_any = [&](std::initializer_list<std::string_view> spellings) {
+    return std::ranges::any_of(spellings, [&](std::string_view spelling) { return absl::StrContains(text, spelling); });
+  };
+  fields.has_era = has_any({" bc ", " b c ", " bce "});
+  fields.has_am = has_any({" am ", " a m ", "午前", "上午", "오전"});
+  fields.has_pm = has_any({" pm ", " p ", "午後", "下午", "오후"});
+  return fields;
+}
+
+// Fails if the rewritten text of type would differ with the literal fields of format applied.
+Status check_literal_fields(const std::string& format, TypeId type, std::string_view original_text,
+                            const std::string& text) {
+  thread_local std::string cached_format;
+  thread_local LiteralFields fields;
+  if (format != cached_format) {
+    cached_format = format;
+    fields = find_literal_fields(format);
+  }
+  const auto make_literal_error = [&](std::string_view literal, std::string_view remedy) {
+    return make_error(ErrorCode::kInvalidDatetimeFormat, "the literal {} in --date-format {:?} would be ignored; {}",
+                      literal, format, remedy);
+  };
+  if (fields.has_era) return make_literal_error("BC", "leave it out of the format");
+  if (fields.has_century && !absl::StrContains(original_text, text.substr(0, text.find('-')))) {
+    return make_literal_error("century", "write the year as %Y");
+  }
+  if (type == TypeId::kDate) return Ok{};
+  if (fields.has_time || (fields.has_time_or_offset && type != TypeId::kTimestampTz)) {
+    return make_literal_error("number", "write the time as %H, %M and %S, or leave it out of the format");
+  }
+  if (!fields.has_am && !fields.has_pm) return Ok{};
+  SIDEDB_ASSIGN(const int64_t timestamp, parse_datetime(TypeId::kTimestamp, text, TimeZone()));
+  const int hour = absl::ToCivilHour(absl::FromUnixMicros(timestamp), absl::UTCTimeZone()).hour();
+  if ((fields.has_am && hour == 12) || (fields.has_pm && hour < 12)) {
+    return make_literal_error("AM or PM", "write it as %p, and the hour as %I");
+  }
+  return Ok{};
+}
+
 struct DateMatch {
   const std::string* format = nullptr;
   size_t size = 0;  // of the prefix that format matches
@@ -242,9 +315,11 @@ Status rewrite_datetime(const ValueFormat& value_format, TypeId type, std::strin
     return make_mismatch_error(*longest.format);
   }
   const size_t suffix_size = text.size() - longest.size;
-  text.replace(0, longest.size, longest.iso_text);
-  if (type != TypeId::kTimestampTz) return Ok{};
-  return apply_literal_zones(*longest.format, value_format.time_zone, suffix_size, text);
+  const std::string original_text = std::exchange(text, longest.iso_text + text.substr(longest.size));
+  if (type == TypeId::kTimestampTz) {
+    SIDEDB_TRY(apply_literal_zones(*longest.format, value_format.time_zone, suffix_size, text));
+  }
+  return check_literal_fields(*longest.format, type, original_text, text);
 }
 
 // ISO 8601-2 negates a whole duration with a sign, as in -PT90S. The input function accepts signs only inside it.

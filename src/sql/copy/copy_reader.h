@@ -26,6 +26,7 @@ class CopyReader {
 
   // Of the last record, counted as PostgreSQL does.
   uint64_t get_line_number() const { return framer_.get_line_number(); }
+  bool is_terminated() const { return framer_.is_terminated(); }
   Error add_line_context(Error error, uint64_t line_number, std::string_view suffix = "") const;
 
  private:

@@ -36,6 +36,7 @@ Result<std::optional<std::span<char>>> RecordFramer::take_record(bool is_complet
 std::span<char> RecordFramer::consume_record(size_t size, size_t terminator_size) {
   scanned_size_ = scanned_field_count_ = 0;
   ++line_number_;
+  is_record_terminated_ = terminator_size > 0;
   return std::span(buffer_).subspan(std::exchange(record_offset_, record_offset_ + size + terminator_size), size);
 }
 

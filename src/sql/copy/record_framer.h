@@ -17,6 +17,8 @@ class RecordFramer {
   Result<std::optional<std::span<char>>> take_record(bool is_complete);
   // The number of records so far, plus that of the line terminators within their quotes.
   uint64_t get_line_number() const { return line_number_; }
+  // Whether the data so far ends with a line terminator or an end-of-data marker. Requires that all records are taken.
+  bool is_terminated() const { return has_reached_end_marker_ || is_record_terminated_; }
   size_t get_buffer_bytes() const { return buffer_.capacity(); }
 
  private:
@@ -40,6 +42,7 @@ class RecordFramer {
   size_t scanned_field_count_ = 0;  // of a binary row
   uint64_t line_number_ = 0;
   std::string line_terminator_;  // of the first line, and therefore of all
+  bool is_record_terminated_ = true;
   bool is_in_quotes_ = false;
   bool has_skipped_binary_header_ = false;
   bool has_reached_end_marker_ = false;

@@ -1,0 +1,14 @@
+// Refuses the input of an extract that has failed. A pipe does not show its writer's exit code.
+#pragma once
+
+#include "bulk_load/driver/input_listing.h"
+
+namespace sidedb {
+
+// Blocks. In kReplaceTable, fails if listed is a stream whose last line has no terminator. listed has been decoded.
+Status check_stream_is_complete(const LoadOptions& options, const ListedFile& listed);
+
+// kCardinalityViolation if the input lacks rows that options require. split_row_counts is parallel to plan.splits.
+Status check_row_counts(const LoadOptions& options, const LoadPlan& plan, std::span<const uint64_t> split_row_counts);
+
+}  // namespace sidedb
