@@ -144,14 +144,18 @@ void Session::create_savepoint() {
                                 locks_.get_mark(), catalog_.get_mark()});
 }
 
+void Session::undo_writes(const Savepoint& savepoint) {
+  if (transaction_.writes) savepoints_->undo_log.undo_writes(*transaction_.writes, savepoint.undo_entry_count);
+  if (transaction_.writes && transaction_.writes->get_maps().empty()) transaction_.writes = nullptr;
+  if (relocations_) relocations_->undo_relocations(savepoint.relocation_count);
+}
+
 // reads_ stays as it is, because the client has seen what was read.
 void Session::roll_back_to_savepoint(size_t index) {
   const DetachableSection section(reserved_bytes_);
   savepoints_->stack.resize(index + 1);
   const Savepoint& savepoint = savepoints_->stack.back();
-  if (transaction_.writes) savepoints_->undo_log.undo_writes(*transaction_.writes, savepoint.undo_entry_count);
-  if (transaction_.writes && transaction_.writes->get_maps().empty()) transaction_.writes = nullptr;
-  if (relocations_) relocations_->undo_relocations(savepoint.relocation_count);
+  undo_writes(savepoint);
   loop_.rows.release_locks_after(transaction_, savepoint.row_lock_count);
   catalog_.undo_changes(savepoint.catalog);
   locks_.release_transaction_locks(savepoint.locks);
@@ -163,6 +167,14 @@ void Session::release_savepoint(size_t index) {
   if (index > 0) return;
   const DetachableSection section(reserved_bytes_);
   savepoints_ = nullptr;
+}
+
+void Session::release_statement_savepoint(bool undoes_writes) {
+  if (undoes_writes) {
+    const DetachableSection section(reserved_bytes_);
+    undo_writes(savepoints_->stack.back());
+  }
+  release_savepoint(savepoints_->stack.size() - 1);
 }
 
 uint64_t Session::get_transaction_bytes() const {

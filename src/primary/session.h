@@ -32,6 +32,7 @@ class Session final : public EngineSession {
   void create_savepoint() override;
   void roll_back_to_savepoint(size_t index) override;
   void release_savepoint(size_t index) override;
+  void release_statement_savepoint(bool undoes_writes) override;
   Task<Status> wait_until_durable() override;
   uint64_t get_transaction_bytes() const override;
   Task<> yield_to_transactions() override;
@@ -82,6 +83,7 @@ class Session final : public EngineSession {
   Status write_row(MapId map, std::string_view key, RowPointer row) override;
   void record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) override;
   Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) override;
+  Task<Result<bool>> is_row_changed_by_load(MapId map, std::string_view key) override;
 
   Task<Result<bool>> acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) override;
   bool release_advisory_lock(AdvisoryLock lock) override;
@@ -111,6 +113,7 @@ class Session final : public EngineSession {
     UndoLog undo_log;
   };
 
+  void undo_writes(const Savepoint& savepoint);
   // Fails if the session is interrupted or the map cannot be read at lsn.
   Result<MapState*> find_map_for_read(MapId id, Lsn lsn);
   // These record what they read in reads, unless it is null.

@@ -114,6 +114,8 @@ class EngineSession {
   virtual void roll_back_to_savepoint(size_t index) = 0;
   // Destroys the savepoint and later ones, keeping their effects.
   virtual void release_savepoint(size_t index) = 0;
+  // Destroys the newest savepoint, which the running statement has created. The locks since then stay.
+  virtual void release_statement_savepoint(bool /*undoes_writes*/) {}
   // Waits until everything that this session's results show, and its commits, are durable, and confirms the primary's
   // lease. No byte may be sent to the client before it succeeds; after an error the connection must be closed without a
   // reply.
@@ -219,6 +221,8 @@ class EngineSession {
   // The first commit that relocated the row that key had at lsn, or at the snapshot if lsn is zero. nullopt is final
   // only while key is locked. With a transaction snapshot there is none, because lock_row() refuses such a row.
   virtual Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) = 0;
+  // Whether a load that was published after the snapshot has changed the row at key.
+  virtual Task<Result<bool>> is_row_changed_by_load(MapId /*map*/, std::string_view /*key*/) { co_return false; }
 
   // ---- Advisory locks ----
 

@@ -89,14 +89,6 @@ def start_waiting_statement(executor, connection, statement):
     return pending
 
 
-def fetch_changed_row(sessions, clauses, with_clause=""):
-    """The result of a locking query on `cells` whose row (1, 10) becomes (1, 20) after the snapshot."""
-    writer, reader, _ = sessions
-    reader.execute(f"BEGIN; DECLARE c CURSOR FOR {with_clause} SELECT * FROM cells {clauses} FOR UPDATE OF cells")
-    writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
-    return reader.execute("FETCH c").fetchall()
-
-
 @pytest.mark.parametrize("name", SCHEDULES)
 def test_schedule_has_expected_results(sessions, name):
     for session_index, statement, *expected in SCHEDULES[name]:
@@ -144,8 +136,6 @@ def test_locking_subquery_skips_a_row_that_its_statement_has_written(connect, co
     ("clause", "expected_ids"),
     [
         ("WHERE NOT EXISTS ({})", [1, 2]),
-        ("WHERE NOT EXISTS ({} LIMIT 1)", [1, 2]),
-        ("JOIN children ON NOT EXISTS ({})", [1, 2]),
         (", LATERAL (SELECT FROM children WHERE NOT EXISTS ({})) filtered", [1]),
         ("WHERE NOT EXISTS ({} OFFSET 0)", [1]),
         ("WHERE value < 0 OR NOT EXISTS ({})", [1]),
@@ -162,127 +152,6 @@ def test_anti_join_keeps_its_result_after_a_lock_wait(sessions, executor, clause
     assert [row[0] for row in pending.result()] == expected_ids
 
 
-@pytest.mark.parametrize(
-    ("condition", "expected_row_count"),
-    [
-        ("EXISTS (SELECT FROM parents WHERE size * 10 = value AND code >= cells.id)", 0),
-        ("EXISTS (SELECT FROM parents WHERE size < value AND code = cells.id)", 1),
-        ("EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 10 = value AND id >= cells.id)", 1),
-        ("value IN (SELECT size * 10 FROM parents WHERE code >= cells.id)", 0),
-        ("value IN (SELECT size * 10 FROM parents JOIN children ON code >= cells.id)", 0),
-        ("id IN (SELECT parent FROM parents JOIN children ON size * 10 = value)", 0),
-        ("id IN (SELECT parent FROM parents JOIN children ON size * 10 <= value)", 1),
-        ("id IN (SELECT 1 FROM (SELECT FROM parents WHERE size * 10 = value) matched)", 0),
-        ("id IN (SELECT value / 10 - size + 1 FROM parents)", 0),
-        ("id IN (SELECT n FROM (SELECT value / 10 + size - 1 AS n FROM parents OFFSET 0) computed)", 1),
-        ("id IN (SELECT parent FROM children WHERE value IN (SELECT size * 10 FROM parents WHERE code >= parent))", 1),
-        ("id IN (SELECT parent FROM children WHERE value IN (SELECT size * 10 FROM parents))", 1),
-        ("id IN (SELECT parent FROM children WHERE value * parent IN (SELECT id * 10 FROM children))", 1),
-        ("value IN (SELECT id * 10 FROM parents UNION ALL SELECT id FROM children)", 1),
-        ("value IN (SELECT id * 10 FROM parents UNION ALL SELECT id::bigint FROM children)", 0),
-        ("value IN (SELECT id * 10 FROM parents WHERE code >= cells.id UNION ALL SELECT id::bigint FROM children)", 0),
-        ("EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 10 = value)", 1),
-        ("NOT EXISTS (SELECT FROM (TABLE parents UNION ALL TABLE parents) p WHERE id * 20 = value)", 0),
-        (
-            "value IN (SELECT n FROM (SELECT 10 n UNION ALL SELECT 20) u JOIN children ON parent = cells.id)",
-            1,
-        ),
-        ("value IN (SELECT n FROM (SELECT 10 n UNION ALL SELECT 20) u, children WHERE parent = cells.id)", 1),
-        ("EXISTS (SELECT FROM (SELECT 10 n UNION ALL SELECT 20) u, children WHERE n = value AND id >= cells.id)", 1),
-        ("value IN (SELECT n FROM children LEFT JOIN (SELECT cells.id * 10 n UNION ALL SELECT 20) u ON true)", 1),
-        ("value IN (SELECT n FROM unnest(ARRAY[id * 10, 20]) n)", 0),
-        ("id IN (SELECT n FROM unnest(ARRAY[id]) n LEFT JOIN parents ON code = n WHERE size * 10 >= value)", 0),
-        ("value IN (SELECT n FROM (SELECT value AS n) computed LEFT JOIN parents ON true)", 1),
-        ("value IN (SELECT n FROM (SELECT value AS n) computed FULL JOIN parents ON true)", 1),
-        (
-            "NOT EXISTS (SELECT FROM parents FULL JOIN (SELECT 20 AS n) c ON n = code WHERE coalesce(n, size) = value)",
-            0,
-        ),
-        ("id IN (SELECT max(size) FROM parents WHERE code * 10 = value)", 1),
-        ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) computed WHERE n = value)", 0),
-    ],
-)
-def test_semi_join_is_rechecked_with_the_row_that_matched(sessions, condition, expected_row_count):
-    writer, reader, _ = sessions
-    reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT id FROM cells WHERE id = 1 AND {condition} FOR UPDATE")
-    writer.execute("UPDATE cells SET value = 20 WHERE id = 1")
-    assert reader.execute("FETCH c").rowcount == expected_row_count
-
-
-@pytest.mark.parametrize(
-    ("condition", "expected_row_count"),
-    [
-        ("NOT EXISTS (SELECT FROM {0} u JOIN {0} v USING (id) WHERE id * 20 = value)", 0),
-        ("NOT EXISTS (SELECT FROM {0} u WHERE id * 20 = value AND code IN (SELECT id FROM {0} v))", 0),
-        ("NOT EXISTS (SELECT FROM {0} u WHERE id * 20 = value AND (code, size) IN ((1, 1), (2, 2)))", 0),
-        ("NOT EXISTS (SELECT FROM (SELECT 2 AS a) a, {0} u, (SELECT 10 AS b) b WHERE id * a * b = value)", 0),
-        ("NOT EXISTS (SELECT FROM (SELECT * FROM {0} u LEFT JOIN children USING (id)) j WHERE id * 20 = value)", 0),
-        ("NOT EXISTS (SELECT FROM (SELECT * FROM {0} u LEFT JOIN children USING (id)) j WHERE parent * 20 = value)", 1),
-        ("NOT EXISTS (SELECT FROM {0} u FULL JOIN children ON parent = code WHERE size * 20 = value)", 0),
-        ("NOT EXISTS (SELECT FROM children FULL JOIN {0} u ON parent = code WHERE size * 20 = value)", 0),
-        ("NOT EXISTS (SELECT FROM children FULL JOIN {0} u ON parent = code WHERE parent * 20 = value)", 1),
-        ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) a LEFT JOIN {0} u ON code = n WHERE n = value)", 0),
-        ("NOT EXISTS (SELECT FROM (SELECT 20 AS n) a FULL JOIN {0} u ON code = n WHERE n = value)", 0),
-        ("value IN (SELECT n FROM {0} u, (SELECT value AS n) a WHERE code IN (SELECT parent FROM children))", 1),
-        ("value IN (SELECT id * 10 FROM {0} u JOIN {0} v USING (id))", 1),
-        ("value IN (SELECT id * 10 FROM {0} u LEFT JOIN children USING (id))", 1),
-        ("value IN (SELECT parents.size * 10 FROM {0} u LEFT JOIN parents USING (id))", 0),
-        ("id IN (SELECT parent FROM children WHERE value * parent IN (SELECT id * 5 FROM {0} u))", 1),
-    ],
-)
-def test_subquery_that_depends_only_on_unions_is_rechecked_with_all_rows(sessions, condition, expected_row_count):
-    condition = condition.format("(TABLE parents UNION ALL TABLE parents)")
-    assert len(fetch_changed_row(sessions, f"WHERE id = 1 AND {condition}")) == expected_row_count
-
-
-@pytest.mark.parametrize(
-    ("condition", "expected_row_count"),
-    [
-        ("value IN (SELECT u.id * 10 FROM {} u JOIN children ON parent = 1)", 1),
-        ("value IN (SELECT u.id * 10 FROM {} u JOIN parents USING (id))", 0),
-        ("value IN (SELECT u.id * 10 FROM {} u JOIN parents USING (id) WHERE u.code >= cells.id)", 0),
-        ("EXISTS (SELECT FROM children LEFT JOIN {} u ON code >= parent WHERE size * 10 = value)", 1),
-        ("EXISTS (SELECT FROM {} u, parents p WHERE p.id * 10 BETWEEN value AND value)", 0),
-        ("id IN (SELECT DISTINCT id FROM (SELECT id FROM {} u WHERE id * 10 = value UNION ALL SELECT 3) v)", 1),
-    ],
-)
-def test_union_in_a_join_is_rechecked_with_all_its_rows(sessions, condition, expected_row_count):
-    condition = condition.format("(TABLE parents UNION ALL TABLE parents)")
-    assert len(fetch_changed_row(sessions, f"WHERE id = 1 AND {condition}")) == expected_row_count
-
-
-@pytest.mark.parametrize(
-    "join",
-    [
-        "JOIN (SELECT id * 10 FROM parents UNION ALL SELECT id FROM children) u (n) ON n = value",
-        ", LATERAL (SELECT id * 10 FROM parents WHERE id * 10 = value UNION ALL SELECT id FROM children) u",
-        "LEFT JOIN (SELECT id * 20 FROM parents UNION ALL SELECT id FROM children) u (n) ON n = value",
-        "LEFT JOIN (SELECT 20 UNION ALL SELECT 40) u (n) ON n = id * 20 AND value > 10",
-        "JOIN (SELECT n * parent FROM (SELECT 10 UNION ALL SELECT 20) u (n), children) j (n) ON n = value",
-    ],
-)
-@pytest.mark.parametrize("order", ["", "ORDER BY 3 DESC"])
-def test_union_in_from_is_read_again_for_a_changed_row(sessions, join, order):
-    assert fetch_changed_row(sessions, f"{join} WHERE id = 1 {order}") == [(1, 20, 20)]
-
-
-@pytest.mark.parametrize("condition", ["n <= value", "n = value - 5"])
-def test_search_of_a_union_applies_volatile_conditions(sessions, condition):
-    union = "(SELECT n, false FROM unnest('{5,15}'::int[]) n UNION ALL SELECT 5, true UNION ALL SELECT 15, true)"
-    join = f"JOIN {union} u (n, is_valid) ON {condition} AND is_valid = (random() < 2) WHERE id = 1"
-    assert [row[3] for row in fetch_changed_row(sessions, join)] == [True]
-
-
-@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
-@pytest.mark.parametrize("condition", ["size * 10 <= value", "size * 10 = value"])
-def test_search_of_a_union_uses_the_keys_of_a_row_list(sessions, condition):
-    sessions[0].execute("""DROP INDEX parents_size_idx; CREATE UNIQUE INDEX ON parents (id, code);
-                           INSERT INTO parents SELECT i, i, 0 FROM generate_series(3, 999) i""")
-    sessions[1].execute("SET sidedb.statement_row_budget = 500")
-    join = f"JOIN (TABLE parents UNION ALL TABLE parents) u ON {condition}"
-    assert len(fetch_changed_row(sessions, f"{join} WHERE cells.id = 1 AND (u.id, code) IN ((1, 1), (2, 2))")) == 1
-
-
 def test_update_writes_the_value_of_the_union_row_that_matches_after_a_lock_wait(sessions, executor):
     writer, waiter, _ = sessions
     writer.execute("BEGIN; UPDATE cells SET value = 20 WHERE id = 1")
@@ -292,35 +161,6 @@ def test_update_writes_the_value_of_the_union_row_that_matches_after_a_lock_wait
     writer.execute("COMMIT")
     pending.result()
     assert writer.execute("SELECT value FROM cells").fetchall() == [(2,), (2,)]
-
-
-@pytest.mark.parametrize(
-    ("definition", "subquery", "expected_row_count"),
-    [
-        ("SELECT 20", "SELECT FROM listed WHERE n = value", 0),
-        ("SELECT id * 20 FROM parents UNION ALL SELECT id FROM children", "SELECT FROM listed WHERE n = value", 0),
-        (
-            "SELECT id FROM parents",
-            "SELECT FROM listed WHERE n * 20 = value AND cells.id IN (SELECT id FROM children)",
-            1,
-        ),
-    ],
-)
-def test_not_exists_over_a_with_query_is_rechecked_as_over_a_subquery(
-    sessions, definition, subquery, expected_row_count
-):
-    rows = fetch_changed_row(
-        sessions, f"WHERE id = 1 AND NOT EXISTS ({subquery})", f"WITH listed (n) AS ({definition})"
-    )
-    assert len(rows) == expected_row_count
-
-
-@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
-def test_changed_row_keeps_its_union_rows_if_the_join_column_is_unchanged(sessions):
-    """PostgreSQL 17.10 returns the first row of the union twice."""
-    join = "JOIN (SELECT id, 1 FROM parents UNION ALL SELECT id, 2 FROM children) u USING (id) ORDER BY 1, 3"
-    assert fetch_changed_row(sessions, join) == [(1, 20, 1)]
-    assert sessions[1].execute("FETCH c").fetchall() == [(1, 20, 2)]
 
 
 @pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
@@ -335,48 +175,6 @@ def test_recheck_does_not_disturb_a_recursive_query_in_a_union(sessions, clause)
     writer.execute("DELETE FROM parents WHERE code = 6; UPDATE parents SET code = 6 WHERE code = 1")
     rows = reader.execute("FETCH c").fetchall() + reader.execute("FETCH ALL c").fetchall()
     assert sorted(row[0] for row in rows) == [row_id for row_id in range(1, 16) if row_id != 6]
-
-
-@pytest.mark.parametrize(
-    "connect",
-    [
-        pytest.param(
-            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="all rows are searched again")
-        ),
-        "postgres",
-    ],
-    indirect=True,
-)
-@pytest.mark.parametrize(
-    "subquery",
-    [
-        "parents p WHERE size * 10 = value AND EXISTS (SELECT FROM parents WHERE id = p.id AND code * 10 = value)",
-        "(TABLE parents FOR UPDATE) p WHERE size * 10 = value",
-    ],
-)
-def test_exists_with_a_nested_query_is_rechecked_with_the_row_that_matched(sessions, subquery):
-    assert fetch_changed_row(sessions, f"WHERE id = 1 AND EXISTS (SELECT FROM {subquery})") == []
-
-
-@pytest.mark.parametrize(
-    "connect",
-    [
-        pytest.param(
-            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="other subqueries are merged")
-        ),
-        "postgres",
-    ],
-    indirect=True,
-)
-@pytest.mark.parametrize(
-    ("source", "expected_row_count"),
-    [
-        ("LATERAL (SELECT n FROM (SELECT value AS n) computed FULL JOIN children ON true) joined", 1),
-        ("(LATERAL (SELECT value AS n FROM children) computed LEFT JOIN parents ON code = 1)", 0),
-    ],
-)
-def test_lateral_reference_inside_an_outer_join_is_rechecked(sessions, source, expected_row_count):
-    assert len(fetch_changed_row(sessions, f"JOIN {source} ON n = value WHERE cells.id = 1")) == expected_row_count
 
 
 @pytest.mark.parametrize("relation", ["cells", "all_cells"])

@@ -63,22 +63,6 @@ Result<std::vector<ResultColumn>> unify_operands(BindContext& context, const Set
   return columns;
 }
 
-// Call it before unify_operands().
-bool is_simple_union_all(const SetOperationSource& source) {
-  const auto is_simple_operand = [](const QueryBlock& query) {
-    const auto* operation = query.source ? std::get_if<SetOperationSource>(&query.source->definition) : nullptr;
-    return operation == nullptr || operation->is_simple_union_all || !query.sort_keys.empty() || query.limit ||
-           query.offset || !query.with_queries.empty();
-  };
-  const auto have_same_type = [](const ExpressionPointer& left, const ExpressionPointer& right) {
-    return left->type.id == right->type.id || left->type.id == TypeId::kUnknown || right->type.id == TypeId::kUnknown;
-  };
-  const SetOperationOptions& options = source.options;
-  return options.set_operator == SetOperator::kUnion && options.keeps_duplicates && !options.working_table &&
-         is_simple_operand(*source.left) && is_simple_operand(*source.right) &&
-         std::ranges::equal(source.left->targets, source.right->targets, have_same_type);
-}
-
 }  // namespace
 
 Result<FromItem> bind_row_combination(BindContext& context, const NameScope& scope,
@@ -108,7 +92,6 @@ Result<FromItem> bind_row_combination(BindContext& context, const NameScope& sco
   if (!is_union && (statement.all != 0 || source.options.set_operator == SetOperator::kExcept)) {
     SIDEDB_TRY(check_no_recursion(scope, source.right->outer_slots, keyword));
   }
-  source.is_simple_union_all = is_simple_union_all(source);
   SIDEDB_ASSIGN(const std::vector<ResultColumn> columns, unify_operands(context, source, keyword));
   return make_from_item(context, std::move(source), columns);
 }

@@ -7,6 +7,7 @@
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/executor/original_rows.h"
 #include "sql/executor/plan_description.h"
+#include "sql/executor/restart_node.h"
 
 namespace sidedb {
 namespace {
@@ -78,7 +79,13 @@ Status fill_plan(BindContext& context, const ParseNode& statement) {
   plan.refetched_projections = std::move(query.refetched_projections);
   for (size_t i = 0; i < query.targets.size(); ++i)
     plan.columns.push_back(describe_column(plan, query.targets[i].name, *query.projected_expressions[i]));
-  return state.planner.plan_subqueries();
+  SIDEDB_TRY(state.planner.plan_subqueries());
+  if (state.planner.needs_restart_node()) {
+    FrameLayout output_layout;
+    for (size_t i = 0; i < plan.columns.size(); ++i) output_layout.slots.push_back(plan.first_output_slot + i);
+    plan.root = make_restart_node(std::move(plan.root), std::move(output_layout), plan.must_run_to_completion);
+  }
+  return Ok{};
 }
 
 Status fill_explain_plan(BindContext& context, const PgQuery__ExplainStmt& statement) {

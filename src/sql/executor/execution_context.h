@@ -83,6 +83,9 @@ struct ExecutionContext {
   OriginalRows* original_rows = nullptr;  // null unless the statement reads a table that it writes
   // The statement might have failed without a commit that is not durable, so Plan::result_dependency does not apply.
   bool depends_on_undurable_row = false;
+  // Set by a restart node. Whatever has an effect that the engine's savepoints do not undo, and that must not occur
+  // twice, clears it.
+  bool can_restart = false;
   absl::flat_hash_map<const void*, std::shared_ptr<void>> node_states;
 
   // The state that a part of the plan keeps between its executions. It is created on first use.

@@ -16,16 +16,6 @@ void copy_row_to_slots(std::span<const Value> row, std::span<const size_t> slots
   }
 }
 
-void copy_frame_changes(const RowFrame& earlier, const RowFrame& later, RowFrame& destination) {
-  for (size_t i = 0; i < later.slots.size(); ++i) {
-    if (!later.slots[i].is_identical_to(earlier.slots[i])) destination.slots[i] = later.slots[i];
-  }
-  for (size_t i = 0; i < later.rows.size(); ++i) {
-    if (later.rows[i].row != earlier.rows[i].row || later.rows[i].key != earlier.rows[i].key)
-      destination.rows[i] = later.rows[i];
-  }
-}
-
 class HashLookupNode : public PlanNode {
  public:
   HashLookupNode(Materialization rows, std::vector<Projection> probes)
@@ -111,10 +101,6 @@ class SideEffectNode : public PlanNode {
 
 }  // namespace
 
-std::vector<RowFrame>& get_saved_frames(ExecutionContext& context) {
-  return context.get_node_state<std::vector<RowFrame>>(&context.frame);
-}
-
 Task<Result<MaterializedRows*>> MaterializedRows::load_rows(const Materialization& definition,
                                                             ExecutionContext& context) {
   auto& rows = context.get_node_state<std::optional<MaterializedRows>>(&definition);
@@ -123,7 +109,6 @@ Task<Result<MaterializedRows*>> MaterializedRows::load_rows(const Materializatio
   rows.emplace(definition, context);
   if (definition.is_lazy) {
     rows->iterator_.emplace(*definition.input, context, 1);
-    rows->saved_frames_ = &get_saved_frames(context);
     co_return &*rows;
   }
   const auto save_row = [&]() -> Task<Result<Flow>> {
@@ -145,10 +130,7 @@ MaterializedRows::MaterializedRows(const Materialization& definition, ExecutionC
 Task<Result<bool>> MaterializedRows::load_next_row() {
   if (!iterator_) co_return false;
   SIDEDB_CO_TRY(check_stack_depth());
-  const auto earlier_frame = saved_frames_->empty() ? nullptr : std::make_unique<RowFrame>(frame_);
   SIDEDB_CO_ASSIGN(const bool has_row, co_await iterator_->advance());
-  // The suspended input continues with the frame as it has left it, so the end of a recheck must not undo this step.
-  for (RowFrame& saved_frame : *saved_frames_) copy_frame_changes(*earlier_frame, frame_, saved_frame);
   if (has_row) SIDEDB_CO_TRY(append_current_row());
   co_return has_row;
 }

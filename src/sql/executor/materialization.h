@@ -52,12 +52,8 @@ class MaterializedRows {
   std::vector<MatchList> match_lists_;  // by key
   std::vector<size_t> next_matches_;    // by row
   std::vector<size_t> rows_with_null_key_;
-  std::optional<PlanIterator> iterator_;           // only for a lazy definition
-  std::vector<RowFrame>* saved_frames_ = nullptr;  // set with iterator_
+  std::optional<PlanIterator> iterator_;  // only for a lazy definition
 };
-
-// The frames that the running rechecks will restore, with that of the innermost one last.
-std::vector<RowFrame>& get_saved_frames(ExecutionContext& context);
 
 // Produces the rows whose key equals the one that probes store in the key's slots.
 PlanNodePointer make_hash_lookup_node(Materialization rows, std::vector<Projection> probes);

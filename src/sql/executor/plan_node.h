@@ -70,9 +70,5 @@ PlanNodePointer make_distinct_node(PlanNodePointer input, std::vector<SortKey> k
 PlanNodePointer make_restoring_node(PlanNodePointer input, FrameLayout layout);
 // limit and offset are bigint expressions, or null.
 PlanNodePointer make_limit_node(PlanNodePointer input, ExpressionPointer limit, ExpressionPointer offset);
-// Locks each row and continues with its newest version, which may have another key, if that exists and still satisfies
-// predicate (may be null).
-PlanNodePointer make_lock_node(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate,
-                               RowLockMode mode, LockConflictAction conflict_action);
 
 }  // namespace sidedb

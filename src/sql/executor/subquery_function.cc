@@ -36,8 +36,6 @@ Task<Result<Value>> compute_existence(const SubqueryFunction& subquery, Executio
   bool has_row = false;
   const auto consume_row = [&]() -> Task<Result<Flow>> {
     has_row = true;
-    for (const size_t slot : subquery.exported_slots)
-      get_saved_frames(context).back().slots[slot] = context.frame.slots[slot];
     co_return Flow::kStop;
   };
   SIDEDB_CO_TRY(co_await subquery.rows.input->produce_rows(context, 1, consume_row));
@@ -71,8 +69,7 @@ class QuantifiedComparison {
   Task<Result<Value>> compute_result() {
     const auto consume_row = [&] { return compare_current_row(); };
     if (subquery_.is_correlated) {
-      const uint64_t expected_row_count = subquery_.is_recheck ? 1 : kAllRows;
-      SIDEDB_CO_TRY(co_await subquery_.rows.input->produce_rows(context_, expected_row_count, consume_row));
+      SIDEDB_CO_TRY(co_await subquery_.rows.input->produce_rows(context_, kAllRows, consume_row));
       co_return result_;
     }
     SIDEDB_CO_ASSIGN(const MaterializedRows* rows, co_await MaterializedRows::load_rows(subquery_.rows, context_));
@@ -112,13 +109,12 @@ Task<Result<Value>> compute_subquery(FunctionCall call) {
   const auto& subquery = static_cast<const SubqueryFunction&>(*call.expression.function);
   ExecutionContext& context = call.context;
   auto& latest = context.get_node_state<LatestCall>(&subquery);
-  if (subquery.get_volatility() != Volatility::kVolatile && subquery.exported_slots.empty() &&
-      !latest.results.empty() && std::ranges::equal(latest.arguments, call.arguments, &Value::is_identical_to)) {
+  if (subquery.get_volatility() != Volatility::kVolatile && !latest.results.empty() &&
+      std::ranges::equal(latest.arguments, call.arguments, &Value::is_identical_to)) {
     const DetachableSection section;
     co_return latest.results[call.expression.index];
   }
   SIDEDB_CO_TRY(check_stack_depth());
-  if (subquery.is_recheck) get_saved_frames(context).push_back(context.frame);
   for (size_t i = 0; i < call.arguments.size(); ++i)
     context.frame.slots[subquery.argument_slots[i]] = call.arguments[i];
   latest.arguments.assign(call.arguments.begin(), call.arguments.end());
@@ -132,10 +128,6 @@ Task<Result<Value>> compute_subquery(FunctionCall call) {
   } else {
     QuantifiedComparison comparison(subquery, context);
     SIDEDB_CO_ASSIGN(latest.results[0], co_await comparison.compute_result());
-  }
-  if (subquery.is_recheck) {
-    context.frame = get_saved_frames(context).back();  // a move would invalidate references to the frame's elements
-    get_saved_frames(context).pop_back();
   }
   // Not before the subquery: a suspension unwinds the stack, so the limit of its depth would depend on time slices.
   if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());

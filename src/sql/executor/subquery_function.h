@@ -17,10 +17,6 @@ struct SubqueryFunction : Function {
   std::vector<size_t> argument_slots;
   bool is_correlated = false;
   bool has_volatile_query = false;
-  bool is_join_in_postgres = false;  // a semi join, or an anti join under NOT; see recheck_predicate.h
-  // Only the recheck of a join calls it. It shares slots with that join's running scans, so it restores the frame.
-  bool is_recheck = false;
-  SlotSet exported_slots;  // of a recheck with kExists: these keep the values of the row that it has found
   // Evaluated for each row. kAny and kAll have the comparison. A kScalar call yields the one at its Expression::index.
   ExpressionList results;
   // The query. Only an uncorrelated comparison materializes it; the others just run its input.

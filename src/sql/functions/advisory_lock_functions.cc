@@ -23,11 +23,13 @@ Task<Result<Value>> acquire_lock(FunctionCall call) {
   const LockTimeoutScope timeout(*call.context.session);
   SIDEDB_CO_ASSIGN(const bool is_acquired,
                    co_await call.context.get_engine().acquire_advisory_lock(get_requested_lock(call), scope, policy));
+  if (is_acquired && scope == LockScope::kSession) call.context.can_restart = false;  // such locks are counted
   co_return call.get_result_type() == kVoid ? Value::make_string("") : Value::make_boolean(is_acquired);
 }
 
 Task<Result<Value>> release_lock(FunctionCall call) {
   const AdvisoryLock lock = get_requested_lock(call);
+  call.context.can_restart = false;
   const bool was_held = call.context.get_engine().release_advisory_lock(lock);
   if (!was_held) {
     call.context.session->connection.send_notice(Severity::kWarning,

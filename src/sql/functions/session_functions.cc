@@ -77,6 +77,7 @@ Result<Value> assign_setting_value(const FunctionCall& call) {
   const bool is_local = !call.arguments[2].is_null() && call.arguments[2].get_boolean();
   const SettingScope scope = is_local ? SettingScope::kTransaction : SettingScope::kSession;
   SessionSettings& settings = get_connection(call).get_settings();
+  call.context.can_restart = false;
   SIDEDB_TRY(call.arguments[1].is_null() ? settings.reset_value(name, scope)
                                          : settings.set_value(name, call.get_string(1), scope));
   return get_setting_value(call);

@@ -1,6 +1,5 @@
 // Builds the plan nodes of one statement from its bound queries. query_planning.cc has the methods for query blocks,
-// source_planning.cc and row_estimates.cc those for FROM items, and subquery_planning.cc and joined_subquery_recheck.cc
-// those for subqueries. union_recheck.cc has those for the recheck of a joined UNION ALL.
+// source_planning.cc and row_estimates.cc those for FROM items, and subquery_planning.cc those for subqueries.
 #pragma once
 
 #include "sql/executor/plan.h"
@@ -49,6 +48,8 @@ class Planner {
   void convert_to_semi_joins(QueryBlock& query);
   // Call it once, after planning everything else.
   Status plan_subqueries();
+  // Whether a lock node that has been planned may request a restart of the statement.
+  bool needs_restart_node() const { return needs_restart_node_; }
 
   // Computes outputs from each row of query. The conjuncts and order of request refer to the query's source.
   Result<PlannedRows> plan_query(const QueryBlock& query, std::vector<Projection> outputs, RowRequest request = {});
@@ -83,9 +84,7 @@ class Planner {
   Result<PlannedRows> plan_input(const QueryBlock& query, RowRequest request);
   Result<PlannedRows> plan_aggregation(const QueryBlock& query, ExpressionList conjuncts, const SlotSet& used_slots);
   PlanNodePointer plan_set_calls(PlanNodePointer input, const SetCallLevels& levels);
-  // Consumes old_values, which run before the locks.
-  PlanNodePointer plan_locks(PlanNodePointer input, const QueryBlock& query, ExpressionPointer recheck,
-                             std::vector<Projection>& old_values);
+  PlanNodePointer plan_locks(PlanNodePointer input, const QueryBlock& query, Recheck recheck);
 
   static SubqueryRequest translate_request(const QueryBlock& query, const ExpressionList& columns,
                                            const RowRequest& request);
@@ -100,30 +99,6 @@ class Planner {
   RowEstimate estimate_query(const QueryBlock& query, RowRequest request);
   RowEstimate estimate_subquery(const QueryBlock& query, const ExpressionList& columns, const RowRequest& request);
 
-  // Sets SubqueryFunction::is_join_in_postgres for the conjuncts of predicate, and of the inner joins of source.
-  void mark_joined_subqueries(const RowSource& source, const ExpressionPointer& predicate) const;
-  // Makes each such subquery in recheck accept only rows that also matched before the lock. old_values receives the
-  // projections that must run before the lock.
-  ExpressionPointer restrict_to_joined_rows(const ExpressionPointer& recheck, std::vector<Projection>& old_values);
-  // A call that is true if the same rows satisfy original for both lists of arguments.
-  ExpressionPointer copy_joined_subquery(const SubqueryFunction& original, ExpressionList old_arguments,
-                                         const ExpressionList& new_arguments);
-  // These copies also require their conditions to hold for new_values, which replace the slots of the old version. A
-  // column that depends on one of them gets a second column, which is appended to columns and to new_values.
-  QueryBlockPointer copy_joined_query(const QueryBlock& query, ExpressionList& columns,
-                                      std::vector<Projection>& new_values);
-  RowSourcePointer copy_joined_source(const RowSourcePointer& source, std::vector<Projection>& new_values);
-  // As copy_joined_subquery(), but the rows of unions and the matches of outer joins may differ between the two lists.
-  ExpressionPointer copy_union_subquery(const SubqueryFunction& original, const ExpressionList& old_arguments,
-                                        const ExpressionList& new_arguments);
-  // Gives recheck, which may be null, a first step: if a lock has changed a value that the unions of query are joined
-  // on, it replaces their rows by the first that satisfy conjuncts, and is false if none do. old_values receives the
-  // projections that must run before the lock. Call it before query.source is planned, because it adds columns.
-  void prepend_union_search(const QueryBlock& query, const ExpressionList& conjuncts, ExpressionPointer& recheck,
-                            std::vector<Projection>& old_values);
-  // A call of a new subquery with SubqueryFunction::is_recheck.
-  ExpressionPointer make_recheck_call(SubqueryFunction definition, QueryBlockPointer query,
-                                      std::span<const Projection> arguments);
   // Rows, and equalities between expressions of those rows and of the enclosing query.
   struct SemiJoin;
   std::optional<SemiJoin> match_subquery_semi_join(const Expression& conjunct);
@@ -137,6 +112,7 @@ class Planner {
   SlotSet referenced_slots_;
   std::vector<BoundSubquery> subqueries_;
   size_t estimate_count_ = 0;
+  bool needs_restart_node_ = false;
 };
 
 // The request for the source of query, from the part of its consumer's request that it passes on.

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "sql/executor/join_nodes.h"
+#include "sql/executor/lock_node.h"
 #include "sql/executor/set_operation_nodes.h"
 #include "sql/executor/source_nodes.h"
 #include "sql/executor/subquery_function.h"
@@ -43,11 +44,8 @@ struct JoinSource {
   RowSourcePointer left;
   RowSourcePointer right;
   ExpressionPointer condition;  // may be null
-  // Of a semi join with a list of rows or a UNION ALL: the condition that it stands for. A changed row may match
-  // another of their rows.
-  ExpressionPointer row_list_condition;
-  // The same for a semi join with a UNION ALL that is joined with other relations, whose rows the recheck keeps.
-  ExpressionPointer joined_union_condition;
+  // Of a semi join: what a changed row of the left side must satisfy. If it is null, the statement restarts instead.
+  ExpressionPointer recheck_condition;
 };
 
 struct SubquerySource {
@@ -67,7 +65,6 @@ struct SetOperationSource {
   QueryBlockPointer left;
   QueryBlockPointer right;
   SetOperationOptions options;
-  bool is_simple_union_all = false;  // so are the set operations among its operands, and no column changes its type
 };
 
 struct ValuesSource {
@@ -93,12 +90,6 @@ struct RowSource {
   SlotSet outer_slots;     // those that it reads and does not produce
   bool is_volatile = false;
   size_t relation_count = 1;  // of a join: its leaves
-};
-
-struct RowLockRequest {
-  TableReference* reference = nullptr;
-  RowLockMode mode = RowLockMode::kUpdate;
-  LockConflictAction conflict_action = LockConflictAction::kWait;
 };
 
 // Calls of set-returning functions in a select list. Those of one level run together, and read the earlier levels.

@@ -5,7 +5,7 @@
 #include "sql/executor/prefetch_node.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/predicate_analysis.h"
-#include "sql/planner/recheck_predicate.h"
+#include "sql/planner/recheck_planning.h"
 #include "sql/stack_limit.h"
 
 namespace sidedb {
@@ -25,11 +25,12 @@ struct BufferedSlots {
 };
 
 BufferedSlots list_buffered_slots(const QueryBlock& query, std::span<const Projection> outputs,
-                                  const ExpressionPointer& recheck) {
+                                  const Recheck& recheck) {
   BufferedSlots buffered;
   SlotSet slots;
   trace_projections(outputs, slots);
-  collect_slots(recheck, slots);
+  collect_slots(recheck.predicate, slots);
+  slots.insert(recheck.restart_slots.begin(), recheck.restart_slots.end());
   collect_key_slots(query.sort_keys, slots);
   if (query.distinct_keys) collect_key_slots(*query.distinct_keys, slots);
   const auto collect_set_call_inputs = [&] {
@@ -171,34 +172,20 @@ PlanNodePointer Planner::plan_set_calls(PlanNodePointer input, const SetCallLeve
   return input;
 }
 
-PlanNodePointer Planner::plan_locks(PlanNodePointer input, const QueryBlock& query, ExpressionPointer recheck,
-                                    std::vector<Projection>& old_values) {
-  recheck = restrict_to_joined_rows(recheck, old_values);
-  input = make_projection_node(std::move(input), std::move(old_values));
+PlanNodePointer Planner::plan_locks(PlanNodePointer input, const QueryBlock& query, Recheck recheck) {
+  needs_restart_node_ |= !recheck.restart_slots.empty();
   // A join continues with the versions that it read, not with those that the lock finds.
   if (query.source->relation_count > 1)
     input = make_restoring_node(std::move(input), make_output_layout(*query.source));
-  const bool is_single_lock = query.locks.size() == 1;
-  for (const RowLockRequest& lock : query.locks) {
-    input = make_lock_node(std::move(input), *lock.reference, is_single_lock ? recheck : nullptr, lock.mode,
-                           lock.conflict_action);
-  }
-  if (!is_single_lock) {  // the rows must be compared in the versions that are all locked
-    ExpressionList conjuncts = split_conjuncts(recheck);
-    std::erase_if(conjuncts, is_volatile);
-    input = make_filter_node(std::move(input), make_conjunction(std::move(conjuncts)));
-  }
-  return describe_node(std::move(input), 1, "LockRows");
+  return describe_node(make_lock_node(std::move(input), query.locks, std::move(recheck)), 1, "LockRows");
 }
 
 Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Projection> outputs, RowRequest request) {
   SIDEDB_TRY(check_stack_depth());
   request = make_input_request(query, std::move(request));
-  ExpressionPointer recheck;
-  std::vector<Projection> old_values;
+  Recheck recheck;
   if (!query.locks.empty()) {
-    recheck = make_recheck_predicate(query, request.conjuncts, referenced_slots_, plan_.slot_count);
-    if (contains_merged_union(*query.source)) prepend_union_search(query, request.conjuncts, recheck, old_values);
+    recheck = plan_recheck(*this, query, request.conjuncts);
     // The result shows the locked version of a row, even if it was sorted by an older one.
     std::vector<Projection> keys = query.key_projections;
     std::erase_if(keys, [](const Projection& key) { return is_volatile(key.expression); });
@@ -230,7 +217,7 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   if (!query.locks.empty() && !rows.is_single_row && !(query.predicate && is_volatile(query.predicate))) {
     root = prefetch_locked_rows(std::move(root), query, buffered.sort);
   }
-  if (!query.locks.empty()) root = plan_locks(std::move(root), query, recheck, old_values);
+  if (!query.locks.empty()) root = plan_locks(std::move(root), query, std::move(recheck));
   if (query.postpones_set_calls) root = plan_set_calls(std::move(root), query.set_calls);
   if (!rows.is_single_row && !query.is_volatile) root = prefetch_subqueries(std::move(root), outputs);
   root = make_projection_node(std::move(root), std::move(outputs));

@@ -3,7 +3,7 @@
 
 #include "sql/planner/join_planner.h"
 #include "sql/planner/predicate_analysis.h"
-#include "sql/planner/recheck_predicate.h"
+#include "sql/planner/recheck_planning.h"
 
 namespace sidedb {
 namespace {
@@ -30,8 +30,8 @@ struct Planner::SemiJoin {
   RowSourcePointer source;
   ExpressionList conjuncts;  // of source alone
   std::vector<HashEquality> equalities;
-  ExpressionPointer row_list_condition;
-  bool is_rechecked_with_all_rows = false;
+  ExpressionPointer row_list_condition;  // a changed row may match another row of the list
+  bool is_rechecked_with_joined_row = false;
 };
 
 std::optional<Planner::SemiJoin> Planner::match_subquery_semi_join(const Expression& conjunct) {
@@ -62,7 +62,7 @@ std::optional<Planner::SemiJoin> Planner::match_subquery_semi_join(const Express
   if (!equalities) return std::nullopt;
   for (HashEquality& equality : *equalities) equality.probe = inline_projections(equality.probe, arguments);
   join.equalities = *std::move(equalities);
-  join.is_rechecked_with_all_rows = !function->is_join_in_postgres && !query.is_volatile;
+  join.is_rechecked_with_joined_row = is_plain_table_query(query);
   subquery.query = nullptr;
   return join;
 }
@@ -94,25 +94,7 @@ std::optional<Planner::SemiJoin> Planner::match_row_list_semi_join(const Express
   return join;
 }
 
-ExpressionPointer Planner::make_existence_test(const SemiJoin& join) {
-  const auto query = std::make_shared<QueryBlock>(QueryBlock{.source = join.source});
-  ExpressionList conjuncts = join.conjuncts;
-  std::vector<Projection> arguments;
-  for (const HashEquality& equality : join.equalities) {
-    const size_t slot = arguments.emplace_back(equality.probe, allocate_slot()).slot;
-    conjuncts.push_back(make_call(*equality.function, {make_slot_reference(equality.probe->type, slot), equality.key}));
-  }
-  query->predicate = make_conjunction(std::move(conjuncts));
-  SubqueryFunction test(SubqueryKind::kExists);
-  test.is_join_in_postgres = !join.is_rechecked_with_all_rows;
-  return make_recheck_call(std::move(test), query, arguments);
-}
-
 RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
-  const bool has_joined_union =
-      !join.is_rechecked_with_all_rows && !join.source->is_volatile && contains_merged_union(*join.source);
-  const ExpressionPointer existence_test =
-      join.is_rechecked_with_all_rows || has_joined_union ? make_existence_test(join) : nullptr;
   auto keys = std::make_shared<QueryBlock>();
   keys->source = join.source;
   keys->predicate = make_conjunction(std::move(join.conjuncts));
@@ -128,35 +110,13 @@ RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
     conditions.push_back(make_call(*function, {probe, columns.back()}));
   }
   const ExpressionPointer condition = make_conjunction(std::move(conditions));
-  JoinSource source{JoinKind::kSemi, std::move(left), make_row_source(SubquerySource{keys}, columns), condition,
-                    std::move(join.row_list_condition)};
-  if (existence_test) {
-    (has_joined_union ? source.joined_union_condition : source.row_list_condition) =
-        make_logical_expression(ExpressionKind::kOr, {condition, existence_test});
-  }
-  return make_row_source(std::move(source));
-}
-
-void Planner::mark_joined_subqueries(const RowSource& source, const ExpressionPointer& predicate) const {
-  const auto* join = std::get_if<JoinSource>(&source.definition);
-  ExpressionList conjuncts = split_conjuncts(predicate);
-  if (join != nullptr && join->kind == JoinKind::kInner)
-    std::ranges::move(split_conjuncts(join->condition), std::back_inserter(conjuncts));
-  for (const ExpressionPointer& conjunct : conjuncts) {
-    const SubqueryFunction* function = find_negated_subquery(*conjunct);
-    if (function == nullptr || function->kind != SubqueryKind::kExists) function = find_subquery_function(*conjunct);
-    if (function == nullptr) continue;
-    const BoundSubquery& subquery = get_subquery(*function);
-    subquery.function->is_join_in_postgres = is_planned_as_join(subquery, conjunct, list_output_slots(source));
-  }
-  if (join == nullptr) return;
-  mark_joined_subqueries(*join->left, nullptr);
-  mark_joined_subqueries(*join->right, nullptr);
+  return make_row_source(JoinSource{JoinKind::kSemi, std::move(left), make_row_source(SubquerySource{keys}, columns),
+                                    condition,
+                                    join.is_rechecked_with_joined_row ? condition : join.row_list_condition});
 }
 
 void Planner::convert_to_semi_joins(QueryBlock& query) {
   if (!query.source) return;
-  mark_joined_subqueries(*query.source, query.predicate);
   ExpressionList conjuncts = split_conjuncts(query.predicate);
   const auto convert_conjunct = [&](const ExpressionPointer& conjunct) {
     if (query.source->relation_count == kMaximumJoinedRelations) return false;
@@ -173,13 +133,9 @@ void Planner::convert_to_semi_joins(QueryBlock& query) {
 }
 
 Status Planner::plan_subqueries() {
-  for (size_t index = 0; index < subqueries_.size();) {  // planning a lock may add subqueries
-    const auto [function, query, columns] = subqueries_[index++];
+  for (const auto& [function, query, columns] : subqueries_) {
     if (!query) continue;
-    if (function->is_recheck && std::ranges::none_of(plan_.table_references, &TableReference::are_rows_locked))
-      continue;
-    // With a limit, a recheck would scan a table again for each changed row, instead of buffering it.
-    const bool has_limit = function->kind == SubqueryKind::kExists && !function->is_recheck;
+    const bool has_limit = function->kind == SubqueryKind::kExists;
     SIDEDB_ASSIGN(PlannedRows rows, plan_subquery(*query, columns, {.has_limit = has_limit}));
     rows.root = describe_node(std::move(rows.root), 1, function->is_correlated ? "SubPlan" : "InitPlan");
     FrameLayout layout;
