@@ -1,0 +1,21 @@
+# A CR in the first record merged all lines of a text file
+
+**Symptom.** With `--format text`, a file of 1,000 lines whose first value had an unescaped CR was published as 2 rows, with exit code 0.
+MySQL writes such files.
+
+**Cause.** The first terminator is taken for that of all lines, as in PostgreSQL. PostgreSQL then refuses any other one, and so did the CSV
+tokenizer. The text tokenizer kept it as data.
+
+**Fix.** Each place that depends on that choice was checked:
+
+| Place | Before | Now |
+| --- | --- | --- |
+| Text: another terminator inside a line | Data | `22P04`, as in `COPY` |
+| Text: CRLF in a file of LFs | The CR was dropped, though it may end the last value | `22P04` |
+| `--skip-lines`, in every format | A skipped "line" could be the whole file, which then loaded 0 rows | Refused |
+| CSV | Refused. LF and CRLF may mix, because a CR in a value is quoted | The same |
+| JSON Lines | Refused, as two objects on a line | The same |
+
+**Cost.** The tokenizer compares each 16 bytes with four characters instead of two. That was not timed.
+
+**Tests.** The `text_with_*` and `skipped_lines_*` cases in `tests/cluster/test_load_options.py`.
