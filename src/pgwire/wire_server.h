@@ -13,7 +13,7 @@ struct EndpointCredentials;
 struct WireServerOptions {
   // Called on the connection's loop, after the startup parameters are applied. An error refuses the connection.
   std::function<Task<Result<std::unique_ptr<SessionHandler>>>(SessionContext&)> create_handler;
-  // The endpoint's own parameters. Replacing default_transaction_read_only with "on" marks a read-only endpoint.
+  // The endpoint's own parameters. They replace the common ones of the same name.
   std::vector<SettingDefinition> setting_definitions;
   // Process ids are taken from this range, so a proxy can route cancel requests by them. Its size limits the number of
   // connections.

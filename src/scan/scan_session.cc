@@ -492,6 +492,8 @@ class ScanSession final : public BaseSession {
   }
 
   Task<Result<ExecutionResult>> execute_load(const PgQuery__CopyStmt& statement, ResultWriter& writer) {
+    if (get_transaction().is_read_only)
+      co_return Error{ErrorCode::kReadOnlySqlTransaction, "cannot execute COPY FROM in a read-only transaction"};
     if (is_in_block()) {
       co_return Error{ErrorCode::kActiveSqlTransaction,
                       "COPY FROM on the scan endpoint is a bulk load and cannot run inside a transaction block", "",
@@ -830,8 +832,8 @@ class ScanSession final : public BaseSession {
 
 std::vector<SettingDefinition> list_scan_settings(const Settings& settings) {
   std::vector<SettingDefinition> definitions = list_copy_load_settings();
-  definitions.push_back({"default_transaction_read_only", "on", validate_boolean_setting, /*is_reported=*/true,
-                         "The scan endpoint refuses writes other than COPY whatever its value."});
+  definitions.push_back({"in_hot_standby", "on", /*validate=*/nullptr, /*is_reported=*/true,
+                         "Tells drivers that choose among several hosts that this is not the primary."});
   definitions.push_back({kSnapshotSetting, "0", validate_unsigned_setting, /*is_reported=*/false,
                          "The log position that statements read; 0 for the latest."});
   const auto validate_mode = [](std::string_view name, std::string_view value) {

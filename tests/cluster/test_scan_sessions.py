@@ -198,6 +198,8 @@ def test_metrics_count_scans(cluster, primary, scan):
         "WITH deleted AS (DELETE FROM counters RETURNING id) SELECT * FROM deleted",
         "EXPLAIN ANALYZE DELETE FROM counters",
         "SELECT nextval('counter_sequence')",
+        "SELECT nextval('counter_sequence') FROM pg_class",
+        "SELECT setval('counter_sequence', 5) FROM pg_class",
         "SET default_transaction_read_only = off; BEGIN READ WRITE; DELETE FROM counters",
     ],
 )
@@ -206,6 +208,33 @@ def test_write_is_refused(primary, scan, statement):
         scan.execute(statement)
     assert "primary" in error.value.diag.message_hint
     assert fetch_value(primary, "SELECT count(*) FROM counters WHERE value = 0") == 1
+
+
+@pytest.mark.parametrize(
+    ("startup_options", "statement"),
+    [
+        ("-c default_transaction_read_only=on", "RESET ALL"),
+        ("", "SET default_transaction_read_only = on"),
+        ("", "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY"),
+        ("", "SELECT set_config('default_transaction_read_only', 'on', false)"),
+        ("", "BEGIN READ ONLY"),
+    ],
+)
+def test_read_only_session_refuses_copy(cluster, primary, startup_options, statement):
+    with cluster.connect_scan(options=startup_options) as scan:
+        scan.execute(statement)
+        with pytest.raises(errors.ReadOnlySqlTransaction), scan.cursor().copy("COPY counters FROM STDIN") as copy:
+            copy.write_row((2, 0))
+        scan.execute("ROLLBACK; SET default_transaction_read_only = off")
+        with scan.cursor().copy("COPY counters FROM STDIN") as copy:
+            copy.write_row((3, 0))
+    assert primary.execute("SELECT id FROM counters ORDER BY id").fetchall() == [(1,), (3,)]
+
+
+def test_driver_does_not_take_the_scan_endpoint_for_the_primary(cluster):
+    cluster.connect_scan(target_session_attrs="read-only").close()
+    with pytest.raises(psycopg.OperationalError, match="read-only"):
+        cluster.connect_scan(target_session_attrs="read-write")
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,11 @@ Error make_refusal() {
   return {ErrorCode::kFeatureNotSupported, "writes, sequences and locks are available only on the primary"};
 }
 
+Error make_sequence_refusal(std::string_view function_name) {
+  return {ErrorCode::kReadOnlySqlTransaction, fmt::format("cannot execute {}() on the scan endpoint", function_name),
+          "", "Run the statement on the primary."};
+}
+
 template <typename T>
 Task<Result<T>> refuse_call() {
   co_return make_refusal();
@@ -68,8 +73,8 @@ class CatalogEngine final : public EngineSession {
   Task<Result<bool>> acquire_advisory_lock(AdvisoryLock, LockScope, LockWaitPolicy) override {
     return refuse_call<bool>();
   }
-  Task<Result<int64_t>> get_next_sequence_value(SequenceId) override { return refuse_call<int64_t>(); }
-  Task<Status> set_sequence_value(SequenceId, int64_t, bool) override { return refuse_call<Ok>(); }
+  Task<Result<int64_t>> get_next_sequence_value(SequenceId) override { co_return make_sequence_refusal("nextval"); }
+  Task<Status> set_sequence_value(SequenceId, int64_t, bool) override { co_return make_sequence_refusal("setval"); }
   Result<Sequence> get_sequence_state(SequenceId) override {
     return Error{ErrorCode::kFeatureNotSupported, "the last_value of a sequence is available only on the primary"};
   }
