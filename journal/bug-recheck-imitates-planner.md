@@ -1,0 +1,29 @@
+# The recheck after a row lock chose other rows than PostgreSQL
+
+**Problem.** Under `READ COMMITTED`, a lock can find a newer version of a row. PostgreSQL runs its plan again on that version,
+so the outcome depends on which subqueries its planner has merged. [Two](bug-read-committed-recheck.md)
+[rounds](bug-joined-union-recheck.md) of fixes imitated those decisions in about 750 lines, and each round brought regressions.
+About 5% of generated joins with `LATERAL` items still differed.
+
+**Fix.** The imitation is deleted. `recheck_planning.cc` divides a locking query into a predicate and a list of slots:
+
+1. The predicate has the conditions whose result is the same in every plan of PostgreSQL. If it is false, the row is skipped.
+2. The slots are the inputs of everything else. If none has changed, the statement continues.
+3. Otherwise the statement restarts at a new snapshot. That equals running it after the other transaction, which
+   `READ COMMITTED` always permits.
+
+| Decision | Reason |
+| --- | --- |
+| The restart is a plan node at the root | Cursors, portals, `COPY`, `EXPLAIN ANALYZE` and `CREATE TABLE AS` need no code. A plan without such slots has no node, savepoint or buffer |
+| The node buffers the rows of the first fetch | Otherwise every `SELECT` with a change in its second row would fail |
+| A restart keeps the locks, and first locks the remaining rows | Each restart then makes progress. Releasing them could starve a statement over many hot rows (reasoned only) |
+| Session advisory locks and `set_config` forbid a restart | The locks are counted, so a second attempt would leak one |
+| A load's change makes a statement that cannot restart omit the row | Loads must not fail transactions, and PostgreSQL omits a row that was deleted and inserted again. The engine compares the row before and after each publish, so an unrelated load hides no `40001` |
+| Rejected: lock all rows of a cursor at its first fetch | A worker that fetches one job would lock the whole queue |
+
+**Wrong guess.** The first version also restarted for every `IN`, `EXISTS` and `NOT EXISTS`. That changed the results of the most common
+subqueries, whose recheck in PostgreSQL depends on no plan. Those over plain tables are rechecked again.
+
+**Tests.** `tests/sql/test_row_rechecks.py` takes two results from PostgreSQL 17: its recheck, and a run after the change. Each listed
+shape must equal a stated one of them, and each generated statement either. With `SIDEDB_RECHECK_CASE_COUNT=3000`, none of 3,000 queries and
+1,000 updates differed. Release 0.3.0 differed in only one of those, so the listed shapes are the stronger test.
