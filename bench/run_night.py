@@ -10,6 +10,7 @@ import json
 import math
 import os
 import signal
+import statistics
 import subprocess
 import time
 from collections.abc import Iterator
@@ -35,6 +36,7 @@ SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "wrong_answers", "page_cache_percent"],
     ["p99_ratio", "refresh_p99_ratio", "commit_p99_ratio", "worst_window_p99_ms", "publish_second_p99_ms"],
     ["initial_load_rows_per_second", "load_rows_per_second", "scan_rows_per_second", "slowest_query_seconds"],
+    ["load_rows_per_second_with_merges", "merged_bytes", "deferred_merged_bytes"],
     ["stored_bytes_per_row", "final_stored_bytes_per_row"],
 ]
 
@@ -54,6 +56,23 @@ def print_summary(figures: dict[str, Any]) -> None:
         roles = figures[name]
         print(f"{name}: cores", *(f"{role}={usage['cores']}" for role, usage in roles.items() if usage["cores"] > 0.05))
         print(f"  page servers read {roles['page_server']['disk_read_mb_per_second']} MB/s")
+
+
+def print_phases(timeline: list[dict[str, Any]]) -> None:
+    """For each phase: the median of its seconds' p99, and the mean of each metric of the bulk scheduler."""
+    for phase in dict.fromkeys(second["phase"] for second in timeline):
+        seconds = [second for second in timeline if second["phase"] == phase]
+        median_p99 = statistics.median(second["p99_ms"] or math.inf for second in seconds)
+        names = sorted({name for second in seconds for name in second if name.startswith("bulk_")})
+        means = {name: round(statistics.mean(second.get(name, 0) for second in seconds)) for name in names}
+        print(f"{phase}: {len(seconds)} s, p99 {median_p99:.2f} ms,", end=" ")
+        print(*(f"{name.removeprefix('bulk_')}={mean}" for name, mean in means.items() if mean))
+
+
+def check_no_node_exited(cluster: LocalCluster, killed_names: list[str]) -> None:
+    down_names = [node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "down"]
+    if down_names != killed_names:
+        raise RuntimeError(f"these nodes are down after the night: {down_names}")
 
 
 def print_worst_seconds(timeline: list[dict[str, Any]], probe_samples: list[ProbeSample]) -> None:
@@ -146,9 +165,11 @@ def main() -> None:
                 kill_page_server(cluster, night)
             if night.wait() != 0:
                 raise RuntimeError(f"the night exited with {night.returncode}")
+        check_no_node_exited(cluster, ["page-1"] if arguments.kill_page_server else [])
     (directory / "disk-probe.json").write_text(json.dumps(probe_samples))
     figures = json.loads((directory / "figures.json").read_text())
     print_summary(figures)
+    print_phases(figures["timeline"])
     print_worst_seconds(figures["timeline"], probe_samples)
 
 

@@ -1,5 +1,7 @@
 #include "bench/analyst_pool.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "bench/parallel.h"
 
 namespace sidedb {
@@ -26,6 +28,14 @@ Status AnalystPool::run_queries(const std::stop_token& stop_token, size_t& query
     const auto query = static_cast<AnalystQuery>(query_number++ % kAnalystQueryCount);
     const WriteTotals acknowledged_before = night_.acknowledged_writes.get_totals();
     const double begin_time = night_.get_time();
+    {
+      const std::scoped_lock lock(mutex_);
+      running_begin_times_.insert(begin_time);
+    }
+    const absl::Cleanup remove_begin_time = [&] {
+      const std::scoped_lock lock(mutex_);
+      running_begin_times_.extract(begin_time);
+    };
     SIDEDB_ASSIGN(const QueryAnswer answer, run_analyst_query(connection, query, variant));
     const double end_time = night_.get_time();
     if (!checker_.is_answer_possible(query, variant, answer, acknowledged_before, night_.sent_writes.get_totals())) {
@@ -46,6 +56,11 @@ void AnalystPool::stop() {
   };
   SIDEDB_CHECK(run_in_parallel(threads_.size(), stop_analyst, threads_.size()));
   threads_.clear();
+}
+
+bool AnalystPool::has_query_from_before(double time) const {
+  const std::scoped_lock lock(mutex_);
+  return !running_begin_times_.empty() && *running_begin_times_.begin() < time;
 }
 
 std::vector<QueryRecord> AnalystPool::list_completed_queries() const {

@@ -1,6 +1,7 @@
 // The analysts: each loops over the six queries on a connection of its own, and checks every answer.
 #pragma once
 
+#include <set>
 #include <thread>
 
 #include "bench/scan_checker.h"
@@ -22,6 +23,8 @@ class AnalystPool {
   void stop();
 
   std::vector<QueryRecord> list_completed_queries() const;
+  // Whether a query that began before time is still running.
+  bool has_query_from_before(double time) const;
   const ProblemLog& get_failures() const { return failures_; }
 
  private:
@@ -33,6 +36,7 @@ class AnalystPool {
   ProblemLog failures_;
   mutable std::mutex mutex_;
   std::vector<QueryRecord> completed_queries_;
+  std::multiset<double> running_begin_times_;
   std::vector<std::jthread> threads_;
 };
 

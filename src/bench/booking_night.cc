@@ -235,6 +235,10 @@ class BookingNight {
     for (uint64_t refresh_id = 1; refresh_id <= options_.refresh_count; ++refresh_id) {
       SIDEDB_ASSIGN(measurements_.refreshes.emplace_back(), loader_.load_refresh(refresh_id));
     }
+    // Page servers do not count a merge that a slow query's snapshot defers, so the night would leave out that work.
+    progress_.set_step("waiting for the queries that began before the last publish");
+    wait_until(kCompactionTimeoutSeconds,
+               [&] { return !analysts.has_query_from_before(measurements_.refreshes.back().publish.end_time); });
     SIDEDB_TRY(wait_for_compaction("pending_load_compactions"));
     progress_.set_step("waiting for the repair of shards");
     wait_until(kRepairTimeoutSeconds, [&] {
@@ -244,8 +248,10 @@ class BookingNight {
     });
     measurements_.loaded.end = sample_cluster();
     measurements_.queries = stop_analysts(analysts);
-    // A merge that waited for the snapshot of a slow query must not run in the next idle period.
-    return wait_for_compaction("pending_load_compactions");
+    // A read lease outlasts its query for a moment. A merge that it has deferred must not run in the next idle period.
+    SIDEDB_TRY(wait_for_compaction("pending_load_compactions"));
+    measurements_.after_merges = sample_cluster();
+    return Ok{};
   }
 
   const ClusterConfig& cluster_;

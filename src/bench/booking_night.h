@@ -44,6 +44,7 @@ struct NightMeasurements {
   double initial_load_seconds = 0;
   NightPeriod first_idle;
   NightPeriod loaded;
+  ClusterSample after_merges;  // of the refreshes, including those that outlasted the loaded period
   NightPeriod second_idle;
   std::vector<LoadRecord> refreshes;
   std::vector<QueryRecord> queries;

@@ -1,5 +1,6 @@
 #include "bench/network_benchmark.h"
 
+#include "bench/relay_benchmark.h"
 #include "bench/task_dispatcher.h"
 #include "runtime/system_environment.h"
 
@@ -53,17 +54,31 @@ class RoundTripMeasurement {
   std::vector<float> latencies_;
 };
 
+void add_percentiles(std::string_view prefix, const LatencyDistribution& latencies, NightFigures& figures) {
+  for (const auto& [name, percent] : kReportedPercentiles) {
+    figures[fmt::format("{}_{}_ms", prefix, name)] = round_figure(latencies.get_percentile(percent));
+  }
+}
+
+NightFigures measure_relay(const ClusterConfig& cluster, const NetworkOptions& options, EventLoop& loop) {
+  RelayLatencies latencies =
+      run_synchronously(loop, [&] { return run_relay(cluster, options.relay_rate, options.seconds); });
+  NightFigures figures{{"relay_transactions", latencies.transactions.size()}};
+  add_percentiles("relay", LatencyDistribution(std::move(latencies.transactions)), figures);
+  add_percentiles("relay_commit", LatencyDistribution(std::move(latencies.commits)), figures);
+  return figures;
+}
+
 }  // namespace
 
 Result<NightFigures> measure_network(const ClusterConfig& cluster, const NetworkOptions& options, EventLoop& loop) {
+  if (options.relay_rate > 0) return measure_relay(cluster, options, loop);
   const LatencyDistribution latencies(run_synchronously(loop, [&]() -> Task<std::vector<float>> {
     RoundTripMeasurement measurement(cluster, options);
     co_return co_await measurement.measure_latencies();
   }));
   NightFigures figures;
-  for (const auto& [name, percent] : kReportedPercentiles) {
-    figures[fmt::format("round_trip_{}_ms", name)] = round_figure(latencies.get_percentile(percent));
-  }
+  add_percentiles("round_trip", latencies, figures);
   TaskDispatcher dispatcher(cluster, loop);
   for (const bool is_upload : {false, true}) {
     SIDEDB_ASSIGN(const double bytes_per_second,

@@ -9,7 +9,8 @@ namespace sidedb {
 struct NetworkOptions {
   double rate = 3'000;  // messages per second to each log node
   size_t message_bytes = 5'000;
-  double seconds = 10;  // of each measurement
+  double seconds = 10;    // of each measurement
+  double relay_rate = 0;  // transactions per second; unless it is 0, only the relay runs
 };
 
 // Blocks. Round trips start at the calling machine. docs/benchmarks.md describes the keys.

@@ -14,6 +14,12 @@ namespace {
 constexpr double kWindowSeconds = 10;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
+const std::map<LoadPhase, std::string> kPhaseNames = {{LoadPhase::kPlanning, "plan"},
+                                                      {LoadPhase::kMapping, "map"},
+                                                      {LoadPhase::kBuilding, "build"},
+                                                      {LoadPhase::kSealing, "seal"},
+                                                      {LoadPhase::kPublishing, "publish"}};
+
 // The growth of a counter; a smaller value means that the node restarted.
 uint64_t subtract_counter(uint64_t end, uint64_t begin) { return end >= begin ? end - begin : end; }
 
@@ -97,6 +103,16 @@ NightFigures describe_tail(const ClusterConfig& cluster, const NightMeasurements
   return figures;
 }
 
+// The phase of the refresh that ran at time, or else "merge" or "idle".
+std::string find_phase_name(const NightMeasurements& night, double time) {
+  if (!night.loaded.contains(time)) return "idle";
+  for (const LoadRecord& refresh : night.refreshes) {
+    const auto phase = refresh.phases_by_end_time.upper_bound(time);
+    if (phase != refresh.phases_by_end_time.end()) return kPhaseNames.lower_bound(phase->second)->second;
+  }
+  return "merge";
+}
+
 // One entry for each second.
 NightFigures describe_timeline(const ClusterConfig& cluster, const NightMeasurements& night) {
   NightFigures figures = NightFigures::array();
@@ -107,13 +123,14 @@ NightFigures describe_timeline(const ClusterConfig& cluster, const NightMeasurem
     second["second"] = std::lround(period.begin.time - night.first_idle.begin.time);
     second["unix_time"] = night.start_unix_time + period.begin.time;
     second["is_loaded"] = night.loaded.contains(period.begin.time);
+    second["phase"] = find_phase_name(night, period.end.time);
     second["p50_ms"] = round_figure(latencies.get_percentile(50));
     second["p99_ms"] = round_figure(latencies.get_percentile(99));
     second.update(describe_tail(cluster, night, period));
     for (const auto& [node, status] : period.end.statuses) {
       if (!status || !status->is_active) continue;
       for (const auto& [name, value] : status->metrics) {
-        if (name.starts_with("bulk_limit_")) second[name] = value;
+        if (name.starts_with("bulk_")) second[name] = value;
       }
     }
   }
@@ -147,6 +164,9 @@ NightFigures describe_roles(const ClusterConfig& cluster, const NightPeriod& per
         period.begin.usage.contains(node.name) ? period.begin.usage.at(node.name) : ProcessUsage();
     RoleUsage& role = roles[node.role];
     ++role.node_count;
+    // It is a figure of the whole machine, so the role has that of its worst one.
+    role.usage.stolen_microseconds =
+        std::max(role.usage.stolen_microseconds, subtract_counter(end.stolen_microseconds, begin.stolen_microseconds));
     role.usage.peak_memory_bytes += end.peak_memory_bytes;
     for (const auto counter : {&ProcessUsage::cpu_microseconds, &ProcessUsage::disk_read_bytes,
                                &ProcessUsage::disk_written_bytes, &ProcessUsage::network_sent_bytes}) {
@@ -159,6 +179,7 @@ NightFigures describe_roles(const ClusterConfig& cluster, const NightPeriod& per
     figures[std::string(format_role(role))] = {
         {"nodes", totals.node_count},
         {"cores", per_second_in_millions(totals.usage.cpu_microseconds)},
+        {"stolen_cores", per_second_in_millions(totals.usage.stolen_microseconds)},
         {"peak_memory_mb", round_figure(totals.usage.peak_memory_bytes / 1e6)},
         {"disk_read_mb_per_second", per_second_in_millions(totals.usage.disk_read_bytes)},
         {"disk_write_mb_per_second", per_second_in_millions(totals.usage.disk_written_bytes)},
@@ -217,15 +238,23 @@ void add_load_figures(const std::vector<LoadRecord>& refreshes, NightFigures& fi
     refresh_seconds += refresh.get_seconds();
     NightFigures& seconds = figures["refresh_seconds"].emplace_back();
     seconds["total"] = round_figure(refresh.get_seconds());
-    for (const auto& [name, phase] : {std::pair("plan", LoadPhase::kPlanning),
-                                      {"map", LoadPhase::kMapping},
-                                      {"build", LoadPhase::kBuilding},
-                                      {"seal", LoadPhase::kSealing},
-                                      {"publish", LoadPhase::kPublishing}}) {
+    for (const auto& [phase, name] : kPhaseNames) {
       seconds[name] = round_figure(refresh.phase_seconds[phase]);
     }
   }
   figures["load_rows_per_second"] = round_figure(refreshed_rows / refresh_seconds);
+}
+
+void add_merge_figures(const ClusterConfig& cluster, const NightMeasurements& night, NightFigures& figures) {
+  double refreshed_rows = 0;
+  for (const LoadRecord& refresh : night.refreshes) refreshed_rows += refresh.row_count;
+  const auto count_merged_bytes = [&](const NightPeriod& period) {
+    return subtract_metrics(cluster.list_nodes(Role::kPageServer), period)["merged_bytes"];
+  };
+  figures["load_rows_per_second_with_merges"] =
+      round_figure(refreshed_rows / (night.after_merges.time - night.loaded.begin.time));
+  figures["merged_bytes"] = count_merged_bytes(night.loaded);
+  figures["deferred_merged_bytes"] = count_merged_bytes({night.loaded.end, night.second_idle.end});
 }
 
 void add_scan_figures(uint64_t table_rows, const std::vector<QueryRecord>& queries, const NightPeriod& period,
@@ -268,6 +297,7 @@ void add_night_figures(const ClusterConfig& cluster, const NightOptions& options
   figures["achieved_rate"] = round_figure(committed_count / night.loaded.get_seconds());
   add_latency_figures(cluster, night, figures);
   add_load_figures(night.refreshes, figures);
+  add_merge_figures(cluster, night, figures);
   add_scan_figures(options.table_rows, night.queries, night.loaded, figures);
 
   // Measured before the transactions' own rows and events weigh on it.

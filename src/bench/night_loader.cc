@@ -57,6 +57,7 @@ Result<LoadRecord> NightLoader::load_files(const std::string& name, const std::o
   double report_time = record.begin_time;
   const auto enter_phase = [&](LoadPhase next_phase) {
     const double previous_time = std::exchange(report_time, night_.get_time());
+    record.phases_by_end_time[report_time] = phase;
     record.phase_seconds[std::exchange(phase, next_phase)] += report_time - previous_time;
   };
   LoadOptions options{.inputs = {{shipments ? "shipments" : "voyages", {get_input_directory(shipments) + "/*.csv"}}},

@@ -14,6 +14,7 @@ struct LoadRecord {
   LoadState state = LoadState::kPublished;
   Lsn publish_lsn;
   std::map<LoadPhase, double> phase_seconds;
+  std::map<double, LoadPhase> phases_by_end_time;
 
   double get_seconds() const { return publish.end_time - begin_time; }
 };

@@ -94,6 +94,8 @@ std::string format_night_sections(const NightFigures& figures) {
   report +=
       format_line("Transactions", fmt::format("{}/s while loaded, of {}/s", get("achieved_rate"), get("offered_rate")));
   report += format_bulk_lines(figures, "");
+  report += format_line("Merges", fmt::format("{} bytes; with them, refreshes ran at {} rows/s", get("merged_bytes"),
+                                              get("load_rows_per_second_with_merges")));
   report += format_line("Storage", fmt::format("{} bytes per row and copy, {} at the end; page caches hold {}%",
                                                get("stored_bytes_per_row"), get("final_stored_bytes_per_row"),
                                                get("page_cache_percent")));
@@ -109,6 +111,7 @@ std::string format_night_sections(const NightFigures& figures) {
   report += format_table("Resources, loaded", figures["loaded_roles"],
                          {{"nodes", "nodes"},
                           {"cores", "cores"},
+                          {"stolen", "stolen_cores"},
                           {"peak MB", "peak_memory_mb"},
                           {"read MB/s", "disk_read_mb_per_second"},
                           {"write MB/s", "disk_write_mb_per_second"},

@@ -74,6 +74,11 @@ void add_network_command(CLI::App& bench) {
       ->check(CLI::Range(kMaximumEchoBytes));
   command->add_option("--seconds", options->seconds, "Length of each measurement")
       ->check(CLI::Range(0.1, kMaximumTransferMilliseconds / 1e3));
+  command
+      ->add_option("--relay", options->relay_rate,
+                   "Instead, send the messages of this many bookings per second, without their work")
+      ->type_name("RATE")
+      ->check(CLI::Range(1.0, 2e5));
   set_cluster_action(*command, [options](const ClusterConfig& cluster) -> Status {
     SIDEDB_ASSIGN(const NightFigures figures, measure_network(cluster, *options, get_main_loop()));
     print_output("{}\n", figures.dump(2));

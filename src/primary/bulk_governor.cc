@@ -254,6 +254,10 @@ void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
     const std::string_view name = kBulkClassNames[i];
     const QueueDelay& delay = queue_delays_[i];
     metrics[fmt::format("bulk_{}_demand_millithreads", name)] = std::llround(1000 * total_demands[i]);
+    for (const auto& [host, machine] : machines_) {
+      metrics[fmt::format("bulk_{}_used_millicores", name)] +=
+          std::llround(1000 * machine.add_up_demands(&NodeDemand::used_cores)[i]);
+    }
     metrics[fmt::format("bulk_{}_budget_millithreads", name)] = std::llround(1000 * total_budgets[i]);
     metrics[fmt::format("bulk_{}_disk_demand_millithreads", name)] = std::llround(1000 * total_disk_demands[i]);
     metrics[fmt::format("bulk_{}_queue_delay_us", name)] =

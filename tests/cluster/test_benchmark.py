@@ -48,6 +48,21 @@ def test_booking_night_succeeds_and_can_be_repeated(create_cluster, tmp_path):
     network = json.loads(cluster.run_command("bench network", "--seconds=0.5", "--rate=200").stdout)
     assert 0 < network["round_trip_p50_ms"] <= network["round_trip_p99_ms"]
     assert network.keys() >= {"download_mb_per_second", "upload_mb_per_second"}
+    assert 0 < figures["load_rows_per_second_with_merges"] < figures["load_rows_per_second"]
+
+
+def test_the_relay_commits_only_with_a_majority_of_log_nodes(create_cluster):
+    cluster = create_cluster("--loaders=0", "--scan-workers=0")
+
+    def run_relay():
+        return json.loads(cluster.run_command("bench network", "--seconds=0.5", "--relay=2000").stdout)
+
+    cluster.kill_node("log-1")
+    figures = run_relay()
+    assert 800 < figures["relay_transactions"] < 1200
+    assert 0 < figures["relay_commit_p50_ms"] <= figures["relay_commit_max_ms"] <= figures["relay_max_ms"]
+    cluster.kill_node("log-2")
+    assert run_relay()["relay_commit_p50_ms"] is None
 
 
 def test_booking_night_stops_if_the_bookings_alone_overload_the_cluster(create_cluster, tmp_path):

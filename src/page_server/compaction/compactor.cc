@@ -216,6 +216,7 @@ Task<Result<FinishSharedMerge>> Compactor::extend_to_cutoff(Compaction& compacti
 Task<> Compactor::install_output(const Compaction& compaction, SortedRun output, Executor& pool) {
   co_await warm_index_run(compaction.inputs, output, pool);
   checkpointer_.track_run(output);
+  for (const SegmentPointer& segment : output.segments) merged_bytes_ += segment->get_summary().size_bytes;
   const ServerViewPointer view = store_.get_view();
   const Replica* current = view->find_replica(compaction.claim->shard);
   if (!current) co_return;

@@ -30,6 +30,8 @@ class Compactor {
   // One that waits for a long snapshot does not count.
   PendingCompactions count_pending_compactions() const;
   uint64_t get_finished_count() const { return finished_count_; }
+  // The size of the outputs of the finished compactions.
+  uint64_t get_merged_bytes() const { return merged_bytes_; }
 
  private:
   struct Compaction {
@@ -82,6 +84,7 @@ class Compactor {
   uint64_t refused_merge_bytes_ = 0;
   TimePoint refusal_expiry_time_;
   uint64_t finished_count_ = 0;
+  uint64_t merged_bytes_ = 0;
 };
 
 }  // namespace sidedb
