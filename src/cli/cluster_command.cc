@@ -36,7 +36,7 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
         "\"sidedb credentials create --cluster {}\"\n",
         directory.get_cluster_path());
   }
-  SIDEDB_TRY(start_nodes(directory, cluster.nodes, true));
+  SIDEDB_TRY(start_nodes(directory, cluster, cluster.nodes, true));
   print_output("{} nodes are up; the cluster file is {}\n  transactions: psql '{}'\n  scans:        psql '{}'\n",
                cluster.nodes.size(), directory.get_cluster_path(), cluster.format_primary_url(),
                cluster.format_scan_url());
@@ -46,7 +46,7 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
 Status start_single_node(const ClusterDirectory& directory, const NodeName& name) {
   SIDEDB_ASSIGN(const ClusterConfig cluster, open_cluster(directory.get_cluster_path()));
   SIDEDB_ASSIGN(const NodeConfig* node, cluster.get_node(name));
-  return start_nodes(directory, {*node}, false);
+  return start_nodes(directory, cluster, {*node}, false);
 }
 
 Status stop_cluster(const ClusterDirectory& directory) {

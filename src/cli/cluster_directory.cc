@@ -55,6 +55,38 @@ std::string describe_blocked_nodes(const NodeStatuses& statuses) {
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
+Error make_address_in_use_error(const ClusterDirectory& directory, std::string message) {
+  return {ErrorCode::kObjectInUse, std::move(message), "",
+          fmt::format("If this is a copy of a running cluster, stop that one, or change the ports in {}.",
+                      directory.get_cluster_path())};
+}
+
+// Those of nodes whose RPC port is in use although no process of directory serves them.
+Task<std::vector<NodeConfig>> list_nodes_with_foreign_listener(const ClusterDirectory& directory,
+                                                               std::vector<NodeConfig> nodes) {
+  const std::multimap<NodeName, pid_t> processes = list_serve_processes(directory.get_cluster_path());
+  std::erase_if(nodes, [&](const NodeConfig& node) {
+    return processes.contains(node.name) || find_node_process(node) ||
+           !check_ports_free(node.host, node.port, 1).has_error(ErrorCode::kUnavailable);
+  });
+  co_return nodes;
+}
+
+Task<Status> check_no_node_runs_elsewhere(const ClusterDirectory& directory, const ClusterConfig& cluster) {
+  std::vector<NodeConfig> nodes = co_await list_nodes_with_foreign_listener(directory, cluster.nodes);
+  const NodeStatuses statuses = co_await poll_node_statuses(nodes);
+  // A listener that refuses the request belongs to another program or cluster. A silent one may be a paused node.
+  std::erase_if(nodes, [&](const NodeConfig& node) {
+    return !statuses.at(node.name) && !statuses.at(node.name).has_error(ErrorCode::kTimeout);
+  });
+  // A concurrent command may have started one of them from this directory.
+  nodes = co_await list_nodes_with_foreign_listener(directory, std::move(nodes));
+  if (nodes.empty()) co_return Ok{};
+  co_return make_address_in_use_error(directory,
+                                      fmt::format("address {} of {} belongs to a process that does not run from {}",
+                                                  nodes.front().get_rpc_address(), nodes.front().name, directory.path));
+}
+
 // Fails if a process has a port of one of nodes, or serves one of them without the lock of its data directory.
 Task<Status> check_nodes_can_start(const ClusterDirectory& directory, const std::vector<NodeConfig>& nodes) {
   const std::multimap<NodeName, pid_t> processes = list_serve_processes(directory.get_cluster_path());
@@ -67,17 +99,21 @@ Task<Status> check_nodes_can_start(const ClusterDirectory& directory, const std:
     }
     const Status status = check_ports_free(node.host, node.port, NodeConfig::kPortsPerNode);
     if (!status.has_error(ErrorCode::kUnavailable)) continue;  // the node itself reports any other error
-    co_return Error{ErrorCode::kObjectInUse, fmt::format("cannot start {}: {}", node.name, status.get_error().message),
-                    "",
-                    fmt::format("If this is a copy of a running cluster, stop that one, or change the ports in {}.",
-                                directory.get_cluster_path())};
+    co_return make_address_in_use_error(directory,
+                                        fmt::format("cannot start {}: {}", node.name, status.get_error().message));
   }
   co_return Ok{};
 }
 
 }  // namespace
 
-Status start_nodes(const ClusterDirectory& directory, std::vector<NodeConfig> nodes, bool needs_sql) {
+Status check_is_not_copy_of_running_cluster(const ClusterDirectory& directory, const ClusterConfig& cluster) {
+  return run_synchronously(get_main_loop(), [&] { return check_no_node_runs_elsewhere(directory, cluster); });
+}
+
+Status start_nodes(const ClusterDirectory& directory, const ClusterConfig& cluster, std::vector<NodeConfig> nodes,
+                   bool needs_sql) {
+  SIDEDB_TRY(check_is_not_copy_of_running_cluster(directory, cluster));
   SIDEDB_TRY(get_system_file_system().create_directories(directory.path + "/logs"));
   std::map<pid_t, NodeName> children;
   std::set<NodeName> started_names;

@@ -14,7 +14,12 @@ struct ClusterDirectory {
   std::string get_log_path(const NodeName& node) const { return fmt::format("{}/logs/{}.log", path, node); }
 };
 
+// Fails if a node of cluster, the directory's file, runs on this machine from another directory. The addresses of a
+// copied directory then lead to its original.
+Status check_is_not_copy_of_running_cluster(const ClusterDirectory& directory, const ClusterConfig& cluster);
+
 // Starts those of nodes that are not running, and waits until they answer and, if needs_sql is set, until SQL works.
-Status start_nodes(const ClusterDirectory& directory, std::vector<NodeConfig> nodes, bool needs_sql);
+Status start_nodes(const ClusterDirectory& directory, const ClusterConfig& cluster, std::vector<NodeConfig> nodes,
+                   bool needs_sql);
 
 }  // namespace sidedb

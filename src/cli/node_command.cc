@@ -115,7 +115,7 @@ Status add_node(const ClusterConfig& cluster, MembershipEditor& editor, const No
   if (std::ranges::count(cluster.nodes, node.name, &NodeConfig::name) == 0) {
     SIDEDB_TRY(replace_file_entry(arguments.directory, node.name, node));
   }
-  return start_nodes(arguments.directory, {node}, false);
+  return start_nodes(arguments.directory, cluster, {node}, false);
 }
 
 Task<Status> wait_until_drained(const ClusterConfig& cluster, MembershipEditor& editor, NodeName name) {
@@ -180,6 +180,7 @@ CLI::App& add_node_subcommand(CLI::App& parent, const std::string& name, const s
     if (arguments->is_local() && std::ranges::none_of(cluster->nodes, is_node_listening)) {
       return make_error(ErrorCode::kUnavailable, "no node of {} is running", arguments->directory.path);
     }
+    if (arguments->is_local()) SIDEDB_TRY(check_is_not_copy_of_running_cluster(arguments->directory, *cluster));
     static const auto editor = run_synchronously(get_main_loop(), []() -> Task<std::unique_ptr<MembershipEditor>> {
       co_return std::make_unique<MembershipEditor>(*cluster);
     });

@@ -70,7 +70,6 @@ def test_a_copy_of_a_running_cluster_starts_no_node(cluster, tmp_path):
     assert all(node["pid"] for node in cluster.get_status()["nodes"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`cluster start` checks only the ports of its own node")
 def test_a_copy_does_not_start_a_node_that_is_down_in_its_running_original(create_cluster, tmp_path):
     cluster = create_cluster(*SMALL_CLUSTER)
     copy = Cluster(shutil.copytree(cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")))
@@ -78,6 +77,21 @@ def test_a_copy_does_not_start_a_node_that_is_down_in_its_running_original(creat
     result = run_program(SIDEDB, "cluster", "start", "--dir", copy.directory, "loader-1", check=False)
     run_program(SIDEDB, "cluster", "down", "--dir", copy.directory)
     assert result.returncode == 1
+
+
+def test_a_copy_starts_only_after_its_paused_original_has_stopped(create_cluster, tmp_path):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    copy = Cluster(shutil.copytree(cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")))
+    start_command = [SIDEDB, "cluster", "start", "--dir", copy.directory, "loader-1"]
+    cluster.kill_node("loader-1")
+    for process_id in [node["pid"] for node in cluster.get_status()["nodes"] if node["pid"]]:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        assert "copy of a running cluster" in run_program(*start_command, check=False).stderr
+        cluster.stop()
+        run_program(*start_command)
+    finally:
+        run_program(SIDEDB, "cluster", "down", "--dir", copy.directory)
 
 
 def test_a_copy_on_other_addresses_does_not_use_the_added_nodes_of_its_original(create_cluster, tmp_path):
