@@ -76,6 +76,7 @@ struct Catalog {
   std::vector<RecentPublish> recent_publishes;  // a bounded number, the newest last
   AccessPointer access = get_initial_access();
   std::vector<Extract> published_extracts;  // a bounded number, the newest last
+  ClusterVersion cluster_version;
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.

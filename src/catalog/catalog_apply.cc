@@ -28,7 +28,26 @@ class ChangeApplier {
  public:
   explicit ChangeApplier(Catalog& catalog) : catalog_(catalog) {}
 
+  template <typename Change>
+  Status check_version_and_apply(const Change& change) {
+    if constexpr (requires { Change::kRequiredVersion; }) {
+      if (catalog_.cluster_version < Change::kRequiredVersion) {
+        return make_error(ErrorCode::kFeatureNotSupported,
+                          "this change needs cluster version {}, but the cluster has version {}; run `sidedb cluster "
+                          "finalize-upgrade`",
+                          Change::kRequiredVersion, catalog_.cluster_version);
+      }
+    }
+    return apply(change);
+  }
+
+  Status apply(const RaiseClusterVersion& change) {
+    catalog_.cluster_version = std::max(catalog_.cluster_version, change.version);
+    return Ok{};
+  }
+
   Status apply(const StartTerm& change) {
+    SIDEDB_TRY(apply(RaiseClusterVersion{change.minimum_version}));
     catalog_.term = change.term;
     catalog_.primary = change.primary;
     if (catalog_.access->forgotten_revocation_lsn > catalog_.lsn) {
@@ -225,9 +244,11 @@ class ChangeApplier {
     const auto is_expired = [&](const auto& time) {
       return time.second < change.unix_microseconds - kTombstoneRetentionMicroseconds;
     };
-    // A reading of a clock that was far ahead would hold back the horizon. Earlier releases, whose terms have no salt,
-    // kept it, and their records must be replayed with the same result.
-    if (get_election_number(catalog_.term) != catalog_.term.value && std::ranges::any_of(times, is_expired)) {
+    // A reading of a clock that was far ahead would hold back the horizon. Releases without a cluster version kept it
+    // in terms without a salt, and their records must be replayed with the same result.
+    const bool keeps_future_times =
+        !catalog_.cluster_version && get_election_number(catalog_.term) == catalog_.term.value;
+    if (!keeps_future_times && std::ranges::any_of(times, is_expired)) {
       std::erase_if(times, [&](const auto& time) {
         return time.second - kTombstoneRetentionMicroseconds > change.unix_microseconds;
       });
@@ -476,7 +497,8 @@ Result<CatalogPointer> Catalog::apply(std::span<const CatalogChange> changes, Ls
   next->lsn = record_lsn;
   ChangeApplier applier(*next);
   for (const CatalogChange& change : changes) {
-    SIDEDB_TRY(std::visit([&](const auto& alternative) { return applier.apply(alternative); }, change));
+    SIDEDB_TRY(
+        std::visit([&](const auto& alternative) { return applier.check_version_and_apply(alternative); }, change));
   }
   return next;
 }

@@ -8,6 +8,7 @@
 
 #include "catalog/access_control.h"
 #include "catalog/schema.h"
+#include "common/cluster_version.h"
 #include "common/member.h"
 
 namespace sidedb {
@@ -17,6 +18,13 @@ namespace sidedb {
 struct StartTerm {
   Term term;
   NodeName primary;
+  ClusterVersion minimum_version;  // raises a lower Catalog::cluster_version
+  std::optional<Lsn> begin_lsn;    // of this record, where the previous term ends; releases up to 0.3.0 omit it
+};
+
+// Raises a lower Catalog::cluster_version. The proposer has checked that every node supports version.
+struct RaiseClusterVersion {
+  ClusterVersion version;
 };
 
 // Creates a table or replaces its definition. Ids of new maps must exceed Catalog::last_object_id; each gets one shard
@@ -181,6 +189,6 @@ struct AbortLoad {
 using CatalogChange =
     std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
                  SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
-                 DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess>;
+                 DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess, RaiseClusterVersion>;
 
 }  // namespace sidedb

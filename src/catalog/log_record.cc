@@ -26,7 +26,7 @@ void append_mutation(std::string& output, const Mutation& mutation) {
 
 void begin_log_record(std::string& record, std::span<const CatalogChange> changes) {
   record.assign(kVersionOffset, '\0');
-  // Page servers derive the end of a term from the size of this record, so it keeps the format of release 0.2.0.
+  // Nothing of a term is durable before its first record, which therefore has no durable position.
   const bool starts_term = !changes.empty() && std::holds_alternative<StartTerm>(changes.front());
   append_fixed(record, starts_term ? kFirstVersionWithTime : kLogFormatVersion);
   record.resize(kDurablePositionOffset + (starts_term ? 0 : sizeof(uint64_t) + sizeof(int64_t)));
@@ -66,6 +66,13 @@ Result<LogRecord> parse_log_record(std::string_view bytes) {
   const std::string_view catalog_changes = reader.read_length_prefixed();
   if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "log record of {} bytes is malformed", size);
   return LogRecord{size, catalog_changes, reader.get_remaining(), unix_microseconds, durable};
+}
+
+Lsn find_term_begin(const StartTerm& start, Lsn record_lsn, std::string_view catalog_changes) {
+  if (start.begin_lsn) return *start.begin_lsn;
+  std::string body;
+  append_length_prefixed(body, catalog_changes);
+  return Lsn(record_lsn.value - kDurablePositionOffset - body.size());
 }
 
 Result<std::vector<CatalogChange>> parse_catalog_changes(std::string_view catalog_changes) {

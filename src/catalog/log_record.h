@@ -83,5 +83,7 @@ inline size_t peek_log_record_size(std::string_view bytes) { return load_fixed<u
 Result<LogRecord> parse_log_record(std::string_view bytes);
 
 Result<std::vector<CatalogChange>> parse_catalog_changes(std::string_view catalog_changes);
+// Where the record at record_lsn begins, whose catalog_changes consist of start.
+Lsn find_term_begin(const StartTerm& start, Lsn record_lsn, std::string_view catalog_changes);
 
 }  // namespace sidedb

@@ -13,9 +13,6 @@
 
 namespace sidedb {
 
-// Primaries and standbys run the same code; a kStandby only lets a kPrimary try first when the cluster starts.
-enum class Role : uint8_t { kPrimary, kStandby, kLogNode, kPageServer, kController, kGateway, kLoader, kScanWorker };
-
 std::string_view format_role(Role role);
 std::optional<Role> parse_role(std::string_view name);
 // Succeeds for the roles whose nodes can be added, drained and removed while the cluster runs.

@@ -11,7 +11,8 @@
 
 namespace sidedb {
 
-enum class Role : uint8_t;  // common/cluster_config.h
+// Primaries and standbys run the same code; a kStandby only lets a kPrimary try first when the cluster starts.
+enum class Role : uint8_t { kPrimary, kStandby, kLogNode, kPageServer, kController, kGateway, kLoader, kScanWorker };
 
 enum class MemberState : uint8_t {
   kActive,

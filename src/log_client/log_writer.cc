@@ -63,7 +63,8 @@ class ElectedLogWriter : public LogWriter {
 
   Task<Status> start_term(ElectionResult election) {
     SIDEDB_CO_TRY(co_await candidate_.check_page_servers(election.start));
-    const CatalogChange change = StartTerm{election.term, config_.name};
+    const ClusterVersion minimum_version = election.start.lsn ? kOldestWrittenClusterVersion : kNewestClusterVersion;
+    const CatalogChange change = StartTerm{election.term, config_.name, minimum_version, election.start.lsn};
     std::string record;
     begin_log_record(record, std::span(&change, 1));
     // If this clock is behind that of the previous primary, log nodes learn which times occur twice. That primary

@@ -63,9 +63,8 @@ std::vector<LogPosition> CatalogHistory::list_term_ends() const {
     const std::vector<CatalogChange> changes = *parse_catalog_changes(version->second.changes);
     const auto* start = std::get_if<StartTerm>(&changes.front());
     if (start == nullptr) continue;
-    std::string record;
-    begin_log_record(record, changes);
-    term_ends.push_back({std::exchange(term, start->term), Lsn(version->first.value - record.size())});
+    const Lsn end_lsn = find_term_begin(*start, version->first, version->second.changes);
+    term_ends.push_back({std::exchange(term, start->term), end_lsn});
   }
   return term_ends;
 }

@@ -45,6 +45,30 @@ TEST(SerializationTest, GivesAppendedFieldsTheirDefaults) {
   EXPECT_EQ(*deserialize<NewRecord>(serialize(OldRecord{Lsn(1), "name"})), (NewRecord{Lsn(1), "name"}));
 }
 
+TEST(SerializationTest, OmitsTrailingDefaultsSoThatAnOlderReaderSucceeds) {
+  EXPECT_EQ(serialize(NewRecord{Lsn(1), "name"}), serialize(OldRecord{Lsn(1), "name"}));
+  const NewRecord without_entries{.entries = {}};
+  EXPECT_EQ(*deserialize<NewRecord>(serialize(without_entries)), without_entries);
+}
+
+TEST(SerializationTest, OmittedFieldsIgnoreTheInitializerOfTheEnclosingAggregate) {
+  struct Enclosing {
+    OldRecord record{Lsn(1), "initial"};
+    double number = 0;
+  };
+  const Enclosing result = *deserialize<Enclosing>(serialize(Enclosing{{Lsn(2), ""}, -0.0}));
+  EXPECT_EQ(result.record.name, "");
+  EXPECT_TRUE(std::signbit(result.number));
+}
+
+enum class OldAction : uint8_t { kNone, kCascade = 'c' };
+
+TEST(SerializationTest, RefusesUnknownEnumerators) {
+  EXPECT_EQ(*deserialize<OldAction>(serialize(OldAction::kCascade)), OldAction::kCascade);
+  for (const uint64_t number : {1U, 100U, 200U, 256U})
+    EXPECT_FALSE(deserialize<OldAction>(serialize(number))) << number;
+}
+
 TEST(SerializationTest, RefusesUnknownFields) { EXPECT_FALSE(deserialize<OldRecord>(serialize(kRecord))); }
 
 TEST(SerializationTest, RefusesEveryTruncationAndTrailingBytes) {

@@ -17,6 +17,13 @@ TEST(CatalogHistoryTest, FindsTheEndOfATermThatAnEarlierReleaseHasEnded) {
   EXPECT_EQ(history.list_term_ends().at(0).lsn, Lsn(100));
 }
 
+TEST(CatalogHistoryTest, ReadsTheStoredEndOfATerm) {
+  const std::vector<CatalogChange> changes{StartTerm{Term(1), "primary", kNewestClusterVersion, Lsn(100)}};
+  CatalogHistory history(Lsn(), std::make_shared<Catalog>());
+  ASSERT_TRUE(history.append_changes(Lsn(500), serialize(changes)));
+  EXPECT_EQ(history.list_term_ends().at(0).lsn, Lsn(100));
+}
+
 TEST(CatalogHistoryTest, KeepsFewCatalogsAndReturnsEachOfThem) {
   constexpr uint64_t kRecordCount = 1000;
   CatalogHistory history(Lsn(), std::make_shared<Catalog>());
