@@ -1,4 +1,4 @@
-# Toolchain, libraries and test clients. scripts/install_dependencies.sh creates the environment from this file.
+# Toolchain, libraries and test clients. After a change, `make lock` updates the exact builds in environment-lock.txt.
 channels:
   - conda-forge
 dependencies:
@@ -9,12 +9,12 @@ dependencies:
   - ninja
   - ccache
   - mold
+  - patch
   - patchelf
   - clang=21
   - clang-tools=21
   - ruff
-  # Libraries. The DuckDB version must equal that of the headers in scripts/install_dependencies.sh.
-  - libduckdb=1.4.3
+  # Libraries.
   - libboost-headers
   - libabseil
   - fmt
@@ -31,6 +31,9 @@ dependencies:
   - zstd
   - xxhash
   - mimalloc
+  - jemalloc-local
+  - magic_enum
+  - libcurl
   - nodejs
   # Tests. PostgreSQL is the reference for SQL results and provides psql, pgbench and libpq.
   - gtest
@@ -42,3 +45,5 @@ dependencies:
   - pytest
   - pytest-xdist
   - sqlalchemy
+  # The benchmarks' peer. SideDB links its own build; see third_party/duckdb.
+  - libduckdb=1.4.3

@@ -9,10 +9,10 @@ find_package(re2 REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(GTest REQUIRED)
 
-set(duckdb_sources "${SIDEDB_DEPENDENCY_DIRECTORY}/duckdb")
+set(duckdb_root "${SIDEDB_DEPENDENCY_DIRECTORY}/duckdb")
 add_library(external_duckdb INTERFACE)
-target_include_directories(external_duckdb SYSTEM INTERFACE "${duckdb_sources}/src/include")
-target_link_libraries(external_duckdb INTERFACE "${SIDEDB_ENVIRONMENT}/lib/libduckdb.so")
+target_include_directories(external_duckdb SYSTEM INTERFACE "${duckdb_root}/include")
+target_link_libraries(external_duckdb INTERFACE "${duckdb_root}/lib/libsidedb_duckdb.so")
 
 set(debian_root "${SIDEDB_DEPENDENCY_DIRECTORY}/debian/usr")
 add_library(external_pg_query INTERFACE)

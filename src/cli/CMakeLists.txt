@@ -17,6 +17,10 @@ target_link_libraries(sidedb PRIVATE
   sidedb_loader
 )
 
+# CMake would pad the search path with an empty entry, at which its search for libraries stops. It would then install
+# those of the host.
+set_target_properties(sidedb PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH "${duckdb_root}/lib")
+
 # The installed directory is relocatable: it holds every library except glibc, and only relative search paths.
 install(CODE "cmake_policy(SET CMP0207 NEW)")
 install(TARGETS sidedb
@@ -25,4 +29,6 @@ install(TARGETS sidedb
         LIBRARY DESTINATION lib)
 install(CODE "execute_process(COMMAND \"${SIDEDB_ENVIRONMENT}/bin/patchelf\" --force-rpath --set-rpath [[$ORIGIN/../lib]]
                                       \"\${CMAKE_INSTALL_PREFIX}/bin/sidedb\" COMMAND_ERROR_IS_FATAL ANY)")
+install(CODE "execute_process(COMMAND \"${SIDEDB_ENVIRONMENT}/bin/patchelf\" --force-rpath --set-rpath [[$ORIGIN]]
+                                      \"\${CMAKE_INSTALL_PREFIX}/lib/libsidedb_duckdb.so\" COMMAND_ERROR_IS_FATAL ANY)")
 install(DIRECTORY "${CMAKE_SOURCE_DIR}/deploy/systemd" DESTINATION share)

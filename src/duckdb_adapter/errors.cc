@@ -24,6 +24,7 @@ constexpr ErrorRule kErrorRules[] = {
     {ExceptionType::CONVERSION, "out of range", ErrorCode::kNumericValueOutOfRange},
     {ExceptionType::OUT_OF_RANGE, "", ErrorCode::kNumericValueOutOfRange},
     {ExceptionType::INVALID_INPUT, "More than one row", ErrorCode::kCardinalityViolation},
+    {ExceptionType::NOT_IMPLEMENTED, "an intermediate row of", ErrorCode::kFeatureNotSupported},
     {ExceptionType::OUT_OF_MEMORY, "", ErrorCode::kOutOfMemory},
     {ExceptionType::INTERRUPT, "", ErrorCode::kQueryCanceled},
     {ExceptionType::IO, "", ErrorCode::kIoError},

@@ -21,7 +21,6 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <set>
 
-#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/query_state.h"
 
@@ -153,32 +152,6 @@ void run_last_passes(duckdb::OptimizerExtensionInput& input, PlanPointer& plan) 
   remove_join_filters_in_recursions(*plan, /*is_in_recursion=*/false);
 }
 
-void replace_columns_with_null(duckdb::unique_ptr<duckdb::Expression>& expression,
-                               const duckdb::unordered_set<duckdb::idx_t>& table_indexes) {
-  if (expression->type == duckdb::ExpressionType::BOUND_COLUMN_REF &&
-      table_indexes.contains(expression->Cast<duckdb::BoundColumnRefExpression>().binding.table_index))
-    expression = duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(expression->return_type));
-  duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](duckdb::unique_ptr<duckdb::Expression>& child) {
-    replace_columns_with_null(child, table_indexes);
-  });
-}
-
-// Whether filter is a constant that raises an error if all columns of table_indexes are NULL.
-bool fails_for_missing_row(duckdb::Optimizer& optimizer, const duckdb::FilterPushdown::Filter& filter,
-                           const duckdb::unordered_set<duckdb::idx_t>& table_indexes) {
-  if (std::ranges::none_of(filter.bindings, [&](duckdb::idx_t index) { return table_indexes.contains(index); }))
-    return false;
-  duckdb::LogicalFilter trial;
-  trial.expressions.push_back(filter.filter->Copy());
-  replace_columns_with_null(trial.expressions[0], table_indexes);
-  optimizer.rewriter.VisitOperator(trial);
-  duckdb::Value result;
-  return std::ranges::any_of(trial.expressions, [&](const auto& conjunct) {
-    return conjunct->IsFoldable() &&
-           !duckdb::ExpressionExecutor::TryEvaluateScalar(optimizer.context, *conjunct, result);
-  });
-}
-
 }  // namespace
 
 void restrict_optimizer(duckdb::DBConfig& config) {
@@ -193,28 +166,3 @@ void restrict_optimizer(duckdb::DBConfig& config) {
 }
 
 }  // namespace sidedb
-
-// It replaces the library's method, as in duckdb_library.cc. The original moves a filter on coalesce() of the two keys
-// of a full join to both inputs. That loses rows if a key, such as coalesce(x, 0), is not NULL for a missing row.
-duckdb::unique_ptr<duckdb::LogicalOperator> duckdb::FilterPushdown::PushdownOuterJoin(
-    unique_ptr<LogicalOperator> op, unordered_set<idx_t>& /*left_bindings*/, unordered_set<idx_t>& /*right_bindings*/) {
-  return FinishPushdown(std::move(op));
-}
-
-// The original evaluates each filter for a missing right row, to find out whether the join can be an inner one, and
-// raises the error of that row. A filter with such an error stays above the join.
-duckdb::unique_ptr<duckdb::LogicalOperator> duckdb::FilterPushdown::PushdownLeftJoin(
-    unique_ptr<LogicalOperator> op, unordered_set<idx_t>& left_bindings, unordered_set<idx_t>& right_bindings) {
-  using Method =
-      sidedb::PlanPointer(FilterPushdown*, sidedb::PlanPointer, unordered_set<idx_t>&, unordered_set<idx_t>&);
-  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
-      "_ZN6duckdb14FilterPushdown16PushdownLeftJoinENS_10unique_ptrINS_15LogicalOperatorESt14default_deleteIS2_"
-      "ELb1EEERSt13unordered_setImSt4hashImESt8equal_toImESaImEESD_");
-  FilterPushdown above_join(optimizer);
-  for (unique_ptr<Filter>& filter : filters) {
-    if (sidedb::fails_for_missing_row(optimizer, *filter, right_bindings))
-      above_join.filters.push_back(std::move(filter));
-  }
-  std::erase(filters, nullptr);
-  return above_join.PushFinalFilters(kLibraryMethod(this, std::move(op), left_bindings, right_bindings));
-}

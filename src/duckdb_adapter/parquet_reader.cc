@@ -6,7 +6,6 @@
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/extension_helper.hpp>
 
-#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 
 namespace sidedb {
@@ -61,7 +60,6 @@ class SingleFileSystem final : public duckdb::FileSystem {
 class ParquetDatabase {
  public:
   ParquetDatabase(const PhysicalParquetFile& input, uint64_t memory_bytes) {
-    get_or_throw(check_duckdb_version());
     duckdb::DBConfig config;
     config.options.maximum_threads = 1;
     config.options.maximum_memory = memory_bytes;

@@ -1,5 +1,5 @@
 // Bounds the translation and planning of a query. Some passes of DuckDB's planner take exponential time, and none
-// checks for an interrupt, so planning_guard.cc adds checks to the functions that they call.
+// checks for an interrupt, so a patch in third_party/duckdb makes them call count_step().
 #pragma once
 
 #include <absl/functional/function_ref.h>

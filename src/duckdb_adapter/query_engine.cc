@@ -6,7 +6,6 @@
 #include "duckdb_adapter/distribution/aggregate_phases.h"
 #include "duckdb_adapter/distribution/exchange_operators.h"
 #include "duckdb_adapter/distribution/fragment.h"
-#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/nan_handling.h"
@@ -100,7 +99,6 @@ class DuckdbEngine final : public QueryEngine {
 }  // namespace
 
 Result<std::unique_ptr<QueryEngine>> QueryEngine::create(const QueryEngineOptions& options) {
-  SIDEDB_TRY(check_duckdb_version());
   return catch_errors([&]() -> Result<std::unique_ptr<QueryEngine>> {
     duckdb::DBConfig config;
     configure_database(config, options);

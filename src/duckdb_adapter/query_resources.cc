@@ -5,15 +5,13 @@
 
 #include <duckdb/common/local_file_system.hpp>
 #include <duckdb/common/virtual_file_system.hpp>
-#include <duckdb/execution/nested_loop_join.hpp>
-#include <duckdb/execution/operator/join/physical_range_join.hpp>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/main/client_context_state.hpp>
 #include <duckdb/main/database.hpp>
+#include <duckdb/main/embedder_hooks.hpp>
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 #include <duckdb/storage/standard_buffer_manager.hpp>
 
-#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "runtime/bulk_pacing.h"
 #include "runtime/file_system.h"
@@ -102,6 +100,17 @@ UsagePointer get_current_usage() { return running_tasks.empty() ? nullptr : runn
 void check_task_interrupt() {
   if (!running_tasks.empty() && running_tasks.back()->is_interrupted()) throw duckdb::InterruptException();
 }
+
+void track_managed_block(const duckdb::shared_ptr<duckdb::BlockHandle>& block) {
+  if (const UsagePointer usage = get_current_usage(); usage && block->GetMemoryUsage() >= kLargeBlockBytes)
+    usage->managed_blocks.add_block(block);
+}
+
+const bool kHasRegisteredHooks = [] {
+  duckdb::embedder_hooks.on_execution_step = check_task_interrupt;
+  duckdb::embedder_hooks.on_new_block = track_managed_block;
+  return true;
+}();
 
 // Precedes each small block, which is thereby attributed to its query without a lock.
 class alignas(std::max_align_t) SmallBlockHeader {
@@ -492,6 +501,7 @@ bool set_other_memory(duckdb::DatabaseInstance& database, uint64_t size_bytes) {
 void enforce_memory_limit(duckdb::DatabaseInstance& database) { get_ledger(database)->enforce_total_limit(); }
 
 void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt, bool spills_early) {
+  context.config.spills_early = spills_early;
   context.registered_state->Insert(kObserverKey,
                                    duckdb::make_shared_ptr<TaskObserver>(context, std::move(interrupt), spills_early));
 }
@@ -506,47 +516,3 @@ uint64_t transfer_query_memory(duckdb::ClientContext& context, uint64_t maximum_
 }
 
 }  // namespace sidedb
-
-// The methods below wrap those of the library, as in duckdb_library.cc.
-
-duckdb::shared_ptr<duckdb::BlockHandle> duckdb::StandardBufferManager::RegisterMemory(MemoryTag tag, idx_t block_size,
-                                                                                      idx_t block_header_size,
-                                                                                      bool can_destroy) {
-  static const auto kLibraryMethod =
-      sidedb::find_library_function<shared_ptr<BlockHandle>(StandardBufferManager*, MemoryTag, idx_t, idx_t, bool)>(
-          "_ZN6duckdb21StandardBufferManager14RegisterMemoryENS_9MemoryTagEmmb");
-  shared_ptr<BlockHandle> block = kLibraryMethod(this, tag, block_size, block_header_size, can_destroy);
-  if (const auto usage = sidedb::get_current_usage(); usage && block->GetMemoryUsage() >= sidedb::kLargeBlockBytes)
-    usage->managed_blocks.add_block(block);
-  return block;
-}
-
-// A join without an equality calls one of these two until it finds a match, and ignores an interrupt meanwhile.
-duckdb::idx_t duckdb::NestedLoopJoinInner::Perform(idx_t& ltuple, idx_t& rtuple, DataChunk& left_conditions,
-                                                   DataChunk& right_conditions, SelectionVector& lvector,
-                                                   SelectionVector& rvector, const vector<JoinCondition>& conditions) {
-  static const auto kLibraryFunction = sidedb::find_library_function<decltype(Perform)>(
-      "_ZN6duckdb19NestedLoopJoinInner7PerformERmS1_RNS_9DataChunkES3_RNS_15SelectionVectorES5_RKNS_6vectorINS_"
-      "13JoinConditionELb1EEE");
-  sidedb::check_task_interrupt();
-  return kLibraryFunction(ltuple, rtuple, left_conditions, right_conditions, lvector, rvector, conditions);
-}
-
-duckdb::idx_t duckdb::PhysicalRangeJoin::SelectJoinTail(const ExpressionType& condition, Vector& left, Vector& right,
-                                                        const SelectionVector* sel, idx_t count,
-                                                        SelectionVector* true_sel) {
-  static const auto kLibraryFunction = sidedb::find_library_function<decltype(SelectJoinTail)>(
-      "_ZN6duckdb17PhysicalRangeJoin14SelectJoinTailERKNS_14ExpressionTypeERNS_6VectorES5_PKNS_"
-      "15SelectionVectorEmPS6_");
-  sidedb::check_task_interrupt();
-  return kLibraryFunction(condition, left, right, sel, count, true_sel);
-}
-
-// The join of an ANY or ALL comparison reads its whole right input through this method for each chunk of the left one.
-bool duckdb::ColumnDataCollection::Scan(ColumnDataScanState& state, DataChunk& result) const {
-  static const auto kLibraryMethod =
-      sidedb::find_library_function<bool(const ColumnDataCollection*, ColumnDataScanState&, DataChunk&)>(
-          "_ZNK6duckdb20ColumnDataCollection4ScanERNS_19ColumnDataScanStateERNS_9DataChunkE");
-  sidedb::check_task_interrupt();
-  return kLibraryMethod(this, state, result);
-}

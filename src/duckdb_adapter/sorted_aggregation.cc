@@ -14,7 +14,6 @@
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 #include <numeric>
 
-#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/function_registry.h"
 
 namespace sidedb {
@@ -80,9 +79,7 @@ class GroupTable {
     results.Initialize(context_, data_.aggregate_return_types);
     if (!table_.Scan(*scan_, groups, results)) {
       // Otherwise the states would keep their blocks until the query ends: see state_pool_rule.cc.
-      static const auto kDestroyStates =
-          find_library_function<void(GroupedAggregateHashTable*)>("_ZN6duckdb25GroupedAggregateHashTable7DestroyEv");
-      kDestroyStates(&table_);
+      table_.Destroy();
       return false;
     }
     groups.Fuse(results);

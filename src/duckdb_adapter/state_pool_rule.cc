@@ -142,7 +142,3 @@ void register_state_pool_rule(duckdb::ExtensionLoader& loader) {
 }
 
 }  // namespace sidedb
-
-// It replaces the library's method, as in duckdb_library.cc. A table's destructor calls it to destroy all states, but
-// after a failed allocation some rows have uninitialized ones. The pools free the blocks of the others.
-void duckdb::GroupedAggregateHashTable::Destroy() {}

@@ -1,16 +1,15 @@
-#include "duckdb_adapter/duckdb_library.h"
-
+// Tests of the patches in third_party/duckdb that no SQL statement reaches reliably.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/database.hpp>
+#include <duckdb/main/embedder_hooks.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 #include <duckdb/storage/temporary_memory_manager.hpp>
 #include <thread>
 
 #include "runtime/environment.h"
-
-#define SIDEDB_SPILL_METHOD_SYMBOL "_ZN6duckdb13RadixHTConfig22SetRadixBitsToExternalEv"
 
 namespace sidedb {
 namespace {
@@ -18,22 +17,13 @@ namespace {
 std::atomic<bool> pauses_next_spill = false;
 std::function<void()> on_concurrent_spill;  // runs on the paused thread
 
-}  // namespace
-
-// Replaces RadixHTConfig::SetRadixBitsToExternal(), which a thread calls when its hash table exceeds its reservation.
-// It returns whether the aggregate spills. With several tables, only AggregateTableSet makes it do so.
-[[gnu::visibility("default")]] bool request_spill(void* config) asm(SIDEDB_SPILL_METHOD_SYMBOL);
-bool request_spill(void* config) {
-  static const auto kLibraryMethod = find_library_function<bool(void*)>(SIDEDB_SPILL_METHOD_SYMBOL);
-  if (!pauses_next_spill.exchange(false)) return kLibraryMethod(config);
+// With several tables, only the AggregateTableSet of another thread sets is_external during the pause.
+void pause_until_spill(const std::atomic<bool>& is_external) {
+  if (!pauses_next_spill.exchange(false)) return;
   const auto deadline = std::chrono::steady_clock::now() + 30s;
-  while (!kLibraryMethod(config) && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(1ms);
-  if (!kLibraryMethod(config)) return false;
-  on_concurrent_spill();
-  return true;
+  while (!is_external && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(1ms);
+  if (is_external) on_concurrent_spill();
 }
-
-namespace {
 
 // Freed blocks keep their contents, so a stale pointer still finds its group, and the update is lost.
 struct RetainedBlocks : duckdb::PrivateAllocatorData {
@@ -84,6 +74,7 @@ TEST(DuckDbLibraryTest, GroupingSetsSurviveASpillThatAnotherThreadStarts) {
     buffers_to_evict = &duckdb::BufferManager::GetBufferManager(context);
   };
   connection.CreateScalarFunction<int64_t, int64_t>("evict_blocks", evict_unpinned_blocks);
+  duckdb::embedder_hooks.on_spill_request = pause_until_spill;
   pauses_next_spill = true;
   // Every chunk has new keys, and the key 0, whose row the spill moves.
   const auto result = connection.Query(R"(

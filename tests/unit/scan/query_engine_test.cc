@@ -242,7 +242,7 @@ TEST_F(QueryEngineTest, GroupsMatchTheModelAcrossDictionaries) {
       expected);
 }
 
-// The empty grouping set gives the outer aggregate a constant vector of one row. See duckdb_library.cc.
+// The empty grouping set gives the outer aggregate a constant vector of one row. See third_party/duckdb.
 TEST_F(QueryEngineTest, ConstantKeyDoesNotDuplicateLaterGroups) {
   add_run(1, 40);
   const std::string sql =
