@@ -5,6 +5,7 @@
 #include "types/datetime_text.h"
 #include "types/input_error.h"
 #include "types/text_cursor.h"
+#include "types/time_zone_rules.h"
 
 namespace sidedb {
 namespace {
@@ -55,23 +56,6 @@ Result<TimeZone> parse_posix_time_zone(std::string_view name) {
   return absl::StrContains(",+-", cursor.peek_character()) ? make_unknown_error() : make_unsupported_error();
 }
 
-// Excludes paths and the other special names that absl::LoadTimeZone() interprets.
-bool is_iana_name(std::string_view name) {
-  constexpr size_t kMaximumNameSize = 64;
-  return !name.empty() && name.size() <= kMaximumNameSize && absl::ascii_isalpha(name[0]) && name != "localtime" &&
-         std::ranges::all_of(name, [](char character) {
-           return absl::ascii_isalnum(character) || absl::StrContains("/_+-", character);
-         });
-}
-
-std::string capitalize_words(std::string_view name) {
-  std::string result = absl::AsciiStrToLower(name);
-  for (size_t i = 0; i < result.size(); ++i) {
-    if (i == 0 || !absl::ascii_isalpha(result[i - 1])) result[i] = absl::ascii_toupper(result[i]);
-  }
-  return result;
-}
-
 // Keeps the day of the month, or takes the last day of a shorter month.
 int64_t add_months_to_date(int64_t date, int32_t month_count) {
   const absl::CivilDay day = convert_date_to_civil_day(date);
@@ -107,17 +91,7 @@ Result<Interval> scale_interval(const Interval& interval, auto scale_field) {
 }  // namespace
 
 Result<TimeZone> load_time_zone(std::string_view name) {
-  if (is_iana_name(name)) {
-    // The last two are for names such as US/Eastern and Etc/UTC.
-    const std::string capitalized = capitalize_words(name);
-    const std::string upper = absl::AsciiStrToUpper(name);
-    const size_t area_size = std::min(name.find('/'), name.size());
-    for (const std::string& candidate :
-         {std::string(name), capitalized, upper, upper.substr(0, area_size) + capitalized.substr(area_size),
-          capitalized.substr(0, area_size) + upper.substr(area_size)}) {
-      if (TimeZone time_zone; absl::LoadTimeZone(candidate, &time_zone)) return time_zone;
-    }
-  }
+  if (const std::optional<TimeZone> time_zone = find_iana_time_zone(name)) return *time_zone;
   return parse_posix_time_zone(name);
 }
 
