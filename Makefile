@@ -40,7 +40,7 @@ SHORT_CLUSTER_TESTS := tests/cluster/test_authentication.py tests/cluster/test_l
   tests/cluster/test_scan_distribution.py::test_cancel_and_timeout_reach_every_fragment \
   tests/cluster/test_scan_distribution.py::test_outputs_spill_and_fragments_obey_the_memory_limit
 
-.PHONY: dependencies configure compile build test unit-test cluster-test sanitizer-build sanitizer-test lint format demo \
+.PHONY: dependencies lock configure compile build test unit-test cluster-test sanitizer-build sanitizer-test lint format demo \
   package install clean
 
 build: configure
@@ -48,7 +48,12 @@ build: configure
 	cmake --install $(BUILD_DIRECTORY) --prefix $(INSTALL_DIRECTORY) >/dev/null
 
 dependencies:
-	@scripts/install_dependencies.sh $(DEPENDENCY_DIRECTORY)
+	@JOBS=$(JOBS) scripts/install_dependencies.sh $(DEPENDENCY_DIRECTORY)
+
+# Run it after a change of environment.yml or tests/clients/package.json.
+lock:
+	scripts/install_dependencies.sh $(DEPENDENCY_DIRECTORY) env
+	scripts/lock_dependencies.sh $(DEPENDENCY_DIRECTORY)
 
 configure: dependencies
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING \
@@ -83,14 +88,13 @@ sanitizer-test: sanitizer-build
 
 # FILES restricts clang-tidy to the given source files.
 lint: configure
-	clang-format --dry-run --Werror $(CPP_FILES)
-	python scripts/check_conditional_await.py $(CPP_FILES)
+	@clang-format --dry-run --Werror $(CPP_FILES)
+	@python scripts/check_conditional_await.py $(CPP_FILES)
 	python scripts/check_include_graph.py src
 	ruff check .
 	ruff format --check .
-	printf '%s\n' $(or $(FILES),$(filter %.cc,$(CPP_FILES))) | \
-	  xargs -P $(JOBS) -n 1 clang-tidy --quiet -p $(BUILD_DIRECTORY) --extra-arg=-Wno-unknown-warning-option \
-	  --extra-arg=-fno-caret-diagnostics
+	@python scripts/run_clang_tidy.py $(BUILD_DIRECTORY) $(DEPENDENCY_DIRECTORY) $(JOBS) \
+	  $(or $(FILES),$(filter %.cc,$(CPP_FILES)))
 
 format: dependencies
 	clang-format -i $(CPP_FILES)
