@@ -88,6 +88,7 @@ class Session final : public EngineSession {
   Task<Result<bool>> acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) override;
   bool release_advisory_lock(AdvisoryLock lock) override;
   void release_advisory_locks() override { locks_.release_session_locks(); }
+  bool has_session_locks() const override { return locks_.has_session_locks(); }
 
   Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) override;
   Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) override;

@@ -153,6 +153,8 @@ Task<> TransactionEngine::warm_cache(std::vector<HotKey> keys) {
   return sidedb::warm_cache(components_->shared, components_->maintenance_loop, std::move(keys));
 }
 
+CatalogPointer TransactionEngine::get_catalog() const { return components_->shared.sequencer.get_catalog().catalog; }
+
 HotKeySlice TransactionEngine::list_hot_keys(const ListHotKeys& request) const {
   return sidedb::list_hot_keys(components_->shared.cache, request);
 }

@@ -36,7 +36,8 @@ class TransactionEngine {
   Task<Result<ProposalResult>> propose_change(ProposePlacement request);
   std::set<NodeName> list_lagging_servers() const;
   Task<> warm_cache(std::vector<HotKey> keys);
-  // Thread-safe.
+  // These two are thread-safe.
+  CatalogPointer get_catalog() const;
   HotKeySlice list_hot_keys(const ListHotKeys& request) const;
   // On the maintenance loop. The position is durable.
   MetricValues get_metrics() const;

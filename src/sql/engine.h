@@ -231,6 +231,7 @@ class EngineSession {
   // These two release only locks of session scope. Returns false if the session does not hold lock.
   virtual bool release_advisory_lock(AdvisoryLock lock) = 0;
   virtual void release_advisory_locks() = 0;
+  virtual bool has_session_locks() const { return false; }
 
   // ---- Not transactional ----
 

@@ -35,6 +35,7 @@ class SessionLocks {
   // Undoes one acquisition in session scope. Returns false if there was none.
   bool release_session_lock(const LockTarget& target, TableLockMode mode);
   void release_session_locks();
+  bool has_session_locks() const { return !session_locks_.empty(); }
 
  private:
   using StrongLocks = absl::btree_map<std::pair<LockTarget, TableLockMode>, uint64_t>;
