@@ -13,6 +13,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "pgwire/backend_messages.h"
+#include "pgwire/read_settings.h"
 #include "pgwire/session_settings.h"
 #include "pgwire/startup.h"
 #include "runtime/computation.h"
@@ -54,6 +55,8 @@ struct PortalState {
   virtual Task<Status> prepare_for_commit() { co_return Ok{}; }
   // Null unless it is a SCROLL cursor whose values may differ when a row is fetched again.
   virtual RowRecomputer* find_row_recomputer() { return nullptr; }
+  // Of a suspended query.
+  virtual ReadSettings list_read_settings() const { return {.may_read_any = true}; }
 };
 
 // It is closed at the end of its transaction, unless it is a held cursor, and always before the handler is destroyed.

@@ -78,6 +78,13 @@ class SessionSettings {
   Result<Setting> get_setting(std::string_view name) const;
   // For SHOW ALL, sorted by name.
   std::vector<Setting> list_settings() const;
+  // Those of the parameters that may differ from their default, the user's own included.
+  std::vector<std::string_view> list_assigned_names() const {
+    std::vector<std::string_view> names;
+    names.reserve(entries_.size());
+    for (const Entry& entry : entries_) names.push_back(entry.name);
+    return names;
+  }
   // The reported parameters whose values differ from those that the previous call returned.
   std::vector<Setting> take_unreported_settings();
 
