@@ -177,6 +177,17 @@ std::vector<SessionSettings::Setting> SessionSettings::take_unreported_settings(
   return settings;
 }
 
+std::vector<std::pair<std::string, std::string>> SessionSettings::list_committed_changes() const {
+  std::vector<std::pair<std::string, std::string>> changes;
+  for (const Entry& entry : entries_) {
+    // Even with its initial value, a user's parameter exists, and role differs from what session_authorization leaves.
+    if (entry.rollback_value != entry.reset_value || entry.definition.name.empty() || entry.name == kRoleSetting) {
+      changes.emplace_back(entry.name, entry.rollback_value);
+    }
+  }
+  return changes;
+}
+
 const SessionSettings::Entry* SessionSettings::find_entry(std::string_view name) const {
   const auto entry = std::ranges::find_if(
       entries_, [name](const Entry& candidate) { return absl::EqualsIgnoreCase(candidate.name, name); });
@@ -235,6 +246,7 @@ void SessionSettings::assign_value(Entry& entry, const std::string& value, Setti
 void SessionSettings::end_transaction(std::string Entry::* final_value) {
   if (!std::exchange(has_provisional_changes_, false)) return;
   for (Entry& entry : entries_) entry.value = entry.commit_value = entry.rollback_value = entry.*final_value;
+  ++committed_version_;
   update_parsed_values();
 }
 

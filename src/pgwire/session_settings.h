@@ -87,6 +87,9 @@ class SessionSettings {
   }
   // The reported parameters whose values differ from those that the previous call returned.
   std::vector<Setting> take_unreported_settings();
+  // The names and values that committed transactions have set. The version grows whenever they may have changed.
+  std::vector<std::pair<std::string, std::string>> list_committed_changes() const;
+  uint64_t get_committed_version() const { return committed_version_; }
 
   // Parsed values, for hot paths. A zero timeout is disabled. pgwire enforces all but the lock timeout.
   const TextOptions& get_text_options() const { return text_options_; }
@@ -144,6 +147,7 @@ class SessionSettings {
   MemoryCharge entry_memory_;
   std::vector<Entry> entries_;  // a common parameter has none until it is set, unless it is reported
   Mark current_mark_;           // shared by savepoints until the next change
+  uint64_t committed_version_ = 1;
   bool has_provisional_changes_ = false;
   bool has_unreported_changes_ = true;
 
