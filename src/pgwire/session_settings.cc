@@ -166,6 +166,14 @@ std::vector<SessionSettings::Setting> SessionSettings::list_settings() const {
   return settings;
 }
 
+std::vector<SessionSettings::Setting> SessionSettings::list_assigned_settings() const {
+  std::vector<Setting> settings;
+  for (const Entry& entry : entries_) {
+    if (entry.definition.validate != nullptr) settings.push_back(entry.get_setting());
+  }
+  return settings;
+}
+
 std::vector<SessionSettings::Setting> SessionSettings::take_unreported_settings() {
   std::vector<Setting> settings;
   if (!std::exchange(has_unreported_changes_, false)) return settings;

@@ -85,6 +85,8 @@ class SessionSettings {
     for (const Entry& entry : entries_) names.push_back(entry.name);
     return names;
   }
+  // The parameters that a client can change and that may differ from their defaults, users' own included.
+  std::vector<Setting> list_assigned_settings() const;
   // The reported parameters whose values differ from those that the previous call returned.
   std::vector<Setting> take_unreported_settings();
   // The names and values that committed transactions have set. The version grows whenever they may have changed.

@@ -14,6 +14,8 @@ struct ScanMetrics {
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> active_queries = 0;
   std::atomic<uint64_t> completed_queries = 0;
+  std::atomic<uint64_t> row_executor_fallbacks = 0;  // of queries that began in DuckDB
+  std::atomic<uint64_t> offloaded_statements = 0;    // requests of the primary
   std::atomic<uint64_t> scanned_rows = 0;
   std::atomic<uint64_t> index_scans = 0;
   std::atomic<uint64_t> received_bytes = 0;
@@ -24,6 +26,8 @@ struct ScanMetrics {
     return {{"connections", connections},
             {kActiveQueriesMetric, active_queries},
             {"completed_queries", completed_queries},
+            {"row_executor_fallbacks", row_executor_fallbacks},
+            {"offloaded_statements", offloaded_statements},
             {"scanned_rows", scanned_rows},
             {"index_scans", index_scans},
             {"received_bytes", received_bytes},

@@ -17,6 +17,7 @@
 namespace sidedb {
 
 class BulkDdlService;
+class OffloadService;
 
 enum class IsolationLevel : uint8_t {
   kReadCommitted,
@@ -165,6 +166,7 @@ class EngineSession {
 
   // Valid until the transaction ends. Null if the engine is not part of a cluster.
   virtual BulkDdlService* get_bulk_ddl_service() { return nullptr; }
+  virtual OffloadService* get_offload_service() { return nullptr; }
 
   // ---- Rows. Reads see the snapshot and the transaction's own writes. ----
 

@@ -22,6 +22,7 @@ class BulkDdlClient {
   Task<Status> copy_table(TableCopy copy, std::shared_ptr<const std::atomic<bool>> is_canceled);
   // Asks each scan worker until one is available.
   Task<Result<FindFirstRow::Response>> find_first_row(FindFirstRow request) const;
+  const ClusterConfig& get_cluster() const { return cluster_; }
   bool has_loaders() const { return !cluster_.list_nodes(Role::kLoader).empty(); }
 
  private:

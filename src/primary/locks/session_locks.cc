@@ -41,6 +41,11 @@ Task<Result<bool>> SessionLocks::acquire_lock(LockTarget target, TableLockMode m
   co_return true;
 }
 
+bool SessionLocks::has_strong_table_lock() const {
+  return std::ranges::any_of(transaction_locks_,
+                             [](const auto& lock) { return std::holds_alternative<MapId>(lock.first.first); });
+}
+
 void SessionLocks::release_transaction_locks(const Mark& mark) {
   table_locks_.release_weak_locks(owner_, mark.weak_count);
   if (transaction_locks_.size() == mark.strong_count) return;

@@ -27,6 +27,7 @@ class SessionLocks {
   Task<Result<bool>> acquire_lock(LockTarget target, TableLockMode mode, LockScope scope, LockWaitPolicy policy,
                                   TimePoint deadline = TimePoint::max());
 
+  bool has_strong_table_lock() const;
   Mark get_mark() const { return {owner_.get_weak_locks().size(), transaction_locks_.size()}; }
   // Releases the locks of transaction scope that were acquired after mark.
   void release_transaction_locks(const Mark& mark);

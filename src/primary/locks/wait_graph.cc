@@ -12,7 +12,7 @@ constexpr Duration kMaximumCheckInterval = 200ms;
 }  // namespace
 
 Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire, TimePoint deadline,
-                                      Duration minimum_interval) {
+                                      Duration minimum_interval, bool is_row_lock) {
   const TransactionId waiter = owner.get_transaction();
   bool has_edges = false;
   const absl::Cleanup leave_graph = [&] {
@@ -31,7 +31,7 @@ Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blocke
                            fmt::join(blockers, ", "));
     }
     if (now >= next_check) {
-      has_edges = set_edges(waiter, blockers, release_count);
+      has_edges = set_edges(waiter, blockers, release_count, is_row_lock);
       if (!has_edges) {
         co_return Error{ErrorCode::kDeadlockDetected, "deadlock detected",
                         fmt::format("Transaction {} waits for transaction {}, which waits for it in turn.", waiter,
@@ -57,18 +57,27 @@ std::set<TransactionId> WaitGraph::list_transitive_blockers(std::vector<Transact
   return find_reachable(std::move(waiters));
 }
 
-bool WaitGraph::set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count) {
+bool WaitGraph::has_row_lock_waiter(TransactionId blocker) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(row_lock_waiters_,
+                             [&](TransactionId waiter) { return std::ranges::count(edges_.at(waiter), blocker) > 0; });
+}
+
+bool WaitGraph::set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count, bool is_row_lock) {
   const std::scoped_lock lock(mutex_);
   if (release_count != release_count_) return true;
+  if (is_row_lock) row_lock_waiters_.insert(waiter);
   if (std::exchange(edges_[waiter], blockers) == blockers) return true;  // only a new edge closes a cycle
   if (!find_reachable({waiter}).contains(waiter)) return true;
   edges_.erase(waiter);
+  row_lock_waiters_.erase(waiter);
   return false;
 }
 
 void WaitGraph::remove_edges(TransactionId waiter) {
   const std::scoped_lock lock(mutex_);
   edges_.erase(waiter);
+  row_lock_waiters_.erase(waiter);
 }
 
 std::set<TransactionId> WaitGraph::find_reachable(std::vector<TransactionId> pending) const {

@@ -18,7 +18,9 @@ class WaitGraph {
   // interrupt, with kDeadlockDetected if this wait closes a cycle, or with kLockNotAvailable at deadline. The checks
   // for a cycle are at least minimum_interval apart.
   Task<Status> wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire,
-                             TimePoint deadline = TimePoint::max(), Duration minimum_interval = {});
+                             TimePoint deadline = TimePoint::max(), Duration minimum_interval = {},
+                             bool is_row_lock = false);
+  bool has_row_lock_waiter(TransactionId blocker) const;
 
   // Those that still wait for blocker add their edges again at their next check.
   void remove_edges_to(TransactionId blocker);
@@ -29,13 +31,14 @@ class WaitGraph {
  private:
   // Replaces waiter's edges. If they would close a cycle, it removes them instead and returns false. It does nothing
   // if release_count_ is no longer release_count, its value from before blockers were listed.
-  bool set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count);
+  bool set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count, bool is_row_lock);
   void remove_edges(TransactionId waiter);
   std::set<TransactionId> find_reachable(std::vector<TransactionId> pending) const;
 
   mutable std::mutex mutex_;
   std::map<TransactionId, Blockers> edges_;
-  std::atomic<uint64_t> release_count_ = 0;  // the calls of remove_edges_to()
+  std::set<TransactionId> row_lock_waiters_;  // among the keys of edges_
+  std::atomic<uint64_t> release_count_ = 0;   // the calls of remove_edges_to()
 };
 
 }  // namespace sidedb

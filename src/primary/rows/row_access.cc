@@ -211,7 +211,8 @@ Task<Status> RowAccess::wait_for_row_lock(TransactionState& transaction, RowLock
   const TracedWait wait(owner.get_trace(), cause);
   // The release of the last conflicting lock grants the request.
   Status status = co_await wait_graph_.wait_for_lock(
-      owner, [&] { return cache_.access_entry(pinned_entry)->lock.list_blockers(owner, mode); });
+      owner, [&] { return cache_.access_entry(pinned_entry)->lock.list_blockers(owner, mode); }, TimePoint::max(), {},
+      /*is_row_lock=*/true);
   if (!status) {
     {
       const RowCache::EntryGuard entry = cache_.access_entry(pinned_entry);

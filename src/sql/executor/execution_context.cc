@@ -44,17 +44,19 @@ Status ExecutionContext::count_examined_rows(uint64_t row_count) {
   return check_row_budget(examined_row_count);
 }
 
-Status ExecutionContext::check_row_budget(uint64_t row_count) const {
+uint64_t ExecutionContext::get_row_budget() const {
   const uint64_t session_budget = session->connection.get_settings().get_row_budget();
-  const uint64_t budget = session_budget != 0 ? session_budget : session->settings.statement_row_budget;
+  return session_budget != 0 ? session_budget : session->settings.statement_row_budget;
+}
+
+Status ExecutionContext::check_row_budget(uint64_t row_count) const {
+  const uint64_t budget = get_row_budget();
   if (row_count <= budget) return Ok{};
   Error error =
       make_error(ErrorCode::kProgramLimitExceeded,
                  "statement exceeds the primary's row budget of {} rows; run it on the scan endpoint", budget);
-  error.hint =
-      "\"sidedb status\" prints the scan endpoint's URL. Use \"sidedb load\" for bulk changes. "
-      "SET sidedb.statement_row_budget changes the budget.";
-  return error;
+  error.hint = kRowBudgetHint;
+  return add_reason(std::move(error), kRowBudgetExceeded);
 }
 
 Status ExecutionContext::count_buffered_bytes(uint64_t byte_count) {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "common/error_reason.h"
 #include "common/settings.h"
 #include "pgwire/scoped_timer.h"
 #include "pgwire/session_handler.h"
@@ -63,6 +64,12 @@ class LockTimeoutScope {
   bool has_expired_ = false;
 };
 
+// With kProgramLimitExceeded.
+constexpr ErrorReason kRowBudgetExceeded{"check_row_budget"};
+constexpr std::string_view kRowBudgetHint =
+    "Divide the statement, or raise the budget with SET sidedb.statement_row_budget. The scan endpoint has no budget "
+    "for queries that only read.";
+
 class OriginalRows;
 
 // The current row of a plan, with the values of all its relations and subqueries.
@@ -87,6 +94,9 @@ struct ExecutionContext {
   // twice, clears it.
   bool can_restart = false;
   absl::flat_hash_map<const void*, std::shared_ptr<void>> node_states;
+  // For offloading, which an empty text excludes. The plan's literals were read in literal_time_zone.
+  std::string_view statement_text;
+  TimeZone literal_time_zone;
 
   // The state that a part of the plan keeps between its executions. It is created on first use.
   template <typename State>
@@ -101,7 +111,8 @@ struct ExecutionContext {
   EngineSession& get_engine() const { return session->engine; }
   const TextOptions& get_text_options() const;
   TimeZone get_time_zone() const { return get_text_options().time_zone; }
-  // Counts rows against Settings::statement_row_budget.
+  uint64_t get_row_budget() const;
+  // Counts rows against get_row_budget().
   Status count_examined_rows(uint64_t row_count);
   Status check_row_budget(uint64_t row_count) const;
   // Counts memory that is held until the statement ends against Settings::memory_bytes, which all sessions share.
