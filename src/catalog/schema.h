@@ -128,6 +128,21 @@ struct ForeignKey {
   std::string comment;
 };
 
+// A column of a relation at the time when a view was created.
+struct ViewColumn {
+  ColumnId id;
+  std::string name;
+  bool is_referenced = false;  // such a column is neither dropped nor given another type while the view exists
+};
+
+// A table, view or sequence that a view's definition names.
+struct ViewRelation {
+  std::string written_schema_name;  // empty if the name is not qualified
+  std::string written_name;
+  ObjectId object_id;
+  std::vector<ViewColumn> columns;
+};
+
 // A row stores all columns, those of the primary key too.
 struct Table {
   MapId id;  // changes when the table is truncated or rewritten
@@ -156,7 +171,12 @@ struct Table {
   IndexHints primary_key_hints;
   std::vector<std::string> storage_options;  // NAME=VALUE; only shown
   char replica_identity = 'd';               // pg_class.relreplident; only shown
+  // Only a materialized view has these two: see View::definition and View::relations.
+  std::string view_definition;
+  std::vector<ViewRelation> view_relations;
+  bool is_populated = true;  // false after WITH NO DATA
 
+  bool is_materialized_view() const { return !view_definition.empty(); }
   // The identity of the table for its whole life.
   ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }
   const Column* find_column(std::string_view column_name) const;
@@ -165,21 +185,6 @@ struct Table {
   const Column& get_column(ColumnId column) const { return columns[get_column_index(column)]; }
   // The table's map, then those of its indexes, without the pending ones.
   std::vector<MapId> list_maps() const;
-};
-
-// A column of a relation at the time when a view was created.
-struct ViewColumn {
-  ColumnId id;
-  std::string name;
-  bool is_referenced = false;  // such a column is neither dropped nor given another type while the view exists
-};
-
-// A table, view or sequence that a view's definition names.
-struct ViewRelation {
-  std::string written_schema_name;  // empty if the name is not qualified
-  std::string written_name;
-  ObjectId object_id;
-  std::vector<ViewColumn> columns;
 };
 
 struct View {
