@@ -84,29 +84,27 @@ Status SessionAuthorization::check_requirements(std::span<const PrivilegeRequire
   for (const PrivilegeRequirement& requirement : requirements) {
     SIDEDB_TRY(check_privileges(*access_, current_roles_, requirement));
   }
-  return check_earlier_requirements(requirements);
-}
-
-Status SessionAuthorization::check_earlier_requirements(std::span<const PrivilegeRequirement> requirements) const {
-  if (!earlier_position_ || current_roles_.is_superuser) return Ok{};
-  const EarlierPosition& position = *earlier_position_;
-  const auto redefined = std::ranges::find_if(requirements, [&](const PrivilegeRequirement& requirement) {
-    return position.is_redefined(requirement.object.id);
-  });
-  if (redefined == requirements.end()) return Ok{};
-  const bool had_role = can_set_role(*position.access, session_role_, current_roles_.role);
-  const EffectiveRoles roles = get_effective_roles(*position.access, had_role ? current_roles_.role : kInvalidRole);
+  const std::optional<EffectiveRoles> earlier_roles = get_earlier_roles();
+  if (!earlier_roles) return Ok{};
   for (const PrivilegeRequirement& requirement : requirements) {
-    if (check_privileges(*position.access, roles, requirement)) continue;
+    if (check_privileges(*earlier_access_, *earlier_roles, requirement)) continue;
     Error error = make_permission_error(requirement.object);
-    error.detail = fmt::format("The privilege was granted after the snapshot, which has an earlier definition of {}.",
-                               redefined->object.name);
+    error.detail = "The privilege was granted after the snapshot.";
     return error;
   }
   return Ok{};
 }
 
+std::optional<EffectiveRoles> SessionAuthorization::get_earlier_roles() const {
+  if (!earlier_access_ || current_roles_.is_superuser) return std::nullopt;
+  const bool had_role = can_set_role(*earlier_access_, session_role_, current_roles_.role);
+  return get_effective_roles(*earlier_access_, had_role ? current_roles_.role : kInvalidRole);
+}
+
 bool SessionAuthorization::has_any_privilege(ObjectKind kind, ObjectId object, PrivilegeSet privileges) const {
+  if (const std::optional<EffectiveRoles> earlier_roles = get_earlier_roles()) {
+    privileges &= get_privileges(*earlier_access_, *earlier_roles, kind, object);
+  }
   return (get_privileges(*access_, current_roles_, kind, object) & privileges) != 0;
 }
 

@@ -1,7 +1,6 @@
 // The roles of one SQL session: the one that logged in, the session user and the current user.
 #pragma once
 
-#include <functional>
 #include <span>
 
 #include "catalog/privileges.h"
@@ -19,13 +18,6 @@ struct Login {
   AccessPointer access = get_initial_access();  // under which the client was authenticated
 };
 
-// A log position before the newest one, whose definitions a statement uses.
-struct EarlierPosition {
-  AccessPointer access;
-  // Whether the relation had rows or columns there that its newest definition does not show.
-  std::function<bool(ObjectId relation)> is_redefined;
-};
-
 // Not thread-safe. The roles are resolved again whenever the AccessControl or the selection changes, so a session whose
 // role was dropped, or that has lost the right to its selected role, has no privileges. A parameter
 // keeps the role that it named when it was set, whatever is renamed later.
@@ -38,9 +30,9 @@ class SessionAuthorization {
     if (access != access_) [[unlikely]]
       replace_access(access);
   }
-  // A grant is for the definitions of its time, so a statement that reads a redefined relation needs its privileges
-  // at position too.
-  void set_earlier_position(std::optional<EarlierPosition> position) { earlier_position_ = std::move(position); }
+  // For a statement that reads an earlier log position: the AccessControl there, or null. The statement needs its
+  // privileges under both, because a grant does not cover values that were overwritten before it.
+  void set_earlier_access(AccessPointer access) { earlier_access_ = std::move(access); }
   // The arguments are the values of the parameters session_authorization and role.
   void select_roles(std::string_view session_user_name, std::string_view role_name);
   // These precede an assignment to those two parameters, and return its error.
@@ -67,10 +59,11 @@ class SessionAuthorization {
   void resolve_roles();
   // The name that role has now, or bound_name if it was dropped.
   const std::string& get_user_name(RoleId role, const std::string& bound_name) const;
-  Status check_earlier_requirements(std::span<const PrivilegeRequirement> requirements) const;
+  // The current user under earlier_access_, or nullopt if that restricts nothing.
+  std::optional<EffectiveRoles> get_earlier_roles() const;
 
   AccessPointer access_;
-  std::optional<EarlierPosition> earlier_position_;
+  AccessPointer earlier_access_;
   EffectiveRoles current_roles_;
   RoleId session_role_;
   RoleId login_role_;

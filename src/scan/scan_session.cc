@@ -212,18 +212,6 @@ bool may_be_guarded(const Error& error, const ScanStatement& statement) {
          (statement.has_fallible_subquery && is_data_exception(error.code));
 }
 
-// See EarlierPosition::is_redefined. A table gets another id when it is truncated or rewritten.
-bool is_redefined(const CatalogPointer& earlier, const CatalogPointer& newest, ObjectId relation) {
-  if (const auto view = earlier->find_view(relation)) {
-    const auto newest_view = newest->find_view(relation);
-    return !newest_view || serialize(*newest_view) != serialize(*view);
-  }
-  const auto table = earlier->find_table(relation);
-  if (!table) return false;
-  const auto newest_table = newest->find_table(table->id);
-  return !newest_table || !std::ranges::includes(newest_table->columns, table->columns, {}, &Column::id, &Column::id);
-}
-
 // The statement that was prepared last, if nothing has been executed or sent since. So it began before the snapshot.
 struct Preparation {
   std::weak_ptr<const WireStatement> statement;
@@ -688,7 +676,7 @@ class ScanSession final : public BaseSession {
   void update_access(AccessPointer access) {
     access_ = std::move(access);
     get_connection().get_settings().update_access(access_);
-    get_authorization().set_earlier_position(std::nullopt);
+    get_authorization().set_earlier_access(nullptr);
   }
 
   // The row executor checks privileges against its engine's catalog, so that must have the grants of
@@ -736,11 +724,7 @@ class ScanSession final : public BaseSession {
     SIDEDB_CO_ASSIGN(const CatalogPointer newest,
                      co_await run_interruptibly(services_.load_driver.read_latest_catalog()));
     update_access(restore_dropped_access(newest->access, *snapshot.get_catalog().access, snapshot.get_lsn()));
-    if (newest->schema_version != snapshot.get_catalog().schema_version) {
-      // A copy, which does not keep the position pinned.
-      const auto earlier = std::make_shared<const Catalog>(snapshot.get_catalog());
-      get_authorization().set_earlier_position({{earlier->access, std::bind_front(is_redefined, earlier, newest)}});
-    }
+    get_authorization().set_earlier_access(snapshot.get_catalog().access);
     co_return Ok{};
   }
 
@@ -815,7 +799,7 @@ class ScanSession final : public BaseSession {
 
   void release_position() {
     transaction_snapshot_.reset();
-    get_authorization().set_earlier_position(std::nullopt);
+    get_authorization().set_earlier_access(nullptr);
   }
 
   ScanServices services_;

@@ -44,7 +44,7 @@ FILTERED_VIEW = "CREATE OR REPLACE VIEW inner_view AS SELECT id, terms FROM rate
 )
 def test_grant_does_not_apply_to_an_earlier_definition(administrator, analyst, change, relation, join):
     administrator.execute(f"{change}; GRANT SELECT ON {relation} TO {analyst.info.user}")
-    with pytest.raises(errors.InsufficientPrivilege, match="earlier definition"):
+    with pytest.raises(errors.InsufficientPrivilege, match="granted after the snapshot"):
         analyst.execute(f"SELECT {relation}.* FROM {relation}{join}")
 
 
@@ -53,14 +53,48 @@ def test_membership_does_not_apply_to_an_earlier_definition(administrator, analy
     administrator.execute(f"{FILTERED_VIEW}; GRANT {analyst.info.user}_readers TO {analyst.info.user}")
     if sets_role:
         analyst.execute(f"SET ROLE {analyst.info.user}_readers")
-    with pytest.raises(errors.InsufficientPrivilege, match="earlier definition"):
+    with pytest.raises(errors.InsufficientPrivilege, match="granted after the snapshot"):
         analyst.execute("TABLE inner_view")
 
 
-def test_grant_applies_to_an_earlier_snapshot_that_shows_no_more(administrator, analyst):
-    administrator.execute("ALTER TABLE rates ADD note text; CREATE INDEX ON rates (terms)")
-    administrator.execute(f"GRANT SELECT ON rates, outer_view TO {analyst.info.user}")
-    assert analyst.execute("SELECT count(*) FROM rates, outer_view").fetchone() == (1,)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "TABLE rates",
+        "SELECT terms FROM rates, pg_database",
+        "TABLE outer_view",
+        "DECLARE c CURSOR FOR TABLE rates; FETCH c",
+    ],
+)
+@pytest.mark.parametrize(
+    "grant",
+    [
+        "GRANT SELECT ON rates, outer_view TO {0}",
+        "GRANT SELECT ON rates, outer_view TO PUBLIC",
+        "GRANT {0}_readers TO {0}",
+        "GRANT pg_read_all_data TO {0}",
+        "ALTER TABLE rates OWNER TO {0}; ALTER VIEW inner_view OWNER TO {0}; ALTER VIEW outer_view OWNER TO {0}",
+    ],
+)
+def test_grant_does_not_show_overwritten_values(cluster, administrator, analyst, grant, statement):
+    (lsn,) = analyst.execute("SELECT sidedb_snapshot_lsn()").fetchone()
+    with cluster.connect_scan() as pin:
+        pin.execute(f"SET sidedb.snapshot_lsn = {lsn}")
+        pin.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sidedb_snapshot_lsn()")
+        administrator.execute(f"UPDATE rates SET terms = 'redacted'; {grant.format(analyst.info.user)}")
+        assert run_simple_query(analyst, statement).sqlstate == "42501"
+        analyst.execute(f"ROLLBACK; SET sidedb.snapshot_lsn = {lsn}")
+        assert run_simple_query(analyst, f"BEGIN; {statement}").sqlstate == "42501"
+    analyst.execute("ROLLBACK; RESET sidedb.snapshot_lsn")
+    assert b"redacted" in run_simple_query(analyst, f"BEGIN; {statement}").rows[0]
+
+
+def test_view_does_not_show_values_from_before_the_grant_to_its_owner(administrator, analyst):
+    role = analyst.info.user
+    administrator.execute(f"ALTER VIEW inner_view OWNER TO {role}")
+    analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sidedb_snapshot_lsn()")
+    administrator.execute(f"UPDATE rates SET terms = 'redacted'; GRANT SELECT ON rates TO {role}")
+    assert run_simple_query(analyst, "TABLE inner_view").sqlstate == "42501"
 
 
 @pytest.mark.parametrize("relation", ["rates", "outer_view"])
