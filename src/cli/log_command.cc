@@ -14,8 +14,7 @@ void print_loss(const AcceptedLoss& loss) {
     print_output("A majority of the log nodes is active, so nothing was changed.\n");
   }
   if (loss.previous_end_lsn) {
-    print_output("Only page servers had the commits after LSN {}, so the labels of the loads since then are lost.\n",
-                 *loss.previous_end_lsn);
+    print_output("Only page servers had the commits after LSN {}.\n", *loss.previous_end_lsn);
   }
   if (!loss.rewound_servers.empty()) print_output("Rewound page servers: {}.\n", fmt::join(loss.rewound_servers, ", "));
   if (loss.forced_lsn) {

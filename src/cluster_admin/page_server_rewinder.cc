@@ -111,6 +111,35 @@ Task<Result<CatalogPointer>> PageServerRewinder::read_server_catalog(Lsn lsn, Lo
   co_return catalog;
 }
 
+Task<Result<StoredLabels>> PageServerRewinder::read_server_labels(RpcChannel& log_channel, const RewindTarget& target,
+                                                                  LogPosition log_end) {
+  SIDEDB_CO_ASSIGN(const StoredLogSummary log, co_await log_channel.call(SummarizeStoredLog{}, kRequestTimeout));
+  const ReadStoredLabels request{{Lsn(log.start_lsn.value + 1), Lsn(target.position.lsn.value + 1)}};
+  StoredLabels labels;
+  for (const auto& [name, server] : servers_) {
+    if (server.term_ends.back() <= log_end) continue;
+    Result<StoredLabels> server_labels = co_await call_server(name, request);
+    if (!server_labels) {
+      spdlog::warn("cannot read the labels of {}: {}", name, server_labels.get_error());
+      continue;
+    }
+    labels.loads.merge(server_labels->loads);
+    labels.positions.add_set(server_labels->positions);
+  }
+  const std::vector<RecentPublish>& publishes = target.catalog->recent_publishes;
+  if (publishes.empty() || publishes.back().publish_lsn <= log.start_lsn ||
+      labels.positions.contains_range({request.positions.begin, Lsn(publishes.back().publish_lsn.value + 1)})) {
+    co_return labels;
+  }
+  Error error = make_error(
+      ErrorCode::kObjectNotInPrerequisiteState,
+      "no page server has all labels of the loads after LSN {}, so such a load could be applied again", log.start_lsn);
+  error.hint = "Start all page servers, or a log node that has a longer log. With --force, those labels are lost.";
+  if (!is_forced_) co_return error;
+  spdlog::warn("{}", error.message);
+  co_return labels;
+}
+
 Task<std::optional<RewindTarget>> PageServerRewinder::find_later_target(LogPosition log_end) {
   std::set<Lsn, std::greater<>> flushed_lsns;
   for (const auto& [name, server] : servers_) {
@@ -181,6 +210,7 @@ Task<Result<ContinueLog>> PageServerRewinder::prepare_continuation(RpcChannel& l
   }
   request.position = target->position;
   request.catalog = target->catalog;
+  SIDEDB_CO_ASSIGN(request.labels, co_await read_server_labels(log_channel, *target, log_end));
   co_return request;
 }
 

@@ -38,6 +38,9 @@ class PageServerRewinder {
   // The latest position after log_end that the servers can restore without the log.
   Task<std::optional<RewindTarget>> find_later_target(LogPosition log_end);
   Task<Result<CatalogPointer>> read_server_catalog(Lsn lsn, LogPosition log_end);
+  // The labels of the servers' history from the start of the log up to target. Fails if some may be missing.
+  Task<Result<StoredLabels>> read_server_labels(RpcChannel& log_channel, const RewindTarget& target,
+                                                LogPosition log_end);
   // Declares the closest replica of each shard to be complete at the latest position of any server.
   Task<Result<RewindTarget>> force_latest_target(LogPosition log_end);
   Task<Status> rewind_server(NodeName name, const RewindTarget& target, std::vector<ShardId> kept_shards,

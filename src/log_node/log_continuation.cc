@@ -38,11 +38,23 @@ FetchedEntries make_log_continuation(const ContinueLog& request, const Catalog& 
     return {.boundary = {term, end_lsn},
             .entries = {std::make_shared<LogEntry>(LogEntry{term, previous_term, lsn, end_lsn, std::move(record)})}};
   }
-  // The catalog comes from a page server, which has no labels.
+  // The catalog of a page server omits the labels.
   const auto catalog = std::make_shared<Catalog>(**request.catalog);
   catalog->omits_labels = false;
-  catalog->published_loads = stored_catalog.published_loads;
-  catalog->expiring_loads = stored_catalog.expiring_loads;
+  catalog->last_expired_label = stored_catalog.last_expired_label;
+  // The log may end with publishes that were never committed.
+  LoadsByLabel loads = request.labels.loads;
+  for (const PublishedLoads* stored_loads : {&stored_catalog.published_loads, &stored_catalog.expiring_loads}) {
+    for (const auto& entry : *stored_loads) {
+      if (!request.labels.positions.contains(entry.second.publish_lsn) && entry.second.publish_lsn <= lsn)
+        loads.insert(entry);
+    }
+  }
+  for (const auto& [label, load] : loads) {
+    PublishedLoads& target =
+        load.identity && is_generated_label(label) ? catalog->expiring_loads : catalog->published_loads;
+    target.insert(target.end(), {label, load});
+  }
   // lsn may be inside an entry of a longer log. With the new term, that log lacks the position and is discarded whole.
   const LogPosition start{term, lsn};
   return {.boundary = start,

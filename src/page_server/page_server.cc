@@ -170,7 +170,8 @@ class PageServer : public Node {
         directory_(std::move(directory)),
         store_(config, executors.apply_loop, std::move(state)),
         binding_(store_, *directory_, executors.checkpoint_pool, cluster_id),
-        checkpointer_(store_, *directory_, executors.checkpoint_pool, std::move(orphan_files)),
+        labels_(store_, *directory_, executors.checkpoint_pool),
+        checkpointer_(store_, *directory_, labels_, executors.checkpoint_pool, std::move(orphan_files)),
         flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
         compactor_(cluster, store_, *directory_, checkpointer_, flusher_, merge_claims_, executors.bulk_loop),
         merge_receiver_(
@@ -187,6 +188,8 @@ class PageServer : public Node {
         row_service_(store_, prepared_loads_, executors.range_pool),
         scan_service_(store_, prepared_loads_, executors.scan_pool, executors.probe_pool),
         metadata_service_(store_, *directory_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
+
+  Status recover_labels() { return labels_.recover_labels(); }
 
   Status recover_staged_files(const std::vector<std::string>& file_names) {
     for (const std::string& file_name : file_names) recovered_loads_.insert(parse_load_id(file_name));
@@ -229,6 +232,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::summarize_stored_data);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::read_stored_catalog);
+    add_method(foreground_server_, apply_loop, labels_, &LabelStore::read_stored_labels);
     add_method(foreground_server_, apply_loop, *this, &PageServer::stop_applying_log);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::discard_lost_commits);
     add_method(foreground_server_, apply_loop, *this, &PageServer::get_node_status);
@@ -263,7 +267,7 @@ class PageServer : public Node {
   }
 
   Task<> start_tasks(LogReaderFactory create_log_reader) {
-    applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, binding_, create_log_reader());
+    applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, labels_, binding_, create_log_reader());
     co_await applier_->wait_for_confirmation();
     spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
     spawn_on(executors_.repair_loop, [this] { return sweeper_.sweep_indexes(); });
@@ -278,6 +282,7 @@ class PageServer : public Node {
     spawn(flusher_.flush_due_replicas());
     spawn(copier_.restore_replicas());
     spawn(history_copier_.restore_history());
+    spawn(labels_.copy_missing_labels(create_log_reader()));
     spawn(history_restorer_.watch_leases());
     spawn(compactor_.run_worker(CompactionClass::kUrgent, executors_.urgent_compaction_pool));
     for (size_t i = 0; i < executors_.compaction_thread_count; ++i) {
@@ -350,6 +355,7 @@ class PageServer : public Node {
         {"pinned_dropped_replicas", std::ranges::count_if(view->replicas, is_pinned)},
         {"range_repairs", copier_.get_range_repair_count()},
         {"compactions", compactor_.get_finished_count()},
+        {"merged_bytes", compactor_.get_merged_bytes()},
         {"received_compactions", merge_receiver_.get_installed_count()},
         {"pending_compactions", pending.total_count},
         {"pending_load_compactions", pending.load_count},
@@ -377,6 +383,7 @@ class PageServer : public Node {
   PreparedLoads prepared_loads_;
   ReplicaStore store_;
   LogBinding binding_;
+  LabelStore labels_;
   Checkpointer checkpointer_;
   Flusher flusher_;
   MergeClaims merge_claims_;
@@ -409,6 +416,7 @@ Result<std::unique_ptr<PageServer>> recover_page_server(const ClusterConfig& clu
   const ClusterId cluster_id = state.cluster_id;
   auto server = std::make_unique<PageServer>(cluster, config, executors, std::move(directory), cluster_id,
                                              std::move(state), std::move(unused.orphan_files));
+  SIDEDB_TRY(server->recover_labels());
   SIDEDB_TRY(server->recover_staged_files(unused.staged_files));
   return server;
 }

@@ -33,6 +33,23 @@ struct SummarizeStoredData {
   using Response = StoredDataSummary;
 };
 
+using LoadsByLabel = std::map<std::string, PublishedLoad>;
+
+// Every load that was published at one of positions. Stored: see common/serialization.h before changing it.
+struct StoredLabels {
+  LoadsByLabel loads;
+  LsnSet positions;
+};
+
+// Returns the labels of as many of positions as the server has.
+struct ReadStoredLabels {
+  static constexpr std::string_view kMethod = "page.read_stored_labels";
+  static constexpr bool kIsForAnyCluster = true;
+  static constexpr bool kHasLargeResponse = true;
+  using Response = StoredLabels;
+  LsnRange positions;
+};
+
 // Succeeds if the server waits for the log's confirmation, and so changes no file. Otherwise it restarts the server.
 struct StopApplyingLog {
   static constexpr std::string_view kMethod = "page.stop_applying_log";
@@ -100,6 +117,7 @@ struct ContinueLog {
   LogPosition position;
   Term latest_term;                       // among the page servers
   std::optional<CatalogPointer> catalog;  // set if the log lacks position, and starts anew there
+  StoredLabels labels;                    // with catalog: they replace those that the log has at these positions
 };
 
 }  // namespace sidedb

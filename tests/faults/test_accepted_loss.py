@@ -120,6 +120,60 @@ def test_the_log_moves_forward_if_the_replaced_versions_were_collected(create_cl
     assert_loss_is_final(cluster, [(key, -key) for key in range(1, 5 if keeps_memtables else 6)])
 
 
+def copy_labelled_rows(connection, label, text):
+    connection.execute(f"SET sidedb.load_label = '{label}'; SET sidedb.load_on_conflict = 'replace'")
+    with connection.cursor().copy("COPY t (k, v, note) FROM STDIN CSV") as copy:
+        copy.write(text)
+
+
+@pytest.mark.parametrize(("load_count", "loses_label_files"), [(300, False), (1, True)])
+def test_the_log_keeps_the_labels_of_loads_when_it_moves_forward(create_cluster, load_count, loses_label_files):
+    cluster = start_cluster_without_log_3(create_cluster, *SHORT_HISTORY, "flush_interval_ms=3600000")
+    load_rows(cluster, [(1, -1)], "--mode=update", "--label=night")
+    labels = [f"small-{index}" for index in range(load_count)]
+    with cluster.connect_scan() as connection:
+        for label in labels:
+            copy_labelled_rows(connection, label, "2,2,\n")
+    execute(cluster, "UPDATE t SET v = k")
+    if loses_label_files:
+        wait_for_collection_and_flush(cluster)
+        for name in ("page-1", "page-2"):
+            (cluster.directory / f"data/{name}/recent-labels").unlink()
+    wait_for_collection_and_flush(cluster)
+    wait_until((cluster.directory / "data/page-1/labels").exists, "page-1 has a file of older labels")
+    execute(cluster, "UPDATE t SET note = 'last'")
+    wait_for_collection_and_flush(cluster)
+    lose_log_majority(cluster)
+
+    assert "Only page servers had the commits" in cluster.run_command("log accept-data-loss").stdout
+    query_rows(cluster.connect_primary, "SELECT 1")
+    assert "already_published" in load_rows(cluster, [(1, -1)], "--mode=update", "--label=night", "--json").stdout
+    assert set(labels) <= set(cluster.run_command("loads list").stdout.split())
+    assert_table_rows(cluster, "t", OLD_ROWS)
+
+
+def test_the_label_of_a_rewound_load_does_not_return_with_a_second_loss(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, *SHORT_HISTORY)
+    with cluster.connect_scan() as snapshot:
+        snapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
+        load_rows(cluster, [(1, -1)], "--mode=update", "--label=night")
+        wait_for_page_servers(cluster, "flushed_lsn")
+        lose_log_majority(cluster)
+        snapshot.close()
+    assert "Only page servers" not in cluster.run_command("log accept-data-loss").stdout
+    start_nodes(cluster)
+    wait_for_recovery(cluster)
+    cluster.kill_node("log-3")
+    query_rows(cluster.connect_primary, "UPDATE t SET note = 'last' RETURNING k")
+    execute(cluster, "DROP TABLE u")
+    wait_for_collection_and_flush(cluster)
+    lose_log_majority(cluster)
+
+    assert "Only page servers had the commits" in cluster.run_command("log accept-data-loss").stdout
+    assert_table_rows(cluster, "t", OLD_ROWS)
+    assert "night" not in cluster.run_command("loads list").stdout
+
+
 def test_a_primary_that_starts_after_the_loss_does_not_restart(create_cluster):
     # Log nodes wait for one lease before they vote, so the primary reads the log before its election.
     settings = [*SHORT_HISTORY, "flush_interval_ms=3600000", "log_node.primary_lease_ms=4000"]

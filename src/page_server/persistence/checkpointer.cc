@@ -9,9 +9,11 @@ constexpr Duration kCheckpointInterval = 1s;
 
 }  // namespace
 
-Checkpointer::Checkpointer(ReplicaStore& store, DataDirectory& directory, Executor& pool, FileNameSet orphan_files)
+Checkpointer::Checkpointer(ReplicaStore& store, DataDirectory& directory, LabelStore& labels, Executor& pool,
+                           FileNameSet orphan_files)
     : store_(store),
       directory_(directory),
+      labels_(labels),
       pool_(pool),
       flushed_lsn_(store.compute_flushed_lsn()),
       tracked_files_(list_file_names(store.get_view()->replicas)),
@@ -53,6 +55,7 @@ Task<Status> Checkpointer::write_next_checkpoint() {
   const std::weak_ptr<const ServerView> view = store_.get_view();
   const Lsn flushed_lsn = store_.compute_flushed_lsn();
   const std::vector<std::string> unused_files = list_unused_files();
+  SIDEDB_CO_TRY(co_await labels_.write_labels());
   SIDEDB_CO_ASSIGN(durable_checksum_,
                    co_await run_blocking(pool_, [&] { return write_checkpoint(directory_, checkpoint); }));
   durable_number_ = number;

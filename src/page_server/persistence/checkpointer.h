@@ -1,6 +1,7 @@
 // Writes checkpoints, and removes a file once a durable checkpoint no longer refers to it.
 #pragma once
 
+#include "page_server/history/label_store.h"
 #include "page_server/persistence/server_checkpoint.h"
 
 namespace sidedb {
@@ -9,7 +10,8 @@ namespace sidedb {
 class Checkpointer {
  public:
   // orphan_files are in the segment directory, but belong to neither a replica nor a staged load.
-  Checkpointer(ReplicaStore& store, DataDirectory& directory, Executor& pool, FileNameSet orphan_files);
+  Checkpointer(ReplicaStore& store, DataDirectory& directory, LabelStore& labels, Executor& pool,
+               FileNameSet orphan_files);
 
   // Writes a checkpoint after each request, and periodically while the state changes. Never returns.
   Task<> write_checkpoints();
@@ -61,6 +63,7 @@ class Checkpointer {
 
   ReplicaStore& store_;
   DataDirectory& directory_;
+  LabelStore& labels_;
   Executor& pool_;
   Notifier request_notifier_;
   uint64_t started_number_ = 0;

@@ -109,6 +109,7 @@ void LogApplier::apply_catalog_changes(Lsn record_lsn, std::string serialized_ch
   std::vector<ReplicaPointer> replicas = reconcile_replicas(server, *view, transition);
   for (const CatalogChange& change : changes) {
     if (const auto* publish = std::get_if<PublishLoad>(&change)) {
+      labels_.record_publish(*view->catalog, changes, record_lsn);
       adopt_load(replicas, prepared_loads_.publish_load(publish->load, publish->manifest_hash),
                  *view->catalog->find_open_load(publish->load), transition);
     }
@@ -131,6 +132,7 @@ Task<Status> LogApplier::skip_truncated_log() {
   } else {
     checkpointer_.orphan_all_files();
     store_.reset_catalog(lsn, catalog);
+    labels_.record_skipped_log(lsn);
     store_.replace_replicas(
         skip_catalog_changes(store_.get_config().name, *store_.get_view(), store_.get_applied_lsn(), *catalog, lsn));
   }

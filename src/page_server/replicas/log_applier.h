@@ -12,11 +12,12 @@ namespace sidedb {
 class LogApplier {
  public:
   LogApplier(ReplicaStore& store, Checkpointer& checkpointer, Flusher& flusher, PreparedLoads& prepared_loads,
-             LogBinding& binding, std::unique_ptr<LogReader> log_reader)
+             LabelStore& labels, LogBinding& binding, std::unique_ptr<LogReader> log_reader)
       : store_(store),
         checkpointer_(checkpointer),
         flusher_(flusher),
         prepared_loads_(prepared_loads),
+        labels_(labels),
         binding_(binding),
         log_reader_(std::move(log_reader)) {}
 
@@ -42,6 +43,7 @@ class LogApplier {
   Checkpointer& checkpointer_;
   Flusher& flusher_;
   PreparedLoads& prepared_loads_;
+  LabelStore& labels_;
   LogBinding& binding_;
   std::unique_ptr<LogReader> log_reader_;
   std::optional<std::vector<MapRange>> filter_;
