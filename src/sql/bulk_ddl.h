@@ -27,8 +27,8 @@ class BulkDdlService {
   virtual Result<StagingTablePointer> create_staging_table(ObjectId table, Table definition) = 0;
   virtual void keep_until_transaction_ends(StagingTablePointer table) = 0;
   // Drops an index that a commit has just made pending, after the transactions that use table now have ended. If the
-  // wait for them fails, it continues in the background.
-  virtual Task<> drop_pending_index(MapId table, MapId index) = 0;
+  // wait for them fails, it returns that error and continues in the background.
+  virtual Task<Status> drop_pending_index(MapId table, MapId index) = 0;
   // Fills copy.target from a position after the call. Later writes to its maps take precedence.
   virtual Task<Status> copy_table(TableCopy copy) = 0;
 

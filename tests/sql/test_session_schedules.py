@@ -269,19 +269,24 @@ def test_change_of_metadata_does_not_block_writers(sessions, change):
     assert run_simple_query(writer, f"{SHORT_TIMEOUT} UPDATE cells SET value = 0").sqlstate is None
 
 
-@pytest.mark.parametrize(
-    "connect",
-    [
-        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it commits first")),
-        "postgres",
-    ],
-    indirect=True,
-)
 def test_concurrent_drop_of_an_index_reports_its_timeout(sessions):
     migrator, reader, _ = sessions
     reader.execute("BEGIN; TABLE parents")
     migrator.execute(SHORT_TIMEOUT)
     assert run_simple_query(migrator, "DROP INDEX CONCURRENTLY parents_size_idx").sqlstate == "55P03"
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+def test_an_interrupted_concurrent_drop_finishes_in_the_background(sessions):
+    migrator, reader, writer = sessions
+    migrator.execute("CREATE UNIQUE INDEX unique_size ON parents (size); SET statement_timeout = 1000")
+    reader.execute("BEGIN; TABLE parents")
+    with pytest.raises(errors.QueryCanceled, match="will be dropped once"):
+        migrator.execute("DROP INDEX CONCURRENTLY unique_size")
+    insert = "INSERT INTO parents (size) VALUES (1)"
+    assert run_simple_query(writer, insert).sqlstate == "23505"
+    reader.execute("COMMIT")
+    wait_until(lambda: run_simple_query(writer, insert).sqlstate is None, "the index is dropped")
 
 
 @pytest.mark.parametrize("connect", ["sidedb"], indirect=True)

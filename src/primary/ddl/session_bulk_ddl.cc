@@ -63,9 +63,10 @@ Task<> drop_index_after_readers(SharedState& shared, LoopState& loop, MapId tabl
 
 }  // namespace
 
-Task<> SessionBulkDdl::drop_pending_index(MapId table, MapId index) {
+Task<Status> SessionBulkDdl::drop_pending_index(MapId table, MapId index) {
   const Status status = co_await shared_.table_locks.wait_for_holders(*owner_, table, TableLockMode::kAccessExclusive);
   spawn(status ? drop_staging_table(shared_, loop_, index) : drop_index_after_readers(shared_, loop_, table, index));
+  co_return status;
 }
 
 Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {

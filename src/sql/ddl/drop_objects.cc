@@ -40,8 +40,14 @@ Task<Status> drop_index_concurrently(DdlContext& context, ObjectDropper& dropper
   SIDEDB_CO_TRY(co_await context.commit_statement());
 
   const LockTimeoutScope timeout(context.get_session());
-  co_await context.get_session().engine.get_bulk_ddl_service()->drop_pending_index(table_map, index_map);
-  co_return Ok{};
+  const Status status =
+      co_await context.get_session().engine.get_bulk_ddl_service()->drop_pending_index(table_map, index_map);
+  if (status) co_return status;
+  Error error = status.get_error();
+  error.detail =
+      "New queries no longer use the index, and it will be dropped once the older transactions on its table have "
+      "ended. Until then, a unique index rejects duplicates.";
+  co_return error;
 }
 
 }  // namespace
