@@ -116,6 +116,10 @@ class DelayPageClient final : public PageClient {
     co_return make_error(ErrorCode::kLoadNotSealed, "the simulated load has no key filters");
   }
   Task<Result<PreviewBatch>> preview_load(PreviewLoad) override { abort_process("unused"); }
+  Task<Result<MissingRanges>> confirm_load(NodeName /*server*/, ConfirmLoad /*request*/,
+                                           Duration /*timeout*/) override {
+    co_return MissingRanges();
+  }
   Task<Result<CatalogPointer>> read_catalog_at(Lsn) override { abort_process("unused"); }
 
  private:

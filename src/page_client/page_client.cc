@@ -145,6 +145,11 @@ class RoutingPageClient final : public PageClient {
     return call_first_shard(std::move(request));
   }
 
+  Task<Result<MissingRanges>> confirm_load(NodeName server, ConfirmLoad request, Duration timeout) override {
+    SIDEDB_CO_ASSIGN(const NodeConfig* node, cluster_.get_node(server));
+    co_return co_await confirmation_channels_.get_channel(node->get_rpc_address()).call(request, timeout);
+  }
+
   Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) override {
     const CatalogPointer known_catalog = last_catalog_;
     const auto request = std::make_shared<const GetCatalogAt>(lsn, known_catalog->lsn);
@@ -256,9 +261,12 @@ class RoutingPageClient final : public PageClient {
       attempt_ended.notify();
     }
 
-    // A load that one replica has discarded is closed, so no other needs to be asked.
+    // A load that one replica has discarded is closed, so no other needs to be asked. If the replica only lacks
+    // its files, another may have them, but the read of a transaction does not wait for that.
     bool is_decided() const {
-      return best_result && (best_result->is_ok() || best_result->has_error(ErrorCode::kLoadNotSealed));
+      return best_result && (best_result->is_ok() || (best_result->has_error(ErrorCode::kLoadNotSealed) &&
+                                                      (std::same_as<Request, RowRead> ||
+                                                       !has_reason(best_result->get_error(), kLoadFilesMissing))));
     }
   };
 
@@ -411,6 +419,7 @@ class RoutingPageClient final : public PageClient {
   RequestClass scans_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(5s, 30s)};
   RowReadBatcher row_batcher_{foreground_.channels, foreground_.selector, foreground_.attempt_timeout,
                               [this](RowRead read) { return retry_row_read(std::move(read)); }};
+  RpcChannelPool confirmation_channels_;  // a timeout closes its connection, so reads do not share these
   uint64_t catalog_affinity_ = get_environment().draw_random();
   CatalogPointer last_catalog_ = std::make_shared<Catalog>();
 };

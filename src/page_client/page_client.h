@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/cluster_config.h"
+#include "protocol/load_confirmation_messages.h"
 #include "protocol/load_preview_messages.h"
 #include "protocol/row_export_messages.h"
 #include "runtime/task.h"
@@ -38,6 +39,9 @@ class PageClient {
   virtual Task<Result<RangeReadResult>> export_rows(ExportRows request) = 0;
   virtual Task<Result<MapSample>> sample_map(SampleMap request) = 0;
   virtual Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry request) = 0;
+
+  // One attempt, on one server.
+  virtual Task<Result<MissingRanges>> confirm_load(NodeName server, ConfirmLoad request, Duration timeout) = 0;
 
   // The catalog at exactly lsn, from any page server.
   virtual Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) = 0;

@@ -18,6 +18,7 @@
 #include "page_server/history/history_restorer.h"
 #include "page_server/indexes/index_sweeper.h"
 #include "page_server/indexes/index_warmer.h"
+#include "page_server/loads/load_confirmation.h"
 #include "page_server/loads/load_staging.h"
 #include "page_server/reads/row_service.h"
 #include "page_server/reads/scan_service.h"
@@ -185,6 +186,7 @@ class PageServer : public Node {
         history_restorer_(cluster, store_),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.load_pool),
+        confirmation_service_(store_, *directory_, prepared_loads_, executors.range_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),
         scan_service_(store_, prepared_loads_, executors.scan_pool, executors.probe_pool),
         metadata_service_(store_, *directory_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
@@ -224,6 +226,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, *this, &PageServer::poll_replica_changes);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_incomplete_replicas);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_dropped_replicas);
+    add_method(foreground_server_, apply_loop, confirmation_service_, &LoadConfirmationService::confirm_load);
     add_method(foreground_server_, apply_loop, copier_, &ReplicaCopier::copy_dropped_replicas);
     add_method(foreground_server_, apply_loop, history_copier_, &CatalogHistoryCopier::export_history);
     add_method(foreground_server_, apply_loop, history_restorer_, &HistoryRestorer::get_collected_history);
@@ -396,6 +399,7 @@ class PageServer : public Node {
   CatalogHistoryCopier history_copier_;
   HistoryRestorer history_restorer_;
   LoadStaging staging_;
+  LoadConfirmationService confirmation_service_;
   RowService row_service_;
   ScanService scan_service_;
   MetadataService metadata_service_;

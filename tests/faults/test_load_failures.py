@@ -250,7 +250,6 @@ def test_uploads_that_all_replicas_lose_during_the_last_attempt_are_built_again(
     assert_rows(cluster, NEW_ROWS)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the driver has the replicas confirm files")
 def test_a_load_is_not_published_if_all_replicas_lose_its_files_after_the_last_confirmation(create_cluster):
     settings = ["publish_timeout_ms=120000", "load_lease_ms=120000"]
     cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=settings)

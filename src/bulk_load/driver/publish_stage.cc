@@ -1,24 +1,22 @@
 #include "bulk_load/driver/publish_stage.h"
 
 #include <absl/strings/numbers.h>
-#include <fmt/ranges.h>
 
 #include <set>
 
 #include "bulk_load/constraints/constraint_messages.h"
 #include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/driver/constraint_stage.h"
-#include "runtime/node.h"
 #include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
 
 constexpr Duration kPrepareTimeout = 10s;
-constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kConfirmationTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
-// The replicas confirm their files again after this time, before a publish and while it waits.
-constexpr Duration kConfirmationLifetime = 1s;
+// Before a publish and while it waits, replicas that have lost files fetch them again within this time.
+constexpr Duration kConfirmationInterval = 1s;
 // Keeps the seal record small.
 constexpr size_t kMaximumKeyBoundBytes = 64;
 // The longest time for which the log or the primary may be unreachable.
@@ -40,18 +38,29 @@ std::vector<const Shard*> list_shards(const Catalog& catalog, std::span<const Ma
   return shards;
 }
 
-// Returns nullopt if may_be_unreachable and server does not respond to a status request.
+// A manifest, and the position of the catalog whose replicas must hold it.
+struct Preparation {
+  PrepareLoad request;
+  uint64_t manifest_hash = 0;
+  bool skips_unreachable_servers = false;
+};
+
+// Sends the manifest, which may have megabytes, only to a server that does not confirm its part.
 Task<std::optional<Status>> prepare_server(ClusterClients& clients, NodeName server,
-                                           std::shared_ptr<const PrepareLoad> request, bool may_be_unreachable) {
+                                           std::shared_ptr<const Preparation> preparation) {
   const Result<const NodeConfig*> node = clients.get_cluster().get_node(server);
   if (!node) co_return Status(node.get_error());
-  // A timeout of the request itself may also mean that the server cannot fetch a lost file.
-  if (may_be_unreachable) {
-    RpcChannel channel((*node)->get_rpc_address());
-    const Result<NodeStatus> node_status = co_await channel.call(GetNodeStatus{}, kStatusTimeout);
-    if (!node_status) co_return std::nullopt;
+  const PrepareLoad& request = preparation->request;
+  const ConfirmLoad confirmation{request.manifest.load, preparation->manifest_hash, request.catalog_lsn};
+  const Result<MissingRanges> missing_ranges =
+      co_await clients.get_page_client().confirm_load(server, confirmation, kConfirmationTimeout);
+  if (missing_ranges && missing_ranges->empty()) co_return Status(Ok{});
+  // A timeout of PrepareLoad may also mean that the server cannot fetch a lost file.
+  if (preparation->skips_unreachable_servers &&
+      (missing_ranges.has_error(ErrorCode::kTimeout) || missing_ranges.has_error(ErrorCode::kUnavailable))) {
+    co_return std::nullopt;
   }
-  const Status status = co_await clients.get_bulk_channel(**node).call(*request, kPrepareTimeout);
+  const Status status = co_await clients.get_bulk_channel(**node).call(request, kPrepareTimeout);
   if (status) co_return status;
   Error error = status.get_error();
   error.message = fmt::format("{} does not hold its part of the load: {}", server, error.message);
@@ -60,11 +69,10 @@ Task<std::optional<Status>> prepare_server(ClusterClients& clients, NodeName ser
 
 // It may outlive the load.
 Task<Confirmations> request_confirmations(ClusterClients& clients, std::set<NodeName> servers,
-                                          std::shared_ptr<const PrepareLoad> request, bool skips_unreachable_servers) {
+                                          std::shared_ptr<const Preparation> preparation) {
   std::vector<Task<std::optional<Status>>> preparations;
   preparations.reserve(servers.size());
-  for (const NodeName& server : servers)
-    preparations.push_back(prepare_server(clients, server, request, skips_unreachable_servers));
+  for (const NodeName& server : servers) preparations.push_back(prepare_server(clients, server, preparation));
   const std::vector<std::optional<Status>> responses = co_await wait_for_all(std::move(preparations));
   Confirmations confirmations;
   for (auto server = servers.begin(); const std::optional<Status>& response : responses) {
@@ -72,19 +80,6 @@ Task<Confirmations> request_confirmations(ClusterClients& clients, std::set<Node
     ++server;
   }
   co_return confirmations;
-}
-
-// A shard that no replica can publish the load into would become unreadable, with its committed rows.
-Status check_each_shard_is_confirmed(std::span<const Shard* const> shards, const Confirmations& confirmations) {
-  const auto has_confirmed = [&](const NodeName& server) {
-    return confirmations.contains(server) && confirmations.at(server).is_ok();
-  };
-  for (const Shard* shard : shards) {
-    if (std::ranges::any_of(shard->replicas, has_confirmed)) continue;
-    return make_error(ErrorCode::kLoadNotSealed, "no replica of shard {} ({}) confirms its part of the load", shard->id,
-                      fmt::join(shard->replicas, ", "));
-  }
-  return Ok{};
 }
 
 class PublishStage {
@@ -114,15 +109,16 @@ class PublishStage {
     SIDEDB_CO_TRY(context_.check_is_running());
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, track_availability(co_await clients_.read_latest_catalog(), false));
     SIDEDB_CO_TRY(context_.check_is_open(*catalog));
-    const uint64_t manifest_hash = compute_manifest_hash(manifest_);
+    manifest_hash_ = compute_manifest_hash(manifest_);
     const uint64_t row_count = count_rows();
 
     if (!checked_seal_lsn_ || catalog->find_open_load(context_.load)->seal_lsn != checked_seal_lsn_) {
       context_.enter_phase(LoadPhase::kSealing);
-      SIDEDB_CO_TRY(end_load_if_blocked_by_seal(co_await prepare_replicas(*catalog), *catalog, manifest_hash));
-      seal_ = {context_.load,           manifest_hash,    catalog->lsn, row_count, context_.plan.input_fingerprint,
-               list_key_upper_bounds(), context_.identity};
-      SIDEDB_CO_ASSIGN(const ProposalResult sealed, track_availability(co_await clients_.propose_change(seal_), true));
+      SIDEDB_CO_TRY(end_load_if_blocked_by_seal(co_await prepare_replicas(*catalog), *catalog));
+      const SealLoad seal{
+          context_.load,           manifest_hash_,   catalog->lsn, row_count, context_.plan.input_fingerprint,
+          list_key_upper_bounds(), context_.identity};
+      SIDEDB_CO_ASSIGN(const ProposalResult sealed, track_availability(co_await clients_.propose_change(seal), true));
       // A server that has lost its disk since it was prepared reports the missing load only from the seal on, so it
       // may have been taken for a complete copy.
       SIDEDB_CO_TRY(co_await prepare_replicas(*catalog));
@@ -132,17 +128,23 @@ class PublishStage {
     }
     if (context_.options.is_dry_run) co_return LoadResult{LoadState::kValidated, row_count};
 
-    if (get_monotonic_time() > confirmation_time_ + kConfirmationLifetime) {
+    if (get_monotonic_time() > confirmation_time_ + kConfirmationInterval) {
       // A server that is down keeps the files that it has confirmed.
       SIDEDB_CO_TRY(co_await prepare_replicas(*catalog, /*skips_unreachable_servers=*/true));
     }
     SIDEDB_CO_TRY(context_.check_is_running());
     context_.enter_phase(LoadPhase::kPublishing);
     context_.has_proposed_publish = true;
-    PublishLoad publish{context_.load, context_.plan.list_tables(), manifest_hash, checked_seal_lsn_};
+    PublishLoad publish{context_.load, context_.plan.list_tables(), manifest_hash_, checked_seal_lsn_};
     const Result<ProposalResult> published = track_availability(co_await propose_publish(publish, *catalog), true);
     if (published) co_return LoadResult{LoadState::kPublished, row_count, published->lsn};
-    if (published.has_error(ErrorCode::kLoadNotSealed)) checked_seal_lsn_ = {};
+    if (has_reason(published.get_error(), kLoadFilesMissing)) {
+      confirmation_time_ = TimePoint::min();
+      const std::string notice = fmt::format("the publish waits: {}", published.get_error().message);
+      if (std::exchange(last_notice_, notice) != notice) context_.report_notice(notice);
+    } else if (published.has_error(ErrorCode::kLoadNotSealed)) {
+      checked_seal_lsn_ = {};
+    }
     if (published.has_error(ErrorCode::kUniqueViolation) && published.get_error().fields.empty()) {
       co_return add_policy_explanation(published.get_error());
     }
@@ -151,10 +153,10 @@ class PublishStage {
 
   // A replica that lacks the objects of a seal counts as incomplete, so its dead peer is not replaced. If those objects
   // were lost and rebuilt, a new seal would wait for that peer in turn; only an abort removes the old seal.
-  Status end_load_if_blocked_by_seal(Status preparation, const Catalog& catalog, uint64_t manifest_hash) {
+  Status end_load_if_blocked_by_seal(Status preparation, const Catalog& catalog) {
     const OpenLoad& load = *catalog.find_open_load(context_.load);
     if (!preparation && !preparation.has_error(ErrorCode::kLoadNotSealed) && load.seal_lsn &&
-        load.seal.manifest_hash != manifest_hash) {
+        load.seal.manifest_hash != manifest_hash_) {
       context_.end_load(make_error(ErrorCode::kLoadAborted, "sealed objects of load \"{}\" were lost, and {}",
                                    context_.options.label, preparation.get_error().message));
     }
@@ -165,23 +167,15 @@ class PublishStage {
   // Meanwhile the replicas keep confirming the load, which also replaces the files that one of them loses.
   Task<Result<ProposalResult>> propose_publish(PublishLoad publish, const Catalog& catalog) {
     const Future<Result<ProposalResult>> response = start_task(clients_.propose_change(std::move(publish)));
-    const std::vector<const Shard*> shards = list_shards(catalog, context_.plan.list_tables());
     std::optional<Future<Confirmations>> confirmations;
-    TimePoint next_confirmation_time = confirmation_time_ + kConfirmationLifetime;
+    TimePoint next_confirmation_time = confirmation_time_ + kConfirmationInterval;
     while (clients_.get_cached_catalog()->term == catalog.term) {
       if (auto result = co_await response.wait_for(kRetryInterval)) co_return *std::move(result);
-      if (!context_.check_is_running() || get_monotonic_time() < next_confirmation_time) continue;
-      if (!confirmations) confirmations = start_task(start_confirmations(catalog, /*skips_unreachable_servers=*/true));
-      if (!confirmations->is_ready()) continue;
-      const Status status = check_each_shard_is_confirmed(shards, co_await *confirmations);
-      confirmations.reset();
-      next_confirmation_time = get_monotonic_time() + kConfirmationLifetime;
-      if (status) continue;
-      // The pending request names its seal, so another seal makes it fail.
-      const Result<ProposalResult> withdrawal = co_await clients_.propose_change(seal_);
-      if (!withdrawal) continue;
-      context_.report_notice(fmt::format("the publish is withdrawn: {}", status.get_error().message));
-      co_return status.get_error();
+      if (get_monotonic_time() < next_confirmation_time || (confirmations && !confirmations->is_ready())) continue;
+      const CatalogPointer latest_catalog = clients_.get_cached_catalog();
+      if (!context_.check_is_running() || latest_catalog->find_open_load(context_.load) == nullptr) continue;
+      confirmations = start_task(start_confirmations(*latest_catalog, /*skips_unreachable_servers=*/true));
+      next_confirmation_time = get_monotonic_time() + kConfirmationInterval;
     }
     co_return make_error(ErrorCode::kLoadNotSealed, "the primary of term {} was replaced", catalog.term);
   }
@@ -227,11 +221,12 @@ class PublishStage {
       replicas.insert(shard->replicas.begin(), shard->replicas.end());
       joining_servers.insert(shard->joining.begin(), shard->joining.end());
     }
-    const auto request = std::make_shared<const PrepareLoad>(manifest_, catalog.lsn);
+    const auto preparation = std::make_shared<const Preparation>(PrepareLoad{manifest_, catalog.lsn}, manifest_hash_,
+                                                                 skips_unreachable_servers);
     for (const NodeName& server : joining_servers) {
-      if (!replicas.contains(server)) start_task(prepare_server(clients_, server, request, false));
+      if (!replicas.contains(server)) start_task(prepare_server(clients_, server, preparation));
     }
-    return request_confirmations(clients_, std::move(replicas), request, skips_unreachable_servers);
+    return request_confirmations(clients_, std::move(replicas), preparation);
   }
 
   Task<Status> prepare_replicas(const Catalog& catalog, bool skips_unreachable_servers = false) {
@@ -248,8 +243,6 @@ class PublishStage {
         if (!is_retryable(status.get_error().code) || status.has_error(ErrorCode::kDiskFull)) break;
       }
     }
-    if (result)
-      result = check_each_shard_is_confirmed(list_shards(catalog, context_.plan.list_tables()), confirmations);
     if (result) confirmation_time_ = get_monotonic_time();
     co_return result;
   }
@@ -258,7 +251,8 @@ class PublishStage {
   ClusterClients& clients_;
   BuildStage& build_stage_;
   LoadManifest manifest_;
-  SealLoad seal_;                // the one proposed last
+  uint64_t manifest_hash_ = 0;
+  std::string last_notice_;
   Lsn checked_seal_lsn_;         // a seal of manifest_ that has passed the checks
   TimePoint confirmation_time_;  // the end of the last successful prepare_replicas()
   int outdated_check_count_ = 0;

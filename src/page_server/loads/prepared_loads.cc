@@ -1,5 +1,7 @@
 #include "page_server/loads/prepared_loads.h"
 
+#include "protocol/load_confirmation_messages.h"
+
 namespace sidedb {
 
 Result<SortedRun> PreparedLoad::make_run(MapId map, const KeyRange& range, VersionStamp stamp) const {
@@ -10,8 +12,10 @@ Result<SortedRun> PreparedLoad::make_run(MapId map, const KeyRange& range, Versi
   for (; object != manifest.objects.end() && object->map == map && object->range.overlaps(range); ++object) {
     const SegmentPointer& segment = segments[object - manifest.objects.begin()];
     if (!segment) {
-      return make_error(ErrorCode::kLoadNotSealed, "an object of task {} of load {} is not on this page server",
-                        object->name.task, manifest.load);
+      return add_reason(
+          make_error(ErrorCode::kLoadNotSealed, "an object of task {} of load {} is not on this page server",
+                     object->name.task, manifest.load),
+          kLoadFilesMissing);
     }
     run.segments.push_back(segment);
   }
@@ -34,6 +38,13 @@ Result<PreparedLoadPointer> PreparedLoads::publish_load(LoadId load, uint64_t ma
 }
 
 bool PreparedLoads::is_published(LoadId load) const { return find_load(load, nullptr).is_ok(); }
+
+PreparedLoadPointer PreparedLoads::find_manifest(LoadId load, uint64_t manifest_hash) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(load);
+  if (entry == entries_.end() || !entry->second.by_manifest_hash.contains(manifest_hash)) return nullptr;
+  return entry->second.by_manifest_hash.at(manifest_hash);
+}
 
 void PreparedLoads::remove_load(LoadId load) {
   decltype(entries_)::node_type removed;  // destroyed outside the lock, because it closes files
@@ -58,7 +69,8 @@ Result<PreparedLoadPointer> PreparedLoads::find_load(LoadId load, const OpenLoad
       if (hash && entry.by_manifest_hash.contains(*hash)) return entry.by_manifest_hash.at(*hash);
     }
   }
-  return make_error(ErrorCode::kLoadNotSealed, "load {} is not prepared on this page server", load);
+  Error error = make_error(ErrorCode::kLoadNotSealed, "load {} is not prepared on this page server", load);
+  return open_load ? add_reason(std::move(error), kLoadFilesMissing) : error;
 }
 
 Result<std::optional<RowVersion>> read_staged_row(const ShardView& view, std::string_view key, PageLoader load_page) {

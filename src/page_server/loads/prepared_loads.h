@@ -28,6 +28,8 @@ class PreparedLoads {
   // Records that the load was published with manifest_hash. kLoadNotSealed if that manifest is not prepared.
   Result<PreparedLoadPointer> publish_load(LoadId load, uint64_t manifest_hash);
   bool is_published(LoadId load) const;
+  // Null unless that manifest is prepared.
+  PreparedLoadPointer find_manifest(LoadId load, uint64_t manifest_hash) const;
   void remove_load(LoadId load);
 
   // The load's rows in range, as a run that is visible at every LSN. The manifest is the published one, else the one

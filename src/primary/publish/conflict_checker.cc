@@ -92,7 +92,8 @@ Task<Status> ConflictChecker::check_commits_until(Lsn lsn) {
     if (!final_status_) break;
     Error error = status.get_error();
     if (error.code == ErrorCode::kSnapshotTooOld) error.code = ErrorCode::kLoadNotSealed;
-    const bool needs_seal = error.code == ErrorCode::kLoadNotSealed || error.code == ErrorCode::kSerializationFailure;
+    const bool needs_seal = (error.code == ErrorCode::kLoadNotSealed && !has_reason(error, kLoadFilesMissing)) ||
+                            error.code == ErrorCode::kSerializationFailure;
     if (is_retryable(error.code) && !needs_seal) co_return error;
     final_status_ = std::move(error);
   }

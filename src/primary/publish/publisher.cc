@@ -7,6 +7,7 @@
 #include "pgwire/scoped_timer.h"
 #include "primary/publish/cache_prober.h"
 #include "primary/publish/holder_drain.h"
+#include "primary/publish/load_confirmer.h"
 
 namespace sidedb {
 namespace {
@@ -146,8 +147,9 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
   // A long hold must first see a transaction of each session end. The next attempt repeats the warmup.
   const Duration long_hold = shared_.settings.publish_long_hold_ms * 1ms;
   const TimePoint turn_deadline = get_monotonic_time() + std::max({kMinimumTurn, 2 * warmup_time, 3 * long_hold});
+  LoadConfirmer confirmer(shared_, *loop_.page_client, attempt.load);
   const auto should_stop = [&] {
-    return get_monotonic_time() >= deadline || attempt.is_disconnected() ||
+    return get_monotonic_time() >= deadline || attempt.is_disconnected() || !confirmer.get_status() ||
            (get_monotonic_time() >= turn_deadline && attempt.ticket->has_waiters());
   };
   const auto stop_at_once = [] { return true; };
@@ -159,6 +161,8 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
   attempt.checker.set_priority(PreviewPriority::kForeground);
   HolderDrain drain(publish, attempt.checker, shared_.wait_graph);
   for (Duration pause = kFirstHoldPause;; pause = std::min(2 * pause, kMaximumHoldPause)) {
+    co_await confirmer.wait_for_confirmation(TimePoint::min(), [&] { return attempt.is_disconnected(); });
+    SIDEDB_CO_TRY(confirmer.get_status());
     // Leaves little for the check within the hold.
     SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
     // A hold would delay transactions in vain while a table is locked.
@@ -168,11 +172,14 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
       ScopedTimer release_timer;
       release_timer.start_timer(kMaximumTableLockDuration, release_table_locks);
       SIDEDB_CO_ASSIGN(is_closed, co_await drain.try_close(should_stop));
+      // While it delays no transaction, a new confirmation shrinks the window for a loss to one round trip.
+      co_await confirmer.wait_for_confirmation(get_monotonic_time(),
+                                               [&] { return !publish.is_closed_without_waiters(); });
       // Every write that can conflict with the load has been appended by now.
       if (is_closed) SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
     }
     if (is_closed) conflict = co_await lock_tables(attempt, owner, stop_at_once);
-    if (is_closed && !conflict && !attempt.is_disconnected()) {
+    if (is_closed && !conflict && !attempt.is_disconnected() && confirmer.is_confirmed()) {
       SIDEDB_CO_ASSIGN(const std::optional<Lsn> lsn, append_publish(attempt, publish));
       if (lsn) co_return *lsn;
     }
@@ -180,6 +187,7 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
     SIDEDB_CO_TRY(check_preconditions(attempt.request));
     const TimePoint pause_deadline = get_monotonic_time() + pause;
     while (!should_stop() && get_monotonic_time() < pause_deadline) co_await sleep_for(kFirstHoldPause);
+    SIDEDB_CO_TRY(confirmer.get_status());
     if (should_stop()) co_return make_blocked_error(attempt, publish, drain, conflict);
   }
 }

@@ -121,6 +121,11 @@ bool StagedPublish::is_hold_pending() {
   return phase_ == PublishPhase::kTracking ? bool(awaited_holder_) : is_in_hold();
 }
 
+bool StagedPublish::is_closed_without_waiters() const {
+  const std::scoped_lock lock(mutex_);
+  return phase_ == PublishPhase::kClosed && waiters_.empty();
+}
+
 bool StagedPublish::finish_if_closed(absl::FunctionRef<void()> append) {
   const std::scoped_lock lock(mutex_);
   if (phase_ != PublishPhase::kClosed) return false;

@@ -80,6 +80,8 @@ class StagedPublish {
   bool is_hold_pending();
   // Returns early when the phase becomes kClosed.
   Task<bool> wait_for_closure(Duration timeout) { return closed_.wait_for(timeout); }
+  // Whether the phase is kClosed and no transaction waits for the hold to end.
+  bool is_closed_without_waiters() const;
   // In kClosed: calls append, which must not suspend, and finishes. Returns false in any other phase.
   bool finish_if_closed(absl::FunctionRef<void()> append);
   void finish();

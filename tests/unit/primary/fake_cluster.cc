@@ -145,6 +145,10 @@ class FakeCluster::Client final : public PageClient {
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict) override {
     abort_process("the primary must not compare a whole load");
   }
+  Task<Result<MissingRanges>> confirm_load(NodeName /*server*/, ConfirmLoad /*request*/,
+                                           Duration /*timeout*/) override {
+    co_return MissingRanges();
+  }
   Task<Result<CatalogPointer>> read_catalog_at(Lsn) override { abort_process("the primary has the catalog"); }
 
  private:

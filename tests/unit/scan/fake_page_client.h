@@ -26,6 +26,10 @@ class FakePageClient : public PageClient {
                                                                      Duration /*timeout*/) override {
     abort_process("unexpected call");
   }
+  Task<Result<MissingRanges>> confirm_load(NodeName /*server*/, ConfirmLoad /*request*/,
+                                           Duration /*timeout*/) override {
+    abort_process("unexpected call");
+  }
   Task<Result<CatalogPointer>> read_catalog_at(Lsn /*lsn*/) override { abort_process("unexpected call"); }
   Task<Result<ScanResponse>> scan_range(ScanRange /*scan*/) override { abort_process("unexpected call"); }
   Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease /*lease*/,

@@ -1,0 +1,41 @@
+#include "page_server/loads/load_confirmation.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kApplyTimeout = 1s;
+
+}  // namespace
+
+Task<Result<MissingRanges>> LoadConfirmationService::confirm_load(ConfirmLoad request) {
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.minimum_lsn, kApplyTimeout));
+  const ServerViewPointer view = store_.get_view();
+  const OpenLoad* load = view->catalog->find_open_load(request.load);
+  if (load == nullptr) co_return make_error(ErrorCode::kLoadAborted, "load {} is not open", request.load);
+  const PreparedLoadPointer prepared = prepared_loads_.find_manifest(request.load, request.manifest_hash);
+  const std::set<std::string> damaged_files = store_.get_damaged_staged_files();
+  const auto is_intact = [&](const std::string& file_name) {
+    return !damaged_files.contains(file_name) &&
+           directory_.get_file_system().get_file_stamp(directory_.get_path(file_name)).is_ok();
+  };
+  const auto can_adopt_load = [&](const Replica& replica) {
+    const Result<SortedRun> run = prepared->make_run(replica.map, replica.contents.range, {});
+    return run && std::ranges::all_of(run->segments, is_intact,
+                                      [](const SegmentPointer& segment) { return get_file_name(*segment); });
+  };
+  co_return co_await run_blocking(pool_, [&] {
+    const bool has_manifest = prepared && is_intact(make_manifest_file_name(request.load, request.manifest_hash));
+    MissingRanges missing_ranges;
+    for (const MapId table : load->begin.tables) {
+      for (const MapId map : view->catalog->find_table(table)->list_maps()) {
+        for (const ReplicaPointer& replica : view->find_overlapping_replicas(map, {})) {
+          if (!has_manifest || replica->state == ReplicaState::kIncomplete || !can_adopt_load(*replica))
+            missing_ranges[map].push_back(replica->contents.range);
+        }
+      }
+    }
+    return missing_ranges;
+  });
+}
+
+}  // namespace sidedb
