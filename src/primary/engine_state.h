@@ -9,6 +9,7 @@
 #include "primary/rows/row_access.h"
 #include "primary/rows/row_relocations.h"
 #include "primary/sequence_allocator.h"
+#include "primary/write_throttle.h"
 #include "runtime/memory_quota.h"
 
 namespace sidedb {
@@ -37,6 +38,7 @@ struct SharedState {
   Semaphore part_permits{1};                              // for PartWriter
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
+  WriteThrottle write_throttle{settings.memory_bytes};
   BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all
   std::atomic<uint64_t> hidden_key_count = 0;
   std::atomic<uint64_t> catalog_headroom_bytes = 0;  // DDL may add this much before the catalog is measured again

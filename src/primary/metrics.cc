@@ -42,6 +42,7 @@ void LoopMetrics::add_to_metrics(MetricValues& metrics) const {
   metrics["cache_misses"] += cache_misses.get_value();
   metrics["range_page_reads"] += range_page_reads.get_value();
   metrics["lock_waits"] += lock_waits.get_value();
+  metrics["throttled_commits"] += throttled_commits.get_value();
   metrics["publish_probes"] += publish_probes.get_value();
   metrics["warmed_keys"] += warmed_keys.get_value();
   metrics["publish_delayed_transactions"] += publish_delayed_transactions.get_value();

@@ -54,6 +54,7 @@ struct LoopMetrics {
   Counter cache_misses;  // row reads that transactions sent to page servers
   Counter range_page_reads;
   Counter lock_waits;
+  Counter throttled_commits;
   Counter publish_probes;
   Counter warmed_keys;
   Counter publish_delayed_transactions;

@@ -16,6 +16,9 @@ constexpr Duration kEvictionInterval = 500ms;
 constexpr Duration kDropInterval = 3ms;
 // Between two batches of dropped commits, because the log writer may be waiting for the same core.
 constexpr Duration kDropPause = 40us;
+constexpr Duration kBacklogInterval = 10ms;
+// During a long failure of page servers, the backlog omits the commits that are older than these samples.
+constexpr size_t kMaximumBacklogSamples = 100'000;
 constexpr Duration kCacheResizeInterval = 200ms;
 constexpr size_t kCommitsPerDrop = 32;
 constexpr size_t kEvictionsPerRecord = 32;
@@ -114,6 +117,7 @@ Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& che
     : shared_(shared), loop_(loop), checkers_(checkers), lease_holder_(get_environment().draw_random()) {
   spawn(watch_page_servers());
   spawn(drop_recent_versions());
+  spawn(measure_backlog());
   spawn(resize_row_cache());
   spawn(drop_relocations());
   spawn(sample_clock());
@@ -135,7 +139,11 @@ Task<> Retention::watch_page_servers() {
       while (!shared_.log.has_lease()) co_await sleep_for(kProgressInterval);
       continue;
     }
-    if (std::exchange(counted_catalog, catalog)->maps != catalog->maps) holders = count_replicas_by_server(*catalog);
+    if (std::exchange(counted_catalog, catalog)->maps != catalog->maps) {
+      holders = count_replicas_by_server(*catalog);
+      apply_progress_.set_shards(*catalog);
+    }
+    apply_progress_.record_states(servers, commit_lsn, get_monotonic_time());
     applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(holders, servers));
     const std::set<NodeName> dead_servers = list_dead_servers(servers);
     if (!co_await shared_.log.get_commit_watermark().wait_until(catalog->lsn, kProgressTimeout)) {
@@ -233,13 +241,35 @@ Task<> Retention::drop_recent_versions() {
     const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
     const Lsn unneeded_lsn =
         std::min({commit_lsn, applied_lsn_, checkers_.advance_checkers(), sequencer.get_pinned_lsn()});
-    // Beyond the memory limit, reads wait for the page servers' replay instead.
+    // Beyond the memory limit, reads need a shard's fastest replica.
+    const Lsn readable_lsn = std::min(commit_lsn, apply_progress_.compute_readable_lsn(sequencer.get_dropped_lsn()));
     const auto is_over_limit = [&] { return sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes / 4; };
-    while (sequencer.drop_commits_until(is_over_limit() ? commit_lsn : unneeded_lsn, kCommitsPerDrop) > 0) {
+    while (sequencer.drop_commits_until(is_over_limit() ? readable_lsn : unneeded_lsn, kCommitsPerDrop) > 0) {
       const Duration pause = is_over_limit() ? Duration() : kDropPause;
       co_await sleep_for(pause);
     }
     shared_.has_dropped_unapplied_versions = sequencer.get_dropped_lsn() > applied_lsn_;
+  }
+}
+
+Task<> Retention::measure_backlog() {
+  const Sequencer& sequencer = shared_.sequencer;
+  std::map<Lsn, CommitBytes> samples = {{}};
+  const auto find_sample = [&](Lsn lsn) {
+    return std::prev(samples.upper_bound(std::max(lsn, samples.begin()->first)));
+  };
+  for (;; co_await sleep_for(kBacklogInterval)) {
+    samples.insert(sequencer.get_appended_bytes());
+    if (samples.size() > kMaximumBacklogSamples) samples.erase(samples.begin());
+    const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
+    samples.erase(samples.begin(), find_sample(std::min(commit_lsn, apply_progress_.get_backlog_start())));
+    const CommitBytes applied = samples.begin()->second;
+    const CommitBytes durable = find_sample(commit_lsn)->second;
+    // Writers can also be faster than drop_recent_versions().
+    const uint64_t limit_bytes = shared_.settings.memory_bytes / 4;
+    const uint64_t excess_bytes = std::max(sequencer.get_small_commit_bytes(), limit_bytes) - limit_bytes;
+    shared_.write_throttle.set_backlog(
+        {std::max(durable.small_bytes - applied.small_bytes, excess_bytes), durable.large_bytes - applied.large_bytes});
   }
 }
 

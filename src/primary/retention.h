@@ -1,6 +1,7 @@
 // Decides what the cluster must keep: history on page servers, recent versions in the primary, and the log.
 #pragma once
 
+#include "primary/apply_progress.h"
 #include "primary/publish/conflict_checker.h"
 
 namespace sidedb {
@@ -17,6 +18,7 @@ class Retention {
  private:
   Task<> watch_page_servers();
   Task<> drop_recent_versions();
+  Task<> measure_backlog();
   Task<> resize_row_cache();
   Task<> drop_relocations();
   Task<> sample_clock();
@@ -33,6 +35,7 @@ class Retention {
   std::map<NodeName, TimePoint> response_times_;
   TimePoint next_eviction_time_;
   Lsn applied_lsn_;  // by every responsive server with a replica
+  ApplyProgress apply_progress_;
 };
 
 }  // namespace sidedb

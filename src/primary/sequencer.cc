@@ -13,8 +13,6 @@ constexpr uint64_t kMinimumWriteBytes = 4096;
 // After a smaller step back of the clock, records keep the latest time until the clock reaches it again.
 constexpr int64_t kMaximumIgnoredStepMicroseconds = 1'000'000;
 
-bool is_large_commit(const WriteSet& writes) { return writes.estimate_memory_bytes() > uint64_t{1} << 20; }
-
 bool is_server_removal(const CatalogChange& change) {
   const auto* put = std::get_if<PutMember>(&change);
   return put != nullptr && put->member.role == Role::kPageServer && put->member.state == MemberState::kRemoved;
@@ -77,8 +75,10 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   if (request.writes) {
     request.writes->set_commit_lsn(lsn);
     request.owner->set_commit_lsn(lsn);
-    (is_large_commit(*request.writes) ? large_commit_bytes_ : small_commit_bytes_)
-        .fetch_add(request.writes->estimate_memory_bytes(), std::memory_order_relaxed);
+    const bool is_large = is_large_commit(*request.writes);
+    const uint64_t memory_bytes = request.writes->estimate_memory_bytes();
+    (is_large ? large_commit_bytes_ : small_commit_bytes_).fetch_add(memory_bytes, std::memory_order_relaxed);
+    (is_large ? appended_bytes_.large_bytes : appended_bytes_.small_bytes) += memory_bytes;
     commits_.push_back(std::move(request.writes));
   }
   if (catalog) {
@@ -213,6 +213,11 @@ void Sequencer::install_catalog(CatalogPointer catalog, const AppendRequest& req
   // In this order and under the mutex, whoever sees one of the catalog and the snapshot also sees the other.
   catalog_lsn_ = lsn;
   visible_lsn_ = lsn;
+}
+
+std::pair<Lsn, CommitBytes> Sequencer::get_appended_bytes() const {
+  const std::scoped_lock lock(append_mutex_);
+  return {get_visible_lsn(), appended_bytes_};
 }
 
 std::vector<WriteSetPointer> Sequencer::list_commits_after(Lsn lsn, size_t limit) const {

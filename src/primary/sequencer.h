@@ -32,6 +32,14 @@ struct CatalogSnapshot {
   Lsn schema_lsn;  // the last record that changed a definition, a role or a grant, or zero
 };
 
+inline bool is_large_commit(const WriteSet& writes) { return writes.estimate_memory_bytes() > uint64_t{1} << 20; }
+
+// The memory of commits, divided by is_large_commit().
+struct CommitBytes {
+  uint64_t small_bytes = 0;
+  uint64_t large_bytes = 0;
+};
+
 // Thread-safe.
 class Sequencer {
  public:
@@ -90,6 +98,8 @@ class Sequencer {
   }
   // The part of those bytes that belongs to commits of up to 1 MiB.
   uint64_t get_small_commit_bytes() const { return small_commit_bytes_.load(std::memory_order_relaxed); }
+  // The newest snapshot, and the size of all commits of this term up to it, dropped ones included.
+  std::pair<Lsn, CommitBytes> get_appended_bytes() const;
   uint64_t get_last_publish_record_bytes() const { return last_publish_record_bytes_.load(); }
 
  private:
@@ -116,6 +126,7 @@ class Sequencer {
 
   alignas(64) mutable SpinningMutex append_mutex_;
   std::deque<WriteSetPointer> commits_;
+  CommitBytes appended_bytes_;
   uint64_t used_reserve_bytes_ = 0;
   int64_t latest_unix_microseconds_ = 0;              // the greatest reading since the clock was last set back
   DurablePosition reported_advance_;                  // of the commit watermark, in the last record

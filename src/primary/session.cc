@@ -33,7 +33,8 @@ constexpr uint64_t kReadSetMemoryDivisor = 16;  // of memory_bytes
 constexpr uint64_t kLargeTransactionBytes = uint64_t{512} << 10;
 constexpr size_t kLocksPerStep = 256;
 constexpr Duration kPacingPeriod = 1ms;
-constexpr Duration kSlowMessageInterval = 1s;  // for each loop
+constexpr Duration kThrottlePollInterval = 10ms;  // the rate limit changes during a wait
+constexpr Duration kSlowMessageInterval = 1s;     // for each loop
 
 TableLockMode get_lock_mode(const AdvisoryLock& lock) {
   return lock.is_shared ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
@@ -119,7 +120,12 @@ Task<Status> Session::commit() {
   if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
     owner_.get_trace().set_cause(DelayCause::kExecution, start_time);
-    if (is_log_backlogged()) status = co_await wait_for_log_backlog();
+    // Only in a pipeline. Otherwise the previous reply has waited, when the session had no locks.
+    if (write_debt_.needs_delay()) {
+      const TracedWait wait(owner_.get_trace(), DelayCause::kLog);
+      status = co_await wait_for_write_throttle();
+    }
+    if (status && is_log_backlogged()) status = co_await wait_for_log_backlog();
     if (status && catalog_.has_changes()) status = co_await lock_catalog_commit();
     if (status && catalog_.has_changes()) status = check_catalog_size();
     if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes || needs_parts())) {
@@ -228,6 +234,15 @@ uint64_t Session::estimate_commit_bytes() const {
   return catalog_.get_change_bytes() + (transaction_.writes ? transaction_.writes->get_payload_bytes() : 0);
 }
 
+Task<Status> Session::wait_for_write_throttle() {
+  loop_.metrics.throttled_commits.add();
+  for (Duration delay; (delay = write_debt_.compute_delay()) > Duration();) {
+    SIDEDB_CO_TRY(owner_.check_interrupt());
+    co_await owner_.wait_for_notification(std::min(delay, kThrottlePollInterval));
+  }
+  co_return Ok{};
+}
+
 bool Session::is_log_backlogged() const {
   const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
   // The versions of large commits delay only other large ones.
@@ -325,6 +340,7 @@ Status Session::finish_commit(const Result<Lsn>& lsn, const CatalogCommit& catal
     shared_.relocations.add_commit(*relocations_, *lsn);
   }
   loop_.metrics.committed_transactions.add();
+  if (transaction_.writes) write_debt_.add_commit(*transaction_.writes);
   if (!catalog_commit.changes.empty()) shared_.sequences.discard_outdated_ranges(catalog_commit.changes);
   return Ok{};
 }
@@ -370,6 +386,8 @@ Task<Status> Session::wait_until_durable() {
     loop_.metrics.commit_latency.record_latency(now - start_time);
   }
   unconfirmed_commit_times_.clear();
+  // The transaction has committed, so an interrupt is no error. The delay is not a latency that bulk work has caused.
+  if (!is_in_transaction_ && write_debt_.needs_delay()) std::ignore = co_await wait_for_write_throttle();
   co_return Ok{};
 }
 

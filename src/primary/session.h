@@ -18,6 +18,8 @@ class Session final : public EngineSession {
   Session(SharedState& shared, LoopState& loop);
   ~Session() override;
 
+  LockOwner& get_lock_owner() const { return owner_; }
+
   void prefetch_state() const override;
 
   void begin_transaction() override;
@@ -132,6 +134,8 @@ class Session final : public EngineSession {
   // kProgramLimitExceeded if the transaction's changes make the catalog too large.
   Status check_catalog_size();
   uint64_t estimate_commit_bytes() const;
+  // An interrupt ends the wait with its error.
+  Task<Status> wait_for_write_throttle();
   bool is_log_backlogged() const;
   // kDiskFull if the log nodes have no space for the commit even after the page servers' next flush.
   Task<Status> wait_for_log_backlog();
@@ -161,6 +165,7 @@ class Session final : public EngineSession {
   std::unique_ptr<StatementViews> views_;                // null before the transaction's first
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
+  WriteDebt write_debt_{shared_.write_throttle};
   MemoryQuota::Reservation memory_;
   uint64_t reserved_bytes_ = 0;
   bool is_in_transaction_ = false;

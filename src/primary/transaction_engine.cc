@@ -131,6 +131,8 @@ TransactionEngine::TransactionEngine(const Settings& settings, LogWriter& log, c
 
 TransactionEngine::~TransactionEngine() = default;
 
+SharedState& TransactionEngine::get_shared_state() const { return components_->shared; }
+
 void TransactionEngine::set_bulk_ddl_client(BulkDdlClient& client) { components_->shared.bulk_ddl_client = &client; }
 
 std::unique_ptr<EngineSession> TransactionEngine::create_session() {
@@ -167,6 +169,7 @@ MetricValues TransactionEngine::get_metrics() const {
       {"end_lsn", shared.sequencer.get_visible_lsn().value},
       {"cache_bytes", shared.cache.get_size_bytes()},
       {"recent_version_bytes", shared.sequencer.get_recent_version_bytes()},
+      {"unapplied_version_bytes", shared.write_throttle.get_backlog_bytes()},
       {"last_publish_record_bytes", shared.sequencer.get_last_publish_record_bytes()},
   };
   const std::scoped_lock lock(components_->loops_mutex);

@@ -13,6 +13,8 @@
 
 namespace sidedb {
 
+struct SharedState;
+
 class BulkDdlClient;
 
 using PageClientFactory = std::function<std::unique_ptr<PageClient>(RoutingCatalogSource)>;
@@ -25,6 +27,8 @@ class TransactionEngine {
   TransactionEngine(const Settings& settings, LogWriter& log, const ClusterConfig& cluster,
                     PageClientFactory create_page_client);
   ~TransactionEngine();
+
+  SharedState& get_shared_state() const;
 
   // Before the first session. Without a client, DDL does all its work on the primary.
   void set_bulk_ddl_client(BulkDdlClient& client);
