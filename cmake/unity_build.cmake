@@ -14,12 +14,14 @@ set(sidedb_separate_sources
     src/log_client/membership_follower.cc
     src/page_client/replica_selector.cc
     src/page_server/history/label_store.cc
+    src/page_server/loads/load_preview.cc
     src/page_server/loads/load_staging.cc
     src/page_server/reads/scan_service.cc
     src/page_server/repair/replica_exporter.cc
     src/page_server/replicas/replica_abandonment.cc
     src/pgwire/connection.cc
     src/primary/latency_target.cc
+    src/primary/publish/load_confirmer.cc
     src/primary/publish/load_key_filters.cc
     src/primary/publish/publish_queue.cc
     src/runtime/tls_stream.cc
