@@ -1,5 +1,6 @@
 #include "bulk_load/load_driver.h"
 
+#include "bulk_load/driver/extract_position.h"
 #include "bulk_load/driver/file_source.h"
 #include "bulk_load/driver/load_opening.h"
 #include "bulk_load/driver/planning_stage.h"
@@ -32,6 +33,9 @@ Status check_options(const LoadOptions& options) {
   if ((options.since_lsn || options.since_unix_microseconds) && options.policy != ConflictPolicy::kKeepNewer) {
     return make_error(ErrorCode::kInvalidParameterValue, "--since requires --on-conflict keep-newer");
   }
+  if (options.ambiguity_policy != AmbiguityPolicy::kRefuse && options.policy != ConflictPolicy::kKeepNewer) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--on-ambiguous requires --on-conflict keep-newer");
+  }
   if (options.mode != LoadMode::kUpsert && options.policy == ConflictPolicy::kFail) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "--on-conflict fail requires --mode upsert: the other modes change existing rows");
@@ -41,10 +45,6 @@ Status check_options(const LoadOptions& options) {
                       "--mode replace-table keeps no row, so it excludes --on-conflict keep-newer");
   }
   return check_read_options(options.read_options);
-}
-
-bool uses_default_since(const LoadOptions& options) {
-  return options.policy == ConflictPolicy::kKeepNewer && !options.since_lsn && !options.since_unix_microseconds;
 }
 
 Task<Result<LoadResult>> run_stages(std::shared_ptr<LoadContext> context) {
@@ -165,12 +165,7 @@ class ClusterLoadDriver : public LoadDriver {
   Task<Result<LoadResult>> run_load(LoadOptions options) override {
     SIDEDB_CO_TRY(check_options(options));
     const auto context = std::make_shared<LoadContext>(resources_, std::move(options));
-    if (uses_default_since(context->options)) {
-      context->default_since_unix_microseconds = get_unix_microseconds();
-      SIDEDB_CO_ASSIGN(context->default_since_lsn, co_await resources_.clients.read_latest_lsn());
-      // Every later extract then has a later position, also if nothing commits.
-      SIDEDB_CO_TRY(co_await resources_.clients.append_empty_record());
-    }
+    SIDEDB_CO_TRY(co_await record_default_position(*context));
     if (!context->source) {
       SIDEDB_CO_ASSIGN(context->source, co_await create_file_source(*context));
     }

@@ -56,10 +56,11 @@ struct LoadOptions {
   bool keeps_last_duplicate = false;               // otherwise a key that occurs twice fails the load
   Lsn since_lsn;                                   // kKeepNewer: the extract position; zero means the load's begin
   std::optional<int64_t> since_unix_microseconds;  // instead of since_lsn
-  bool is_on_workers = false;                      // the loaders read the files, from their import directories
-  bool is_dry_run = false;                         // runs every check and aborts instead of publishing
-  bool allows_empty_input = false;                 // kReplaceTable: a table or a stream may have no rows
-  std::optional<uint64_t> expected_row_count;      // of all inputs, including repeated keys
+  AmbiguityPolicy ambiguity_policy = AmbiguityPolicy::kRefuse;
+  bool is_on_workers = false;                  // the loaders read the files, from their import directories
+  bool is_dry_run = false;                     // runs every check and aborts instead of publishing
+  bool allows_empty_input = false;             // kReplaceTable: a table or a stream may have no rows
+  std::optional<uint64_t> expected_row_count;  // of all inputs, including repeated keys
 
   // If the driver dies, a run of the same command reuses its work until this long after its lease has lapsed.
   std::chrono::milliseconds resume_window{0};

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "catalog/catalog_change.h"
+#include "catalog/extract.h"
 #include "catalog/published_loads.h"
 #include "catalog/shard_map.h"
 #include "catalog/shared_map.h"
@@ -17,7 +18,7 @@ namespace sidedb {
 
 struct OpenLoad {
   LoadId id;
-  BeginLoad begin;  // since_lsn is resolved to the load's precedence; see extract_order.h
+  BeginLoad begin;  // since_lsn is the load's precedence, which each seal chooses again; see extract_order.h
   Lsn seal_lsn;     // zero while the load is not sealed
   SealLoad seal;
   uint32_t resume_count = 0;
@@ -31,14 +32,6 @@ struct RecentPublish {
   LoadId load;
   Lsn publish_lsn;
   uint64_t row_count = 0;
-};
-
-// A table of a keep-newer load whose extract has a time.
-struct Extract {
-  MapId table;
-  Lsn lsn;
-  int64_t unix_microseconds = 0;
-  Lsn precedence;
 };
 
 struct Catalog;
@@ -75,8 +68,11 @@ struct Catalog {
   bool omits_labels = false;
   std::vector<RecentPublish> recent_publishes;  // a bounded number, the newest last
   AccessPointer access = get_initial_access();
-  std::vector<Extract> published_extracts;  // a bounded number, the newest last
+  std::vector<LegacyExtract> legacy_extracts;  // a bounded number, by position
   ClusterVersion cluster_version;
+  SharedMap<std::string, Lsn> default_positions;  // by unpublished label; see RecordDefaultPosition and omits_labels
+  SharedMap<MapId, std::shared_ptr<const TableExtracts>> extracts;
+  std::vector<ReleasedName> released_names;  // a bounded number, the newest last
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.

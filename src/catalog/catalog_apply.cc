@@ -5,8 +5,11 @@
 #include <set>
 
 #include "catalog/access_change.h"
+#include "catalog/default_positions.h"
 #include "catalog/extract_order.h"
+#include "catalog/legacy_extracts.h"
 #include "catalog/placement_summary.h"
+#include "catalog/released_names.h"
 #include "catalog/sequence_change.h"
 #include "common/cluster_config.h"
 #include "common/election_number.h"
@@ -22,6 +25,12 @@ constexpr int64_t kTombstoneRetentionMicroseconds = std::chrono::microseconds(st
 bool loads_table(const OpenLoad& load, MapId table) { return std::ranges::count(load.begin.tables, table) > 0; }
 
 Error make_load_not_open_error(LoadId load) { return make_error(ErrorCode::kLoadAborted, "load {} is not open", load); }
+
+Status check_label_size(const std::string& label) {
+  if (!label.empty() && label.size() <= kMaximumLabelBytes) return Ok{};
+  return make_error(ErrorCode::kInvalidParameterValue, "a label has 1 to {} bytes, not {}", kMaximumLabelBytes,
+                    label.size());
+}
 
 // Applies changes to a private copy of the catalog, which the caller discards after an error.
 class ChangeApplier {
@@ -42,6 +51,7 @@ class ChangeApplier {
   }
 
   Status apply(const RaiseClusterVersion& change) {
+    if (!catalog_.cluster_version && change.version) add_default_positions_of_open_loads(catalog_);
     catalog_.cluster_version = std::max(catalog_.cluster_version, change.version);
     return Ok{};
   }
@@ -255,17 +265,25 @@ class ChangeApplier {
     }
     Lsn horizon;
     while (is_expired(*times.begin())) horizon = times.extract(times.begin()).key();
-    for (const auto& [id, load] : catalog_.open_loads) horizon = std::min(horizon, load.begin.since_lsn);
+    for (const auto& [id, load] : catalog_.open_loads) {
+      horizon = std::min(horizon, load.begin.since_lsn);
+      // Another seal may lower the precedence.
+      if (orders_extract_by_position(load)) horizon = std::min(horizon, get_extract_position(load).lower_lsn);
+    }
     catalog_.tombstone_horizon = std::max(catalog_.tombstone_horizon, horizon);
+    if (catalog_.cluster_version >= kClusterVersion1) expire_extracts(catalog_);
     expire_labels(change.unix_microseconds - std::chrono::microseconds(kGeneratedLabelRetention).count());
     return Ok{};
   }
 
+  Status apply(const RecordDefaultPosition& change) {
+    SIDEDB_TRY(check_label_size(change.label));
+    add_default_position(catalog_, change);
+    return Ok{};
+  }
+
   Status apply(const BeginLoad& change) {
-    if (change.label.empty() || change.label.size() > kMaximumLabelBytes) {
-      return make_error(ErrorCode::kInvalidParameterValue, "a label has 1 to {} bytes, not {}", kMaximumLabelBytes,
-                        change.label.size());
-    }
+    SIDEDB_TRY(check_label_size(change.label));
     if (change.tables.empty() || change.tables.size() > kMaximumTablesPerLoad) {
       return make_error(ErrorCode::kProgramLimitExceeded, "a load has 1 to {} tables, not {}", kMaximumTablesPerLoad,
                         change.tables.size());
@@ -280,6 +298,8 @@ class ChangeApplier {
     if (catalog_.find_open_load(change.label)) {
       return make_error(ErrorCode::kObjectInUse, "label \"{}\" belongs to an open load", change.label);
     }
+    const bool takes_upper_bound = change.since_upper_lsn && change.ambiguity_policy == AmbiguityPolicy::kOverwrite;
+    const Lsn since_lsn = takes_upper_bound ? change.since_upper_lsn : change.since_lsn;
     for (const MapId table : change.tables) {
       if (!catalog_.find_table(table)) {
         return make_error(ErrorCode::kUndefinedTable, "table with id {} does not exist", table);
@@ -288,11 +308,11 @@ class ChangeApplier {
         return make_error(ErrorCode::kLockNotAvailable, R"(index "{}" of table "{}" is being built)",
                           definition->pending_indexes.front().name, definition->name);
       }
-      if (const Lsn lsn = catalog_.find_map(table)->rewrite_lsn; change.since_lsn && change.since_lsn < lsn) {
+      if (const Lsn lsn = catalog_.find_map(table)->rewrite_lsn; since_lsn && since_lsn < lsn) {
         return make_error(ErrorCode::kInvalidParameterValue,
-                          "table \"{}\" was truncated or rewritten at position {}, so its changes since extract "
-                          "position {} are unknown",
-                          catalog_.find_table(table)->name, lsn, change.since_lsn);
+                          "table \"{}\" was truncated or rewritten, or another table had its name, at position {}, so "
+                          "its changes since extract position {} are unknown",
+                          catalog_.find_table(table)->name, lsn, since_lsn);
       }
     }
     if (catalog_.open_loads.size() >= kMaximumOpenLoads) {
@@ -301,7 +321,11 @@ class ChangeApplier {
     }
     OpenLoad load{LoadId(catalog_.lsn.value), change};
     load.extract_lsn = change.since_lsn;
-    SIDEDB_ASSIGN(load.begin.since_lsn, choose_extract_precedence(catalog_, change));
+    if (orders_extract_by_position(load)) {
+      load.begin.since_lsn = get_extract_position(load).lower_lsn;
+    } else {
+      SIDEDB_ASSIGN(load.begin.since_lsn, choose_legacy_precedence(catalog_, change));
+    }
     if (!change.since_lsn) load.begin.since_lsn = catalog_.lsn;
     if (load.begin.since_lsn > catalog_.lsn || load.begin.since_lsn < catalog_.tombstone_horizon) {
       return make_error(ErrorCode::kInvalidParameterValue,
@@ -336,6 +360,7 @@ class ChangeApplier {
                           map->replica_count);
       }
     }
+    if (orders_extract_by_position(*load)) load->begin.since_lsn = choose_extract_precedence(catalog_, *load);
     load->seal = change;
     load->seal_lsn = catalog_.lsn;
     return Ok{};
@@ -399,12 +424,21 @@ class ChangeApplier {
     return Ok{};
   }
 
+  bool orders_extract_by_position(const OpenLoad& load) const {
+    return catalog_.cluster_version >= kClusterVersion1 && load.begin.policy == ConflictPolicy::kKeepNewer;
+  }
+
   void record_publish(const OpenLoad& load) {
     const SealLoad& seal = load.seal;
     std::vector<RecentPublish>& recent = catalog_.recent_publishes;
     if (recent.size() >= kMaximumRecentPublishes) recent.erase(recent.begin());
     recent.push_back({load.id, catalog_.lsn, seal.row_count});
-    record_published_extract(catalog_, load);
+    if (orders_extract_by_position(load)) {
+      record_published_extract(catalog_, load);
+    } else {
+      record_legacy_extract(catalog_, load);
+    }
+    catalog_.default_positions.erase(load.begin.label);
     if (catalog_.omits_labels) return;
     // Format 1 promised to keep every label.
     const bool expires = seal.identity && is_generated_label(load.begin.label);
@@ -418,6 +452,7 @@ class ChangeApplier {
   void expire_labels(int64_t unix_microseconds) {
     PublishedLoads& loads = catalog_.expiring_loads;
     const std::string first_kept_label = format_generated_label(unix_microseconds, 0);
+    expire_default_positions(catalog_, first_kept_label);
     const PublishedLoads::Iterator first_kept = loads.find_lower_bound(first_kept_label);
     if (first_kept == loads.begin()) return;
     catalog_.last_expired_label = std::max(catalog_.last_expired_label, std::prev(first_kept)->first);
@@ -500,6 +535,7 @@ Result<CatalogPointer> Catalog::apply(std::span<const CatalogChange> changes, Ls
     SIDEDB_TRY(
         std::visit([&](const auto& alternative) { return applier.check_version_and_apply(alternative); }, change));
   }
+  if (next->cluster_version >= kClusterVersion1) track_table_names(*this, changes, *next);
   return next;
 }
 

@@ -119,9 +119,19 @@ struct RecordTime {
 
 enum class ConflictPolicy : uint8_t { kFail, kReplace, kKeepNewer };
 enum class LoadMode : uint8_t { kUpsert, kUpdate, kDelete, kReplaceTable };
+// For the rows of the commits that may or may not precede the extract of a kKeepNewer load.
+enum class AmbiguityPolicy : uint8_t { kRefuse, kKeep, kOverwrite };
 
 constexpr size_t kMaximumLabelBytes = 256;
 constexpr size_t kMaximumTablesPerLoad = 32;
+
+// States that a kKeepNewer load without an explicit position has started at since_lsn. The least such position of a
+// label applies to all its runs, until it is published or expires.
+struct RecordDefaultPosition {
+  static constexpr ClusterVersion kRequiredVersion = kClusterVersion1;
+  std::string label;
+  Lsn since_lsn;
+};
 
 // Opens a load, whose id is the record's LSN. An open label is kObjectInUse; a published one is kDuplicateObject.
 // A table with a pending index is kLockNotAvailable. Another term than label_check_term is kPreconditionFailed.
@@ -140,6 +150,9 @@ struct BeginLoad {
   // The time of the extract, if it is known. since_lsn is then the end of the last record before it.
   std::optional<int64_t> since_unix_microseconds;
   bool has_explicit_time = false;  // otherwise that time is the start of the driver, by its own clock
+  Lsn since_upper_lsn;  // if set, the commits after since_lsn and up to it may or may not precede the extract
+  AmbiguityPolicy ambiguity_policy = AmbiguityPolicy::kRefuse;
+  std::map<MapId, std::vector<ColumnId>> updated_columns;  // kKeepNewer with kUpdate: by table, ascending
 };
 
 // Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.
@@ -186,9 +199,9 @@ struct AbortLoad {
   LoadId load;
 };
 
-using CatalogChange =
-    std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
-                 SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
-                 DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess, RaiseClusterVersion>;
+using CatalogChange = std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues,
+                                   ClaimController, SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad,
+                                   PublishLoad, AbortLoad, PutSchema, DropSchema, PutView, DropView, PutMember,
+                                   ResumeLoad, ChangeAccess, RaiseClusterVersion, RecordDefaultPosition>;
 
 }  // namespace sidedb

@@ -1,108 +1,206 @@
 #include "catalog/extract_order.h"
 
 #include <algorithm>
+#include <set>
+
+#include "catalog/legacy_extracts.h"
 
 namespace sidedb {
 namespace {
 
-// The log is replayed with these values, so they are a stored format. The smallest record has 18 bytes.
-constexpr int64_t kOffsetCount = 17;
-constexpr size_t kMaximumPublishedExtracts = 1024;
+using Cause = ExtractConflict::Cause;
 
-struct OtherExtract {
-  int64_t unix_microseconds = 0;
-  int64_t offset = 0;  // of its precedence from its position
-  bool is_open = false;
-};
+constexpr size_t kMaximumExtractsPerTable = 128;
 
-bool has_explicit_extract(const BeginLoad& begin) { return begin.since_unix_microseconds && begin.has_explicit_time; }
+Lsn add_offset(Lsn lsn, int64_t offset) { return Lsn(lsn.value + offset); }
 
-std::vector<Extract> list_extracts(const OpenLoad& load) {
-  std::vector<Extract> extracts;
-  if (!has_explicit_extract(load.begin)) return extracts;
-  for (const MapId table : load.begin.tables)
-    extracts.push_back({table, load.extract_lsn, *load.begin.since_unix_microseconds, load.begin.since_lsn});
-  return extracts;
+bool is_exact(const ExtractPosition& position) { return position.lower_lsn == position.upper_lsn; }
+
+bool is_lsn(const ExtractPosition& position) { return is_exact(position) && !position.unix_microseconds; }
+
+ExtractPosition make_position(Lsn lower_lsn, Lsn upper_lsn, int64_t time) {
+  return {lower_lsn, upper_lsn, time == kTimeOfLsnExtract ? std::nullopt : std::optional(time)};
 }
 
-// Those with the position lsn and one of tables.
-std::vector<OtherExtract> list_other_extracts(const Catalog& catalog, std::span<const MapId> tables, Lsn lsn) {
-  std::vector<OtherExtract> others;
-  const auto add_extracts = [&](std::span<const Extract> extracts, bool is_open) {
-    for (const Extract& extract : extracts) {
-      if (extract.lsn != lsn || std::ranges::count(tables, extract.table) == 0) continue;
-      others.push_back(
-          {extract.unix_microseconds, static_cast<int64_t>(extract.precedence.value - extract.lsn.value), is_open});
-    }
+TableExtracts copy_stored_extracts(const Catalog& catalog, MapId table) {
+  return catalog.extracts.contains(table) ? *catalog.extracts.at(table) : TableExtracts{};
+}
+
+// Includes the legacy extracts, and is not sorted.
+TableExtracts collect_extracts(const Catalog& catalog, MapId table) {
+  TableExtracts result = copy_stored_extracts(catalog, table);
+  for (const LegacyExtract& legacy : catalog.legacy_extracts) {
+    if (legacy.table != table) continue;
+    result.extracts.push_back({make_position(legacy.lsn, legacy.lsn, legacy.unix_microseconds), legacy.precedence});
+  }
+  result.evicted_lsn = std::max(result.evicted_lsn, get_evicted_legacy_lsn(catalog));
+  return result;
+}
+
+PublishedExtract describe_extract(const OpenLoad& load, MapId table) {
+  const auto& columns = load.begin.updated_columns;
+  return {get_extract_position(load), load.begin.since_lsn,
+          columns.contains(table) ? WrittenColumns(columns.at(table)) : std::nullopt};
+}
+
+bool includes_columns(const Table& table, const WrittenColumns& superset, const WrittenColumns& subset) {
+  if (!superset) return true;
+  return subset ? std::ranges::includes(*superset, *subset)
+                : std::ranges::includes(*superset, table.columns, {}, {}, &Column::id);
+}
+
+// Why next, if it is published after other, must have none of its keys. Of equal precedences, the last publish wins.
+std::optional<Cause> find_conflict_cause(const Table& table, const PublishedExtract& next,
+                                         const PublishedExtract& other) {
+  const std::partial_ordering order = compare_extract_positions(next.position, other.position);
+  const bool overwrites_other = next.precedence >= other.precedence;
+  if (!(overwrites_other ? std::is_gteq(order) : std::is_lt(order))) return Cause::kUnorderedExtract;
+  if (overwrites_other || includes_columns(table, other.columns, next.columns)) return std::nullopt;
+  return Cause::kLaterUpdate;
+}
+
+// An extract with two bounds stays until it expires, because the summary could not tell which loads it overlaps.
+void evict_earliest_extract(TableExtracts& table) {
+  const auto evicted = std::ranges::find_if(table.extracts, is_exact, &PublishedExtract::position);
+  if (evicted == table.extracts.end()) return;
+  table.evicted_lsn = std::max(table.evicted_lsn, evicted->position.upper_lsn);
+  if (evicted->columns) {
+    table.evicted_update_precedence = std::max(table.evicted_update_precedence, evicted->precedence);
+    if (!table.evicted_columns) table.evicted_columns = evicted->columns;
+    std::erase_if(*table.evicted_columns,
+                  [&](ColumnId column) { return !std::ranges::binary_search(*evicted->columns, column); });
+  }
+  table.extracts.erase(evicted);
+}
+
+// The bound of position whose precedences the load takes.
+Lsn choose_bound(const ExtractPosition& position, AmbiguityPolicy policy, std::span<const PublishedExtract> others) {
+  if (policy == AmbiguityPolicy::kKeep) return position.lower_lsn;
+  if (policy == AmbiguityPolicy::kOverwrite) return position.upper_lsn;
+  // The load has no key of the commits between the bounds, so both give the same rows.
+  const auto requires_upper_bound = [&](const PublishedExtract& other) {
+    return std::is_lteq(compare_extract_positions(other.position, position)) &&
+           other.precedence >= add_offset(position.lower_lsn, kPrecedencesPerPosition);
   };
-  add_extracts(catalog.published_extracts, false);
-  for (const auto& [id, load] : catalog.open_loads) add_extracts(list_extracts(load), true);
-  return others;
+  return std::ranges::any_of(others, requires_upper_bound) ? position.upper_lsn : position.lower_lsn;
 }
 
 }  // namespace
 
-Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& begin) {
-  if (!begin.since_unix_microseconds) return begin.since_lsn;
-  // A load without --since appends a record before it reads input, so its extract is the last one of its position.
-  if (!begin.has_explicit_time) return Lsn(begin.since_lsn.value + kOffsetCount);
-  const std::vector<OtherExtract> others = list_other_extracts(catalog, begin.tables, begin.since_lsn);
-  const int64_t time = *begin.since_unix_microseconds;
-  // An LSN of the user may be inside a record, unless a time has the same position.
-  if (time == kTimeOfLsnExtract && others.empty()) return begin.since_lsn;
-  bool has_equal_time = false;
-  int64_t lower_offset = -1;
-  int64_t upper_offset = kOffsetCount;
-  for (const OtherExtract& other : others) {
-    if (other.unix_microseconds <= time) lower_offset = std::max(lower_offset, other.offset);
-    if (other.unix_microseconds > time) upper_offset = std::min(upper_offset, other.offset);
-    has_equal_time |= other.unix_microseconds == time;
-  }
-  const int64_t offset = has_equal_time || lower_offset + 1 >= upper_offset ? std::max<int64_t>(lower_offset, 0)
-                                                                            : (lower_offset + upper_offset) / 2;
-  // Of equal precedences, the last publish wins.
-  const auto is_unordered = [&](const OtherExtract& other) {
-    const bool is_earlier = other.unix_microseconds < time;
-    const bool is_later = other.unix_microseconds > time;
-    return other.is_open && ((is_earlier && other.offset >= offset) || (is_later && other.offset <= offset));
+std::partial_ordering compare_extract_positions(const ExtractPosition& left, const ExtractPosition& right) {
+  const auto precedes = [](const ExtractPosition& first, const ExtractPosition& second) {
+    return std::pair(first.upper_lsn, is_lsn(first)) < std::pair(second.lower_lsn, is_lsn(second));
   };
-  if (std::ranges::none_of(others, is_unordered)) return Lsn(begin.since_lsn.value + offset);
-  return add_reason(
-      make_error(ErrorCode::kInsufficientResources,
-                 "the open load of another extract with the log position {} must end first", begin.since_lsn),
-      kExtractIsUnordered);
+  if (precedes(left, right)) return std::partial_ordering::less;
+  if (precedes(right, left)) return std::partial_ordering::greater;
+  if (left.unix_microseconds && right.unix_microseconds) return *left.unix_microseconds <=> *right.unix_microseconds;
+  return is_lsn(left) && is_lsn(right) ? std::partial_ordering::equivalent : std::partial_ordering::unordered;
 }
 
-std::optional<std::pair<Lsn, Lsn>> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load,
-                                                             MapId table) {
-  std::optional<std::pair<Lsn, Lsn>> range;
-  if (!has_explicit_extract(load.begin)) return range;
-  const std::vector<Extract>& published = catalog.published_extracts;
-  // Extracts of this position may have been evicted, with their times.
-  if (published.size() == kMaximumPublishedExtracts && load.extract_lsn <= published.front().lsn) {
-    // An LSN follows them all, so it may overwrite their rows, but must not lose to them.
-    const bool is_lsn = load.begin.since_unix_microseconds == kTimeOfLsnExtract;
-    return std::pair(is_lsn ? Lsn(load.begin.since_lsn.value + 1) : load.extract_lsn,
-                     get_last_explicit_precedence(load.extract_lsn));
+ExtractPosition get_extract_position(const OpenLoad& load) {
+  const BeginLoad& begin = load.begin;
+  if (!begin.since_unix_microseconds) return {begin.since_lsn, begin.since_lsn};
+  if (begin.has_explicit_time) {
+    return make_position(load.extract_lsn, std::max(load.extract_lsn, begin.since_upper_lsn),
+                         *begin.since_unix_microseconds);
   }
-  for (const OtherExtract& other : list_other_extracts(catalog, {&table, 1}, load.extract_lsn)) {
-    const Lsn precedence(load.extract_lsn.value + other.offset);
-    if (other.unix_microseconds > load.begin.since_unix_microseconds &&
-        precedence <= (range ? range->first : load.begin.since_lsn)) {
-      range.emplace(precedence, load.begin.since_lsn);
-    }
-  }
-  return range;
+  // A load without --since appends a record before it reads input, so its extract is the last one before that record.
+  const Lsn lsn = add_offset(load.extract_lsn, kPrecedencesPerPosition);
+  return {lsn, lsn};
 }
 
-Lsn get_last_explicit_precedence(Lsn extract_lsn) { return Lsn(extract_lsn.value + kOffsetCount - 1); }
+Lsn choose_extract_precedence(const Catalog& catalog, const OpenLoad& load) {
+  if (!load.begin.since_unix_microseconds) return load.begin.since_lsn;
+  const ExtractPosition position = get_extract_position(load);
+  std::vector<PublishedExtract> others;
+  for (const MapId table : load.begin.tables)
+    std::ranges::move(collect_extracts(catalog, table).extracts, std::back_inserter(others));
+
+  const Lsn first = choose_bound(position, load.begin.ambiguity_policy, others);
+  const Lsn end = add_offset(first, kPrecedencesPerPosition);
+  Lsn last_earlier = add_offset(first, -1);
+  Lsn first_later = end;
+  // An LSN may be inside a record, so only the precedence of an earlier extract shows that no commit follows it.
+  bool takes_least_precedence = is_lsn(position);
+  for (const PublishedExtract& other : others) {
+    // The bound of a time is the end of a record, and an LSN follows all times of that position.
+    if (is_lsn(position) && other.position.unix_microseconds && other.position.upper_lsn == first)
+      return add_offset(end, -1);
+    if (other.precedence < first || other.precedence >= end) continue;
+    const std::partial_ordering order = compare_extract_positions(other.position, position);
+    if (std::is_lteq(order)) last_earlier = std::max(last_earlier, other.precedence);
+    if (std::is_gt(order)) first_later = std::min(first_later, other.precedence);
+    takes_least_precedence |= std::is_eq(order);
+  }
+  const Lsn least = std::max(first, last_earlier);
+  // The middle leaves precedences for both earlier and later extracts.
+  return takes_least_precedence ? least : std::max(least, Lsn((last_earlier.value + first_later.value) / 2));
+}
+
+std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, const OpenLoad& load, MapId table) {
+  const Table& definition = *catalog.tables.at(table);
+  const PublishedExtract next = describe_extract(load, table);
+  const ExtractPosition& position = next.position;
+  const TableExtracts published = collect_extracts(catalog, table);
+  std::set<ExtractConflict> conflicts;
+  if (!is_exact(position) && load.begin.ambiguity_policy == AmbiguityPolicy::kRefuse) {
+    conflicts.insert(
+        {Cause::kAmbiguousCommits, {add_offset(position.lower_lsn, kPrecedencesPerPosition), position.upper_lsn}});
+  }
+  for (const PublishedExtract& other : published.extracts) {
+    if (const auto cause = find_conflict_cause(definition, next, other))
+      conflicts.insert({*cause, {other.precedence, other.precedence}});
+  }
+  if (position.lower_lsn <= published.evicted_lsn) {
+    // An LSN follows the other extracts of its position, so it may overwrite their rows, but must not lose to them.
+    const Lsn first = is_lsn(position) ? add_offset(next.precedence, 1) : position.lower_lsn;
+    if (load.begin.has_explicit_time)
+      conflicts.insert(
+          {Cause::kUnorderedExtract, {first, add_offset(position.upper_lsn, kPrecedencesPerPosition - 1)}});
+  }
+  if (next.precedence < published.evicted_update_precedence &&
+      !includes_columns(definition, published.evicted_columns, next.columns)) {
+    conflicts.insert({Cause::kLaterUpdate, {add_offset(next.precedence, 1), published.evicted_update_precedence}});
+  }
+  return {conflicts.begin(), conflicts.end()};
+}
 
 void record_published_extract(Catalog& catalog, const OpenLoad& load) {
-  std::vector<Extract>& extracts = catalog.published_extracts;
-  for (const Extract& extract : list_extracts(load))
-    extracts.insert(std::ranges::upper_bound(extracts, extract.lsn, {}, &Extract::lsn), extract);
-  if (extracts.size() > kMaximumPublishedExtracts)
-    extracts.erase(extracts.begin(), extracts.end() - kMaximumPublishedExtracts);
+  for (const MapId table : load.begin.tables) {
+    const Table& definition = *catalog.tables.at(table);
+    if (definition.is_staging) continue;
+    const PublishedExtract published = describe_extract(load, table);
+    for (auto& [id, other] : catalog.open_loads) {
+      if (id != load.id && other.begin.policy == ConflictPolicy::kKeepNewer &&
+          std::ranges::count(other.begin.tables, table) > 0 &&
+          find_conflict_cause(definition, describe_extract(other, table), published)) {
+        other.seal_lsn = {};
+      }
+    }
+    TableExtracts stored = copy_stored_extracts(catalog, table);
+    std::vector<PublishedExtract>& extracts = stored.extracts;
+    if (std::ranges::count(extracts, published) > 0) continue;
+    const auto get_lower_lsn = [](const PublishedExtract& extract) { return extract.position.lower_lsn; };
+    extracts.insert(std::ranges::upper_bound(extracts, get_lower_lsn(published), {}, get_lower_lsn), published);
+    if (extracts.size() > kMaximumExtractsPerTable) evict_earliest_extract(stored);
+    catalog.extracts[table] = std::make_shared<TableExtracts>(std::move(stored));
+  }
+}
+
+void expire_extracts(Catalog& catalog) {
+  const auto is_expired = [&](Lsn lsn) { return add_offset(lsn, kPrecedencesPerPosition) < catalog.tombstone_horizon; };
+  if (std::ranges::all_of(catalog.legacy_extracts, is_expired, &LegacyExtract::lsn)) catalog.legacy_extracts.clear();
+  const auto previous_extracts = catalog.extracts;
+  for (const auto& [table, previous] : previous_extracts) {
+    TableExtracts kept = *previous;
+    const size_t expired_count = std::erase_if(
+        kept.extracts, [&](const PublishedExtract& extract) { return is_expired(extract.position.upper_lsn); });
+    if (!catalog.tables.contains(table) || (kept.extracts.empty() && is_expired(kept.evicted_lsn))) {
+      catalog.extracts.erase(table);
+    } else if (expired_count > 0) {
+      catalog.extracts[table] = std::make_shared<TableExtracts>(std::move(kept));
+    }
+  }
 }
 
 }  // namespace sidedb

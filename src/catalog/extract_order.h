@@ -1,29 +1,52 @@
-// Orders the keep-newer loads whose extracts have no log record between them. Their position is the same, but the next
-// record is several bytes long, so the positions inside it can serve as their precedences.
+// The order of keep-newer loads: of two extracts with a common key the later one wins, whichever is published first.
+//
+// Positions alone decide which extract is later. Readers compare version stamps instead, so a load gets a precedence at
+// each seal that agrees with the positions of as many published extracts as possible. It conflicts with the others, and
+// must have none of their keys. The driver checks that after the seal, and the publish of another conflicting extract
+// invalidates the seal. See journal/extract-order.md.
 #pragma once
 
+#include <compare>
+
 #include "catalog/catalog.h"
-#include "common/error_reason.h"
 
 namespace sidedb {
 
-// BeginLoad::since_unix_microseconds of an extract that is given as an LSN: it follows the timestamps of its position.
+// BeginLoad::since_unix_microseconds of an explicit extract that has no usable time.
 constexpr int64_t kTimeOfLsnExtract = INT64_MAX;
-// With kInsufficientResources: the begin succeeds once another open load has ended.
-constexpr ErrorReason kExtractIsUnordered{"choose_extract_precedence"};
+// The smallest record has 18 bytes. So from the end of a record on, this many precedences and one more, which is the
+// position of a load without --since, compare alike with every commit.
+constexpr int64_t kPrecedencesPerPosition = 17;
 
-// The precedence of a keep-newer load that begins in catalog. It is at or after begin.since_lsn, and before the next
-// record. If no position is left, it shares one, but not with an open load: that is kExtractIsUnordered.
-Result<Lsn> choose_extract_precedence(const Catalog& catalog, const BeginLoad& begin);
+// An LSN counts as later than the times that have it as their upper bound.
+std::partial_ordering compare_extract_positions(const ExtractPosition& left, const ExtractPosition& right);
 
-// The closed range of the precedences of the extracts of table that load is not ordered with, or nullopt if there is no
-// such extract. load must have none of their keys.
-std::optional<std::pair<Lsn, Lsn>> find_unordered_precedence(const Catalog& catalog, const OpenLoad& load, MapId table);
+// The functions below require a load with ConflictPolicy::kKeepNewer.
+ExtractPosition get_extract_position(const OpenLoad& load);
 
-// The greatest precedence of a load whose --since has the position extract_lsn.
-Lsn get_last_explicit_precedence(Lsn extract_lsn);
+// The precedence of load if it is sealed in catalog. Logs are replayed with it, so it is a stored format.
+Lsn choose_extract_precedence(const Catalog& catalog, const OpenLoad& load);
 
-// Adds the extract of load, which is being published, to Catalog::published_extracts, and evicts the lowest positions.
+// Versions whose keys a load must not have.
+struct ExtractConflict {
+  enum class Cause : uint8_t {
+    kAmbiguousCommits,  // they may or may not precede the extract
+    kUnorderedExtract,  // it is unknown which extract is later, or the stamps would say the opposite
+    kLaterUpdate,       // its rows would also win for the columns that it did not write
+  };
+
+  Cause cause = Cause::kUnorderedExtract;
+  std::pair<Lsn, Lsn> precedences;  // a closed range, without a commit at its first position
+
+  auto operator<=>(const ExtractConflict&) const = default;
+};
+
+std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, const OpenLoad& load, MapId table);
+
+// Adds load, which is being published, to Catalog::extracts, and invalidates the seals that it conflicts with.
 void record_published_extract(Catalog& catalog, const OpenLoad& load);
+
+// Erases the extracts that no load can be compared with: those of dropped tables, and before the tombstone horizon.
+void expire_extracts(Catalog& catalog);
 
 }  // namespace sidedb

@@ -11,7 +11,8 @@ struct ShardMap {
   uint32_t replica_count = 0;
   Lsn placement_lsn;     // the last record that changed a shard's servers
   Lsn last_publish_lsn;  // the last load published into the map
-  Lsn rewrite_lsn;       // when it replaced its table's previous map, whose versions and tombstones it lacks
+  // The end of the map that it replaced, under its table's id or name, and whose versions and tombstones it lacks.
+  Lsn rewrite_lsn;
 
   const Shard& find_shard_for_key(std::string_view key) const;
   const Shard* find_shard(ShardId id) const;

@@ -11,6 +11,8 @@ namespace {
 
 const std::map<std::string, ConflictPolicy> kPoliciesByName = {
     {"fail", ConflictPolicy::kFail}, {"replace", ConflictPolicy::kReplace}, {"keep-newer", ConflictPolicy::kKeepNewer}};
+const std::map<std::string, AmbiguityPolicy> kAmbiguityPoliciesByName = {{"keep", AmbiguityPolicy::kKeep},
+                                                                         {"overwrite", AmbiguityPolicy::kOverwrite}};
 const std::map<std::string, LoadMode> kModesByName = {{"upsert", LoadMode::kUpsert},
                                                       {"update", LoadMode::kUpdate},
                                                       {"delete", LoadMode::kDelete},
@@ -146,6 +148,14 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
       ->check(CLI::IsMember(kPoliciesByName));
   command.add_option("--since", arguments.since, "keep-newer: rows written after it stay; by default the load's begin")
       ->type_name("LSN|TIMESTAMP");
+  command
+      .add_option_function<std::string>(
+          "--on-ambiguous",
+          [&arguments](const std::string& name) {
+            arguments.options.ambiguity_policy = kAmbiguityPoliciesByName.at(name);
+          },
+          "keep-newer: for rows that may or may not precede --since; by default the load fails")
+      ->check(CLI::IsMember(kAmbiguityPoliciesByName));
   command.add_option("--duplicates", arguments.duplicates, "For a key that occurs twice in the input")
       ->check(CLI::IsMember({"fail", "last"}))
       ->capture_default_str();

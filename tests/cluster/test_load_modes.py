@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import itertools
 import os
-import re
 import threading
 
 import psycopg
@@ -267,20 +266,15 @@ def test_an_extract_does_not_overwrite_one_that_the_catalog_has_evicted(cluster,
 
     lsn, (earlier_time, later_time) = read_times_of_one_position(primary, 2)
     run_load(*list_arguments(later_time, 2, [0]))
-    other_tables = [f"{table}_{index}" for index in range(32)]
-    primary.execute(";".join(f"CREATE TABLE {name} (id int PRIMARY KEY)" for name in other_tables))
-    inputs = [f"--input={name}={write_csv(tmp_path / 'empty.csv', [], ['id'])}" for name in other_tables]
-    for _ in range(32):
-        run_load(cluster, "--on-conflict=keep-newer", "--since", read_time(), *inputs)
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        *arguments, _, path = list_arguments("", 0, [])
+        list(executor.map(lambda since: run_load(*arguments, since, path), [read_time() for _ in range(128)]))
 
     assert "cannot be ordered" in run_failing_load(*list_arguments(lsn, 3, [0]))
     run_load(*list_arguments(lsn, 3, [2]))
-    message = run_failing_load(*list_arguments(earlier_time, 1, [0, 1]))
-    assert "cannot be ordered" in message
+    assert "cannot be ordered" in run_failing_load(*list_arguments(earlier_time, 1, [0, 1]))
     run_load(*list_arguments(earlier_time, 1, [1]))
-    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 2")] == [2, 1]
-    run_load(*list_arguments(re.search(r"each with --since (\d+)", message)[1], 3, [0, 1]))
-    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 2")] == [3, 3]
+    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 3")] == [2, 1, 3]
 
 
 def test_a_later_update_applies_only_to_the_rows_at_its_publish(cluster, primary, table, tmp_path):

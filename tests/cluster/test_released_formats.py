@@ -150,7 +150,6 @@ def test_a_sealed_extract_finishes_and_keeps_later_extracts_and_commits(released
         assert read_sources(cluster, "extracts") == expected_sources
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a repeated load takes a new default --since")
 @pytest.mark.parametrize("released_cluster", ARCHIVES[2:], indirect=True, ids=lambda path: path.name)
 def test_a_sealed_load_keeps_its_default_since(released_cluster):
     assert repeat_load(released_cluster, read_expected(released_cluster, "open_loads")[1])["state"] == "published"

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import os
-import re
 import shutil
 import signal
 import struct
@@ -54,6 +53,8 @@ def assert_later_deletion_is_kept(cluster, extract_time):
     options = ["--table=t", "--on-conflict=keep-newer", f"--since={extract_time}"]
     assert "precede --since" in cluster.run_command("load", *options, "-", input="k\n1\n", check=False).stderr
     assert query_rows(cluster.connect_primary, "TABLE t") == []
+    cluster.run_command("load", *options, "--on-ambiguous=keep", "-", input="k\n1\n2\n")
+    assert query_rows(cluster.connect_primary, "TABLE t") == [(2,)]
 
 
 @pytest.mark.parametrize("replaces_log_directories", [False, True])
@@ -162,29 +163,40 @@ def test_a_time_in_an_outage_is_refused_only_for_the_keys_of_the_last_commits(cr
     for mode, key in itertools.product(["upsert", "update", "delete"], [1, 2]):
         result = load_extract(cluster, "u", outage_time, f"k,v\n{key},9\n4,9\n", f"--mode={mode}")
         assert result.returncode == 1 and "precede --since" in result.stderr
-    suggested_lsn = re.search(r"--since (\d+) to keep", result.stderr)[1]
+    assert "--on-ambiguous keep" in result.stderr
     assert "was truncated" in load_extract(cluster, "t", outage_time, "k\n1\n").stderr
     assert query_rows(cluster.connect_primary, "TABLE t") == []
     for since, value in [(outage_time, 5), (outage_time - timedelta(microseconds=1), 4), (earlier_lsn, 3)]:
         result = load_extract(cluster, "u", since, f"k,v\n3,{value}\n4,{value}\n5,{value}\n")
         assert result.returncode == 0, result.stderr
     assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 5), (5, 5)]
-    assert load_extract(cluster, "u", suggested_lsn, "k,v\n1,6\n2,6\n4,6\n").returncode == 0
+    assert load_extract(cluster, "u", outage_time, "k,v\n1,6\n2,6\n4,6\n", "--on-ambiguous=keep").returncode == 0
     assert query_rows(cluster.connect_primary, "TABLE u ORDER BY k") == [(1, 1), (3, 2), (4, 6), (5, 5)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an LSN is the latest extract of its position")
-def test_the_lsn_for_a_refused_time_does_not_overwrite_a_later_extract(create_cluster):
+def test_on_ambiguous_decides_about_the_last_commits_but_not_about_later_extracts(create_cluster):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
     with cluster.connect_primary() as connection:
         connection.execute("CREATE TABLE u (k int PRIMARY KEY, v text)")
     outage_time = restart_primary_during_commit(cluster, "INSERT INTO u VALUES (1, 'committed')")
+    query_rows(cluster.connect_primary, "INSERT INTO u VALUES (3, 'newer') RETURNING k")
     assert load_extract(cluster, "u", outage_time, "k,v\n2,later\n").returncode == 0
-    earlier_rows = "k,v\n1,earlier\n2,earlier\n"
-    refusal = load_extract(cluster, "u", outage_time - timedelta(microseconds=1), earlier_rows).stderr
-    load_extract(cluster, "u", re.search(r"--since (\d+) to keep", refusal)[1], earlier_rows)
-    if query_rows(cluster.connect_primary, "SELECT v FROM u WHERE k = 2") != [("later",)]:
-        pytest.fail("the earlier extract has overwritten the later one")
+
+    def load_earlier_extract(keys, *options):
+        text = "k,v\n" + "".join(f"{key},earlier\n" for key in keys)
+        return load_extract(cluster, "u", outage_time - timedelta(microseconds=1), text, *options)
+
+    def read_values():
+        return [value for (value,) in query_rows(cluster.connect_primary, "SELECT v FROM u ORDER BY k")]
+
+    assert "precede --since" in load_earlier_extract([1, 2]).stderr
+    assert load_earlier_extract([1, 2, 3, 4], "--on-ambiguous=keep").returncode == 0
+    assert "cannot be ordered" in load_earlier_extract([1, 2], "--on-ambiguous=overwrite").stderr
+    assert read_values() == ["committed", "later", "newer", "earlier"]
+    assert load_earlier_extract([1, 3], "--on-ambiguous=overwrite").returncode == 0
+    assert read_values() == ["earlier", "later", "newer", "earlier"]
+    assert load_extract(cluster, "u", outage_time, "k,v\n1,later\n", "--on-ambiguous=overwrite").returncode == 0
+    assert read_values() == ["later", "later", "newer", "earlier"]
 
 
 def restart_primary_after_reading_lsn(cluster):
@@ -216,9 +228,7 @@ def test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_ou
     assert query_rows(cluster.connect_primary, "TABLE u") == [(1, "later")]
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="these two extracts are compared only at a seal")
 def test_a_sealed_lsn_extract_does_not_overwrite_an_extract_of_the_outage(create_cluster, tmp_path):
-    """It passes if a heartbeat precedes the kill, or if the primary's last statements start out of order."""
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=10000"])
     lsn, outage_time = restart_primary_after_reading_lsn(cluster)
     path = write_csv(tmp_path / "a.csv", [[1, "earlier"], [2, "earlier"]], ["k", "v"])

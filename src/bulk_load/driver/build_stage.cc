@@ -94,8 +94,7 @@ Task<Result<std::string>> BuildStage::locate_record(MapId table, std::string key
 }
 
 LoadCheckpoint BuildStage::make_checkpoint() const {
-  LoadCheckpoint checkpoint{
-      context_.command_hash, context_.plan, map_stage_.get_progress(), {}, context_.since_upper_bound};
+  LoadCheckpoint checkpoint{context_.command_hash, context_.plan, map_stage_.get_progress()};
   for (uint32_t i = 0; i < partitions_.size(); ++i) {
     const PartitionState& partition = partitions_[i];
     if (partition.objects) checkpoint.built_partitions[i] = {*partition.objects, partition.dropped_entry_count};

@@ -1,5 +1,6 @@
 #include "bulk_load/driver/conflict_check.h"
 
+#include "bulk_load/driver/extract_position.h"
 #include "bulk_load/input/record_encoder.h"
 #include "catalog/extract_order.h"
 #include "page_client/read_lease.h"
@@ -11,31 +12,40 @@ constexpr uint64_t kConcurrentCheckCount = 32;
 constexpr Duration kLeaseRenewalInterval = 1s;
 constexpr Duration kLeaseRenewalTimeout = 500ms;
 
-Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> concurrency, const Table& table,
-                         const OpenLoad& load, FindLoadConflict request) {
-  const Semaphore::Permit permit = co_await concurrency->acquire();
-  const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
-  SIDEDB_CO_TRY(conflict);
-  if (!*conflict) co_return Ok{};
-  if (request.precedences && request.precedences->first > get_last_explicit_precedence(load.extract_lsn)) {
-    Error error = make_ambiguous_since_error(load.extract_lsn, request.precedences->second);
+Error make_extract_error(const Table& table, const OpenLoad& load, const ExtractConflict& conflict) {
+  const ExtractPosition position = get_extract_position(load);
+  if (conflict.cause == ExtractConflict::Cause::kAmbiguousCommits) {
+    Error error = make_ambiguous_since_error(position.lower_lsn, position.upper_lsn);
     error.detail = fmt::format(
         "One of them, or an extract of their positions, wrote a row of table \"{}\" whose key the load has.",
         table.name);
-    co_return error;
+    return error;
   }
-  if (request.precedences) {
-    Error error = make_error(ErrorCode::kInvalidParameterValue,
-                             "another extract of table \"{}\" has the same log position {} and some of the same keys, "
-                             "and this one cannot be ordered with it",
-                             table.name, load.extract_lsn);
-    error.hint =
-        fmt::format("Nothing was loaded. Load the extracts from this one on in their order, each with --since {}.",
-                    get_last_explicit_precedence(load.extract_lsn));
-    // An LSN may be inside a record, so a higher one may follow a commit.
-    if (load.begin.since_unix_microseconds == kTimeOfLsnExtract) error.hint = "Nothing was loaded. Take a new extract.";
-    co_return error;
-  }
+  Error error = conflict.cause == ExtractConflict::Cause::kLaterUpdate
+                    ? make_error(ErrorCode::kInvalidParameterValue,
+                                 "an update of table \"{}\" from a later extract is already published. It has some of "
+                                 "the same keys, but not all columns of this load, whose values would be lost",
+                                 table.name)
+                    : make_error(ErrorCode::kInvalidParameterValue,
+                                 "a published extract of table \"{}\" has some of the same keys, and this one cannot "
+                                 "be ordered with it",
+                                 table.name);
+  error.detail = fmt::format("This extract has position {}. The rows of the other count as written by position {}.",
+                             load.extract_lsn, conflict.precedences.second);
+  error.hint = "Nothing was loaded. Take a new extract, and give it a new label.";
+  return error;
+}
+
+// Without an extract_conflict, any existing key is a conflict.
+Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> concurrency, const Table& table,
+                         const OpenLoad& load, FindLoadConflict request,
+                         std::optional<ExtractConflict> extract_conflict) {
+  const Semaphore::Permit permit = co_await concurrency->acquire();
+  if (extract_conflict) request.precedences = extract_conflict->precedences;
+  const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
+  SIDEDB_CO_TRY(conflict);
+  if (!*conflict) co_return Ok{};
+  if (extract_conflict) co_return make_extract_error(table, load, *extract_conflict);
   co_return add_policy_explanation(make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"",
                                               format_primary_key(table, (*conflict)->version.row), table.name));
 }
@@ -50,13 +60,13 @@ Task<Status> combine_checks(std::vector<Task<Status>> checks) {
   co_return result;
 }
 
-// The precedences of the published extracts of table whose time has bounds on both sides of lsn, or nullopt.
-Task<Result<std::optional<std::pair<Lsn, Lsn>>>> find_uncertain_extracts(ClusterClients& clients,
-                                                                         const Catalog& catalog, MapId table, Lsn lsn) {
-  const Extract* previous = nullptr;
-  for (const Extract& extract : catalog.published_extracts) {
+// The catalog lacks the upper bound of a legacy extract, so log nodes tell whether it has bounds on both sides of lsn.
+Task<Result<std::optional<ExtractConflict>>> find_legacy_conflict(ClusterClients& clients, const Catalog& catalog,
+                                                                  MapId table, Lsn lsn) {
+  const LegacyExtract* previous = nullptr;
+  for (const LegacyExtract& extract : catalog.legacy_extracts) {
     if (extract.table == table && extract.unix_microseconds != kTimeOfLsnExtract &&
-        get_last_explicit_precedence(extract.lsn) < lsn) {
+        extract.lsn.value + kPrecedencesPerPosition <= lsn.value) {
       previous = &extract;
     }
   }
@@ -65,57 +75,53 @@ Task<Result<std::optional<std::pair<Lsn, Lsn>>>> find_uncertain_extracts(Cluster
   if (bounds.has_error(ErrorCode::kInvalidParameterValue)) co_return std::nullopt;  // the clock was set back since
   SIDEDB_CO_TRY(bounds);
   if (!bounds->is_between_records || bounds->lower >= previous->lsn || lsn >= bounds->upper) co_return std::nullopt;
-  co_return std::optional(std::pair(previous->lsn, get_last_explicit_precedence(previous->lsn)));
+  co_return std::optional(
+      ExtractConflict{.precedences = {previous->lsn, Lsn(previous->lsn.value + kPrecedencesPerPosition - 1)}});
 }
 
 }  // namespace
 
-Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, const LoadManifest& manifest,
+Task<Status> check_for_conflicts(LoadContext& context, const Catalog& prepared_catalog, const LoadManifest& manifest,
                                  Lsn seal_lsn) {
+  if (context.options.policy == ConflictPolicy::kReplace) co_return Ok{};
+  ClusterClients& clients = context.resources.clients;
+  CatalogPointer sealed_catalog;
+  if (context.options.policy == ConflictPolicy::kKeepNewer) {
+    // The seal has chosen the precedence, and other extracts may have been published just before it.
+    SIDEDB_CO_ASSIGN(sealed_catalog, co_await clients.read_latest_catalog());
+    SIDEDB_CO_TRY(context.check_is_open(*sealed_catalog));
+    if (sealed_catalog->find_open_load(context.load)->seal_lsn != seal_lsn)
+      co_return make_error(ErrorCode::kLoadNotSealed, "the seal at {} was invalidated", seal_lsn);
+  }
+  const Catalog& catalog = sealed_catalog ? *sealed_catalog : prepared_catalog;
   const OpenLoad& load = *catalog.find_open_load(context.load);
-  PageClient& page_client = context.resources.clients.get_page_client();
   const auto concurrency = std::make_shared<Semaphore>(kConcurrentCheckCount);
   std::vector<Task<Status>> checks;
   for (const PlannedTable& planned : context.plan.tables) {
     const Table& table = *planned.table;
-    std::vector<std::optional<std::pair<Lsn, Lsn>>> precedence_ranges;
-    if (const auto range = find_unordered_precedence(catalog, load, table.id);
-        range || load.begin.policy == ConflictPolicy::kFail) {
-      precedence_ranges.push_back(range);
+    std::vector<std::optional<ExtractConflict>> conflicts;
+    if (load.begin.policy == ConflictPolicy::kFail) {
+      conflicts.emplace_back();
+    } else {
+      std::ranges::copy(list_extract_conflicts(catalog, load, table.id), std::back_inserter(conflicts));
+      SIDEDB_CO_ASSIGN(const auto legacy_conflict,
+                       co_await find_legacy_conflict(clients, catalog, table.id, context.options.since_lsn));
+      if (legacy_conflict) conflicts.push_back(legacy_conflict);
     }
-    if (context.since_upper_bound) {
-      const Lsn first_lsn(get_last_explicit_precedence(load.extract_lsn).value + 1);
-      precedence_ranges.emplace_back(std::pair(first_lsn, context.since_upper_bound));
-    }
-    SIDEDB_CO_ASSIGN(const auto uncertain_range, co_await find_uncertain_extracts(context.resources.clients, catalog,
-                                                                                  table.id, context.options.since_lsn));
-    if (uncertain_range) precedence_ranges.push_back(uncertain_range);
-    if (precedence_ranges.empty()) continue;
+    if (conflicts.empty()) continue;
     const auto objects = std::ranges::equal_range(manifest.objects, table.id, {}, &LoadObject::map);
     for (const Shard& shard : catalog.find_map(table.id)->shards) {
       if (std::ranges::none_of(objects, [&](const LoadObject& object) { return object.range.overlaps(shard.range); })) {
         continue;
       }
-      for (const auto& precedences : precedence_ranges) {
-        checks.push_back(check_range(page_client, concurrency, table, load,
-                                     {context.load, table.id, shard.range, seal_lsn, precedences}));
+      for (const auto& conflict : conflicts) {
+        checks.push_back(check_range(clients.get_page_client(), concurrency, table, load,
+                                     {context.load, table.id, shard.range, seal_lsn}, conflict));
       }
     }
   }
   if (checks.empty()) co_return Ok{};
   co_return co_await run_check_at_seal(context, seal_lsn, combine_checks(std::move(checks)));
-}
-
-Error make_ambiguous_since_error(Lsn lower, Lsn upper) {
-  Error error =
-      make_error(ErrorCode::kInvalidParameterValue,
-                 "it is not known which of the commits between LSN {} and LSN {} precede --since", lower, upper);
-  error.hint = fmt::format(
-      "Pass --since {} to keep their rows, or --since {} to overwrite them. A whole second of the last 48 hours has an "
-      "exact position, except around a stop of the primary or a step of its clock. An LSN overwrites the other "
-      "extracts of its position, so load later ones again, in order, with the same LSN.",
-      lower, upper);
-  return error;
 }
 
 Task<Status> run_check_at_seal(LoadContext& context, Lsn seal_lsn, Task<Status> check) {

@@ -31,7 +31,6 @@ struct LoadCheckpoint {
   LoadPlan plan;
   MapProgress map_progress;
   std::map<uint32_t, BuiltPartition> built_partitions;
-  Lsn since_upper_bound;  // see LoadContext
 };
 
 }  // namespace sidedb

@@ -25,11 +25,10 @@ struct LoadContext {
   const LoadOptions options;
   std::shared_ptr<InputSource> source = options.source;
   LoadProgress progress;
-  LoadId load;            // zero until the load is open
-  Lsn default_since_lsn;  // for kKeepNewer without an extract position: the end of the log before any input was read
-  std::optional<int64_t> default_since_unix_microseconds;  // when default_since_lsn was read
-  // If set, the commits after the load's extract position and up to this one may or may not precede --since.
-  Lsn since_upper_bound;
+  LoadId load;  // zero until the load is open
+  // Both are zero except for kKeepNewer without --since.
+  Lsn start_lsn;          // the end of the log before this run read any input
+  Lsn default_since_lsn;  // the least start_lsn among the known runs under the label
   uint64_t driver_token = 0;
   uint64_t command_hash = 0;   // see LoadCheckpoint
   uint32_t first_attempt = 0;  // above the attempts of the load's earlier drivers

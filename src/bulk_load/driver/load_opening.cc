@@ -1,8 +1,7 @@
 #include "bulk_load/driver/load_opening.h"
 
-#include "bulk_load/driver/conflict_check.h"
+#include "bulk_load/driver/extract_position.h"
 #include "bulk_load/driver/input_source.h"
-#include "catalog/extract_order.h"
 #include "protocol/controller_messages.h"
 #include "types/datetime.h"
 
@@ -16,9 +15,6 @@ constexpr uint64_t kRenewalsPerLease = 5;
 // Each driver of a load numbers its attempts in a range of its own, so that their outputs cannot collide.
 constexpr int kAttemptBits = 24;
 constexpr uint32_t kMaximumResumeCount = UINT32_MAX >> kAttemptBits;
-// The position of an extract with two bounds, from the lower one. Its 17 precedences follow those of that bound (see
-// extract_order.h), and precede the next commit, which is longer than an empty record of 34 bytes.
-constexpr uint64_t kUncertainExtractOffset = 18;
 
 // An expired label may have been published, and no longer tells.
 Status check_label_is_not_expired(const std::string& label, const LabelPage& labels) {
@@ -50,25 +46,11 @@ uint64_t compute_command_hash(const LoadOptions& options, uint64_t input_fingerp
   std::string description;
   const auto append_fields = [&](const auto&... fields) { (append_serialized(description, fields), ...); };
   append_fields(options.read_options, options.mode, options.policy, options.keeps_last_duplicate, options.since_lsn,
-                options.since_unix_microseconds, options.is_on_workers);
+                options.since_unix_microseconds, options.ambiguity_policy, options.is_on_workers);
   return compute_checksum(description, input_fingerprint);
 }
 
-Task<Result<Lsn>> find_since_lsn(LoadContext& context) {
-  if (context.default_since_lsn) co_return context.default_since_lsn;
-  const std::optional<int64_t>& time = context.options.since_unix_microseconds;
-  if (!time) co_return context.options.since_lsn;
-  SIDEDB_CO_ASSIGN(const LsnBounds bounds, co_await context.resources.clients.find_lsn_at_time(*time));
-  // To a load, position zero means its begin.
-  const Lsn lower = std::max(bounds.lower, Lsn(1));
-  context.since_upper_bound = bounds.upper > lower ? bounds.upper : Lsn();
-  if (!context.since_upper_bound) co_return lower;
-  if (!bounds.is_between_records) co_return make_ambiguous_since_error(lower, bounds.upper);
-  // check_for_conflicts() proves that both bounds give the same rows.
-  co_return Lsn(lower.value + kUncertainExtractOffset);
-}
-
-Task<Result<ProposalResult>> propose_begin(LoadContext& context, Term label_check_term) {
+Task<Result<ProposalResult>> propose_begin(LoadContext& context, const LabelPage& labels) {
   const LoadOptions& options = context.options;
   BeginLoad begin{.label = options.label,
                   .tables = context.plan.list_tables(),
@@ -76,14 +58,12 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, Term label_chec
                   .driver_token = context.driver_token,
                   .mode = options.mode,
                   .resume_window_ms = static_cast<uint64_t>(options.resume_window.count()),
-                  .label_check_term = label_check_term,
-                  .time_zone = options.read_options.value_format.time_zone,
-                  .since_unix_microseconds = options.since_unix_microseconds ? options.since_unix_microseconds
-                                                                             : context.default_since_unix_microseconds,
-                  .has_explicit_time = !context.default_since_lsn};
-  if (options.since_lsn && !begin.since_unix_microseconds) begin.since_unix_microseconds = kTimeOfLsnExtract;
-  SIDEDB_CO_ASSIGN(begin.since_lsn, co_await find_since_lsn(context));
-  co_return co_await context.resources.clients.propose_change(std::move(begin));
+                  .label_check_term = labels.term,
+                  .time_zone = options.read_options.value_format.time_zone};
+  SIDEDB_CO_TRY(co_await describe_extract(context, labels, begin));
+  const Result<ProposalResult> result = co_await context.resources.clients.propose_change(begin);
+  if (!result) co_return explain_refused_begin(context, begin, result.get_error());
+  co_return result;
 }
 
 // If the lease of another driver's load has lapsed, proposes to resume it, or to abort it if it is of another command.
@@ -138,7 +118,6 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
 
     if (is_own_load) {
       if (open->resume_count == 0) context.earlier_checkpoint.reset();
-      if (context.earlier_checkpoint) context.since_upper_bound = context.earlier_checkpoint->since_upper_bound;
       context.first_attempt = open->resume_count << kAttemptBits;
       context.plan.seed = draw_generation_seed(context.load);
       context.plan.schema_version = catalog->schema_version;
@@ -153,15 +132,12 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       continue;
     }
     // A table that was truncated or recreated has no record of the rows that were deleted since the extract position.
-    const auto is_changed = [&](const PlannedTable& planned) {
-      return planned.table->schema_lsn > context.default_since_lsn;
-    };
-    if (context.default_since_lsn && std::ranges::any_of(context.plan.tables, is_changed)) {
+    const auto is_changed = [&](const PlannedTable& planned) { return planned.table->schema_lsn > context.start_lsn; };
+    if (context.start_lsn && std::ranges::any_of(context.plan.tables, is_changed)) {
       co_return context.make_aborted_error();
     }
-    const Result<ProposalResult> result = co_await propose_begin(context, labels.term);
-    if (result.has_error(ErrorCode::kInsufficientResources) &&
-        (get_monotonic_time() < admission_deadline || has_reason(result.get_error(), kExtractIsUnordered))) {
+    const Result<ProposalResult> result = co_await propose_begin(context, labels);
+    if (result.has_error(ErrorCode::kInsufficientResources) && get_monotonic_time() < admission_deadline) {
       context.progress.delay_reason = result.get_error().message;
       co_await sleep_for(kLabelPollInterval);
       continue;

@@ -75,7 +75,7 @@ TEST_F(CatalogTest, ExtractsOfOnePositionAreOrderedByTimeOrChecked) {
                                             .has_explicit_time = true});
       ASSERT_TRUE(status);
       const OpenLoad load = *catalog_->find_open_load(std::to_string(time));
-      if (find_unordered_precedence(*catalog_, load, kTable)) {
+      if (!list_extract_conflicts(*catalog_, load, kTable).empty()) {
         ASSERT_GE(stamps.size(), 4U);
         ASSERT_LT(time, stamps.rbegin()->first);
         ASSERT_TRUE(apply(AbortLoad{load.id}));

@@ -1,0 +1,14 @@
+# An earlier extract lost its columns to a later update
+
+**Found by.** A model tester. Of two `keep-newer` `update` loads with different columns, the earlier extract had no effect if it was published second.
+An earlier `upsert` or `delete` was dropped in the same way.
+
+**Cause.** A version has one stamp for the whole row. The later update's row therefore also won for the columns that it had only copied.
+
+**Fix.** The catalog records the columns of each update. An earlier load with another column [conflicts](extract-order.md) with it, and is refused if they
+have a common key. Updates with the same `--since` combine in either order.
+
+**Rejected.** Applying the earlier columns. That is right only if no transaction wrote the row between the two extracts, and a merge may already have
+discarded that version.
+
+**Tests.** `test_an_extract_does_not_lose_columns_to_a_later_update` and the two after it.

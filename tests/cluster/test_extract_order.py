@@ -1,0 +1,209 @@
+"""The position of a `keep-newer` load: across repeated runs, beside other extracts, and after its table is replaced."""
+
+import itertools
+import os
+
+import pytest
+from support.cluster import wait_until
+from support.loading import (
+    get_load_state,
+    has_pending_publish,
+    lock_row,
+    read_rows,
+    run_failing_load,
+    run_load,
+    start_load,
+    wait_for_load,
+    write_csv,
+)
+
+NUMBERS = itertools.count()
+INITIAL_ROWS = [(1, 0, 0), (2, 0, 0), (3, 0, 0)]
+EXTRACTED_ROWS = [(1, 5, 5), (2, 5, 5), (3, 5, 5)]
+ROWS_WITH_KEPT_COMMITS = [(1, 9, 0), (3, 5, 5)]
+
+
+@pytest.fixture(scope="module")
+def primary(cluster):
+    with cluster.connect_primary() as connection:
+        yield connection
+
+
+@pytest.fixture
+def table(primary):
+    name = f"rates_{next(NUMBERS)}"
+    create_table(primary, name)
+    primary.execute(f"INSERT INTO {name} SELECT generate_series(1, 3), 0, 0")
+    return name
+
+
+@pytest.fixture
+def build_arguments(table, tmp_path):
+    def build_load_arguments(rows, *options, columns=("id", "a", "b")):
+        path = write_csv(tmp_path / f"{next(NUMBERS)}.csv", rows, columns)
+        return [f"--table={table}", "--on-conflict=keep-newer", *options, path]
+
+    return build_load_arguments
+
+
+def create_table(connection, name):
+    connection.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, a int, b int)")
+
+
+def read_since_option(connection, function="sidedb_current_lsn"):
+    return f"--since={connection.execute(f'SELECT {function}()::text').fetchone()[0]}"
+
+
+def commit_changes(connection, table):
+    connection.execute(f"UPDATE {table} SET a = 9 WHERE id = 1; DELETE FROM {table} WHERE id = 2")
+
+
+@pytest.mark.parametrize("cause", ["ddl", "abort", "signal", "controller_restart"])
+def test_a_repeated_load_keeps_the_commits_since_its_first_run(cluster, primary, table, build_arguments, cause):
+    arguments = build_arguments(EXTRACTED_ROWS, f"--label={table}")
+    with lock_row(cluster, table, 3), start_load(cluster, *arguments) as load:
+        wait_until(lambda: get_load_state(cluster, table) == "sealed", "the first run is sealed")
+        commit_changes(primary, table)
+        if cause == "ddl":
+            primary.execute(f"CREATE INDEX ON {table} (a)")
+        elif cause == "abort":
+            cluster.run_command("loads abort", table)
+        elif cause == "signal":
+            load.terminate()
+        else:
+            load.kill()
+            [controller] = cluster.list_nodes("controller")
+            cluster.kill_node(controller["name"])
+            cluster.start_node(controller["name"])
+        assert load.wait(timeout=300) != 0
+        wait_until(lambda: not has_pending_publish(cluster, table), "the first publish has ended")
+    assert "was first run at LSN" in cluster.run_command("load", *arguments).stderr
+    assert read_rows(primary, table) == ROWS_WITH_KEPT_COMMITS
+
+
+def test_a_run_that_is_killed_before_its_begin_also_sets_the_position(cluster, primary, table, build_arguments):
+    *options, path = build_arguments(EXTRACTED_ROWS, f"--label={table}")
+    pipe_path = path.with_name("pipe")
+    os.mkfifo(pipe_path)
+    with start_load(cluster, *options, pipe_path) as load, pipe_path.open("wb", buffering=0) as pipe:
+        # The write exceeds the pipe's buffer, so it returns only after the load has begun to read.
+        pipe.write(b"id,a,b\n" + b"1,5,5\n" * 500_000)
+        load.kill()
+        load.wait()
+    commit_changes(primary, table)
+    run_load(cluster, *options, path)
+    assert read_rows(primary, table) == ROWS_WITH_KEPT_COMMITS
+
+
+def test_a_repeated_copy_keeps_the_commits_since_its_first_run(cluster, primary, table, build_arguments):
+    run_failing_load(cluster, *build_arguments([(1, "invalid", 5)], f"--label={table}"))
+    commit_changes(primary, table)
+    with cluster.connect_scan() as scan:
+        scan.execute(f"SET sidedb.load_label = '{table}'; SET sidedb.load_on_conflict = 'keep-newer'")
+        with scan.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+            for row in EXTRACTED_ROWS:
+                copy.write_row(row)
+    assert read_rows(primary, table) == ROWS_WITH_KEPT_COMMITS
+
+
+def test_the_first_position_survives_a_restart_of_all_nodes(create_cluster):
+    cluster = create_cluster("--standbys=0")
+    arguments = ["--table=t", "--on-conflict=keep-newer", "--label=night", "-"]
+    with cluster.connect_primary() as connection:
+        create_table(connection, "t")
+        connection.execute("INSERT INTO t SELECT generate_series(1, 3), 0, 0")
+        assert cluster.run_command("load", *arguments, input="id,a,b\n1,invalid,5\n", check=False).returncode == 1
+        commit_changes(connection, "t")
+    cluster.stop()
+    cluster.start()
+    cluster.run_command("load", *arguments, input="id,a,b\n1,5,5\n2,5,5\n3,5,5\n")
+    with cluster.connect_primary() as connection:
+        assert read_rows(connection, "t") == ROWS_WITH_KEPT_COMMITS
+
+
+def test_a_repeated_load_is_refused_if_its_first_position_is_too_old(cluster, primary, table, build_arguments):
+    run_failing_load(cluster, *build_arguments([(1, "invalid", 5)], f"--label={table}"))
+    primary.execute(f"TRUNCATE {table}")
+    message = run_failing_load(cluster, *build_arguments(EXTRACTED_ROWS, f"--label={table}"))
+    assert "truncated" in message and "first run under label" in message
+    assert read_rows(primary, table) == []
+
+
+def test_a_dry_run_does_not_set_the_position_of_its_label(cluster, primary, table, build_arguments):
+    arguments = build_arguments(EXTRACTED_ROWS, f"--label={table}")
+    run_load(cluster, "--dry-run", *arguments)
+    commit_changes(primary, table)
+    run_load(cluster, *arguments)
+    assert read_rows(primary, table) == EXTRACTED_ROWS
+
+
+@pytest.mark.parametrize(
+    ("mode", "columns"), [("update", ["id", "a"]), ("upsert", ["id", "a", "b"]), ("delete", ["id"])]
+)
+def test_an_extract_does_not_lose_columns_to_a_later_update(cluster, primary, table, build_arguments, mode, columns):
+    options = [read_since_option(primary), f"--mode={mode}"]
+    run_load(cluster, *build_arguments([(1, 7)], "--mode=update", columns=["id", "b"]))
+    rows = [row[: len(columns)] for row in EXTRACTED_ROWS]
+    assert "not all columns" in run_failing_load(cluster, *build_arguments(rows, *options, columns=columns))
+    assert read_rows(primary, table) == [(1, 0, 7), *INITIAL_ROWS[1:]]
+    run_load(cluster, *build_arguments(rows[1:], *options, columns=columns))
+    assert read_rows(primary, f"{table} WHERE a = 0") == [(1, 0, 7)]
+
+
+def test_updates_of_the_same_columns_or_position_publish_in_either_order(cluster, primary, table, build_arguments):
+    options = [read_since_option(primary), "--mode=update"]
+    run_load(cluster, *build_arguments([(1, 7)], "--mode=update", columns=["id", "b"]))
+    run_load(cluster, *build_arguments([(1, 5), (2, 5)], *options, columns=["id", "b"]))
+    run_load(cluster, *build_arguments([(2, 6)], *options, columns=["id", "a"]))
+    assert read_rows(primary, table) == [(1, 0, 7), (2, 6, 5), (3, 0, 0)]
+
+
+@pytest.mark.parametrize("has_common_key", [False, True])
+def test_an_update_that_is_published_after_the_seal_is_checked(
+    cluster, primary, table, build_arguments, has_common_key
+):
+    arguments = build_arguments([(2, 5), (3, 5)], "--mode=update", f"--label={table}", columns=["id", "a"])
+    with lock_row(cluster, table, 3) as locker, start_load(cluster, *arguments) as load:
+        wait_until(lambda: has_pending_publish(cluster, table), "the earlier extract has passed its checks")
+        run_load(cluster, *build_arguments([(2 if has_common_key else 1, 7)], "--mode=update", columns=["id", "b"]))
+        locker.rollback()
+        wait_for_load(load, expected_exit_code=int(has_common_key))
+    expected = [(1, 0, 0), (2, 0, 7), (3, 0, 0)] if has_common_key else [(1, 0, 7), (2, 5, 0), (3, 5, 0)]
+    assert read_rows(primary, table) == expected
+
+
+COPY_ROWS = "CREATE TABLE {0}_new (id int PRIMARY KEY, a int, b int); INSERT INTO {0}_new TABLE {0}"
+REPLACEMENTS = {
+    "drop_and_rename": [COPY_ROWS, "DROP TABLE {0}", "ALTER TABLE {0}_new RENAME TO {0}"],
+    "one_transaction": [COPY_ROWS + "; DROP TABLE {0}; ALTER TABLE {0}_new RENAME TO {0}"],
+    "swap": [COPY_ROWS, "ALTER TABLE {0} RENAME TO {0}_old; ALTER TABLE {0}_new RENAME TO {0}"],
+    "recreate": ["DROP TABLE {0}", "CREATE TABLE {0} (id int PRIMARY KEY, a int, b int)"],
+    "other_schema": [
+        "CREATE SCHEMA {0}; CREATE TABLE {0}.{0} (id int PRIMARY KEY, a int, b int)",
+        "DROP TABLE public.{0}; ALTER TABLE {0}.{0} SET SCHEMA public",
+    ],
+}
+
+
+@pytest.mark.parametrize("function", ["sidedb_current_lsn", "clock_timestamp"])
+@pytest.mark.parametrize("replacement", REPLACEMENTS)
+def test_an_extract_of_a_replaced_table_is_refused(cluster, primary, table, build_arguments, replacement, function):
+    since_option = read_since_option(primary, function)
+    commit_changes(primary, table)
+    for statement in REPLACEMENTS[replacement]:
+        primary.execute(statement.format(table))
+    assert "another table" in run_failing_load(cluster, *build_arguments(EXTRACTED_ROWS, since_option))
+    assert read_rows(primary, f"{table} WHERE id = 2") == []
+    run_load(cluster, *build_arguments(EXTRACTED_ROWS, read_since_option(primary, function)))
+    assert read_rows(primary, table) == EXTRACTED_ROWS
+
+
+def test_an_extract_may_precede_a_name_that_no_other_table_had(cluster, primary, table, build_arguments):
+    _, *arguments = build_arguments(EXTRACTED_ROWS, read_since_option(primary))
+    commit_changes(primary, table)
+    primary.execute(f"ALTER TABLE {table} RENAME TO {table}_renamed")
+    primary.execute(f"ALTER TABLE {table}_renamed RENAME TO {table}")
+    create_table(primary, f"{table}_new")
+    for name, expected in [(table, ROWS_WITH_KEPT_COMMITS), (f"{table}_new", EXTRACTED_ROWS)]:
+        run_load(cluster, f"--table={name}", *arguments)
+        assert read_rows(primary, name) == expected
