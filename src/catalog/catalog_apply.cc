@@ -372,6 +372,12 @@ class ChangeApplier {
         load->begin.tables != change.tables) {
       return make_error(ErrorCode::kLoadNotSealed, "load {} has no valid seal at {}", change.load, change.seal_lsn);
     }
+    for (const MapId table : change.tables) {
+      if (!load->begin.snapshot_lsn || catalog_.find_map(table)->last_publish_lsn <= load->begin.snapshot_lsn) continue;
+      return make_error(ErrorCode::kSerializationFailure,
+                        "could not serialize access due to a concurrent load of table \"{}\"",
+                        catalog_.find_table(table)->name);
+    }
     record_publish(*load);
     catalog_.open_loads.erase(change.load);
     for (const MapId table : change.tables) {

@@ -153,6 +153,9 @@ struct BeginLoad {
   Lsn since_upper_lsn;  // if set, the commits after since_lsn and up to it may or may not precede the extract
   AmbiguityPolicy ambiguity_policy = AmbiguityPolicy::kRefuse;
   std::map<MapId, std::vector<ColumnId>> updated_columns;  // kKeepNewer with kUpdate: by table, ascending
+  // If set, the rows were computed from the table at this position. The load then fails with kSerializationFailure if a
+  // later commit writes one of its keys, or if a later load of its tables is published first.
+  Lsn snapshot_lsn;
 };
 
 // Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.

@@ -36,15 +36,17 @@ Error make_extract_error(const Table& table, const OpenLoad& load, const Extract
   return error;
 }
 
-// Without an extract_conflict, any existing key is a conflict.
+// Without an extract_conflict or a snapshot, any existing key is a conflict.
 Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> concurrency, const Table& table,
                          const OpenLoad& load, FindLoadConflict request,
                          std::optional<ExtractConflict> extract_conflict) {
   const Semaphore::Permit permit = co_await concurrency->acquire();
   if (extract_conflict) request.precedences = extract_conflict->precedences;
+  if (load.begin.snapshot_lsn) request.precedences = {load.begin.snapshot_lsn, request.lsn};
   const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
   SIDEDB_CO_TRY(conflict);
   if (!*conflict) co_return Ok{};
+  if (load.begin.snapshot_lsn) co_return make_concurrent_write_error(table);
   if (extract_conflict) co_return make_extract_error(table, load, *extract_conflict);
   co_return add_policy_explanation(make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"",
                                               format_primary_key(table, (*conflict)->version.row), table.name));
@@ -83,7 +85,7 @@ Task<Result<std::optional<ExtractConflict>>> find_legacy_conflict(ClusterClients
 
 Task<Status> check_for_conflicts(LoadContext& context, const Catalog& prepared_catalog, const LoadManifest& manifest,
                                  Lsn seal_lsn) {
-  if (context.options.policy == ConflictPolicy::kReplace) co_return Ok{};
+  if (context.options.policy == ConflictPolicy::kReplace && !context.options.snapshot_lsn) co_return Ok{};
   ClusterClients& clients = context.resources.clients;
   CatalogPointer sealed_catalog;
   if (context.options.policy == ConflictPolicy::kKeepNewer) {
@@ -100,7 +102,7 @@ Task<Status> check_for_conflicts(LoadContext& context, const Catalog& prepared_c
   for (const PlannedTable& planned : context.plan.tables) {
     const Table& table = *planned.table;
     std::vector<std::optional<ExtractConflict>> conflicts;
-    if (load.begin.policy == ConflictPolicy::kFail) {
+    if (load.begin.policy != ConflictPolicy::kKeepNewer) {
       conflicts.emplace_back();
     } else {
       std::ranges::copy(list_extract_conflicts(catalog, load, table.id), std::back_inserter(conflicts));
@@ -140,6 +142,12 @@ Task<Status> run_check_at_seal(LoadContext& context, Lsn seal_lsn, Task<Status> 
     co_return Error{ErrorCode::kLoadNotSealed, status->get_error().message};
   }
   co_return *status;
+}
+
+Error make_concurrent_write_error(const Table& table) {
+  return {ErrorCode::kSerializationFailure, "could not serialize access due to concurrent update",
+          fmt::format("Another transaction wrote one of the rows of table \"{}\" while a large write ran.", table.name),
+          "Nothing was written. Retry the transaction, or divide the statement into parts within the row budget."};
 }
 
 Error add_policy_explanation(Error error) {

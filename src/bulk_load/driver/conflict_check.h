@@ -15,5 +15,7 @@ Task<Status> run_check_at_seal(LoadContext& context, Lsn seal_lsn, Task<Status> 
 
 // Adds to a kUniqueViolation what the other two policies would do.
 Error add_policy_explanation(Error error);
+// For a load with BeginLoad::snapshot_lsn.
+Error make_concurrent_write_error(const Table& table);
 
 }  // namespace sidedb

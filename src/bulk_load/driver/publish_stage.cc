@@ -127,6 +127,7 @@ class PublishStage {
       checked_seal_lsn_ = sealed.lsn;
     }
     if (context_.options.is_dry_run) co_return LoadResult{LoadState::kValidated, row_count};
+    if (context_.options.confirm_publish) SIDEDB_CO_TRY(co_await context_.options.confirm_publish(row_count));
 
     if (get_monotonic_time() > confirmation_time_ + kConfirmationInterval) {
       // A server that is down keeps the files that it has confirmed.

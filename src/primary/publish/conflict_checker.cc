@@ -1,6 +1,7 @@
 #include "primary/publish/conflict_checker.h"
 
 #include "bulk_load/constraints/constraint_checker.h"
+#include "bulk_load/driver/conflict_check.h"
 
 namespace sidedb {
 namespace {
@@ -187,6 +188,7 @@ Error ConflictChecker::make_conflict_error(const WrittenRow& written) const {
   }
   const std::shared_ptr<const Table> table = shared_.sequencer.get_catalog().catalog->find_table(written.table);
   if (!table) return make_error(ErrorCode::kLoadAborted, "table {} was dropped", written.table);
+  if (load_.begin.snapshot_lsn) return make_concurrent_write_error(*table);
   Error error = make_error(ErrorCode::kUniqueViolation, "a transaction wrote a key of load \"{}\" into table \"{}\"",
                            load_.begin.label, table->name);
   const TableCodec codec(*table);

@@ -1,5 +1,6 @@
 // Checks the rows that transactions and small loads write after the seal of a load against that load: its keys if its
-// policy is kFail, and its constraints. It follows them in log order, off the path of transactions.
+// policy is kFail or it has a snapshot, and its constraints. It follows them in log order, off the path of
+// transactions.
 #pragma once
 
 #include "bulk_load/constraints/preview_reader.h"
@@ -29,7 +30,8 @@ class ConflictChecker {
   void set_priority(PreviewPriority priority) { priority_ = priority; }
 
   bool needs_commits() const {
-    return final_status_ && (load_.begin.policy == ConflictPolicy::kFail || !constraints_ || !constraints_->is_empty());
+    return final_status_ && (load_.begin.policy == ConflictPolicy::kFail || load_.begin.snapshot_lsn || !constraints_ ||
+                             !constraints_->is_empty());
   }
   bool is_checking() const { return active_check_count_ > 0; }
   // The commits after it, and the history from it on, are still needed.

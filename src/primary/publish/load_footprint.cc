@@ -62,6 +62,8 @@ bool LoadFootprint::conflicts_with_lock(const CacheEntry& entry, RowLockMode mod
   const RowPointer published_row = entry.compute_published_row(load_);
   if (!current_row || !published_row) return true;
   const LoadedTable& table = tables_.at(entry.map);
+  // A commit after the last check for concurrent writes would be overwritten, even by an unchanged row.
+  if (mode != RowLockMode::kKeyShare && load_.begin.snapshot_lsn) return true;
   if (mode != RowLockMode::kKeyShare) return table.has_checked_merges || *published_row != *current_row;
   return std::ranges::any_of(table.unique_columns, [&](ColumnId column) {
     const Cell cell = find_cell(*current_row, column);

@@ -35,7 +35,8 @@ Status WriteBatch::add_publish(const PublishedRows& publish) {
 
 Status WriteBatch::add_row(const WrittenRow& row, absl::FunctionRef<bool(MapId)> may_change_index) {
   const bool may_be_in_input = may_contain_key(load_, row.table, row.key);
-  if (load_.begin.policy == ConflictPolicy::kFail && may_be_in_input) rows_with_forbidden_keys.push_back(row);
+  if ((load_.begin.policy == ConflictPolicy::kFail || load_.begin.snapshot_lsn) && may_be_in_input)
+    rows_with_forbidden_keys.push_back(row);
   if (!constraints_.checks_write(row.table, /*is_deletion=*/false)) return Ok{};
   const CheckedTable& table = constraints_.get_table(row.table);
   const bool may_be_loaded = may_be_in_input || (table.is_loaded && load_.begin.mode == LoadMode::kReplaceTable);
@@ -56,6 +57,7 @@ Status WriteBatch::add_row(const WrittenRow& row, absl::FunctionRef<bool(MapId)>
 }
 
 void WriteBatch::add_deletion(MapId table, std::string_view key) {
+  if (load_.begin.snapshot_lsn && may_contain_key(load_, table, key)) rows_with_forbidden_keys.push_back({table, key});
   if (constraints_.checks_write(table, /*is_deletion=*/true)) previewed_keys[table].emplace_back(key);
 }
 

@@ -30,7 +30,7 @@ class WriteBatch {
   // publish has rows.
   Status add_publish(const PublishedRows& publish);
 
-  std::vector<WrittenRow> rows_with_forbidden_keys;          // under kFail: they conflict if the load has their keys
+  std::vector<WrittenRow> rows_with_forbidden_keys;          // they conflict if the load has their keys
   std::map<MapId, std::vector<UniqueValue>> unique_values;   // by index
   std::map<MapId, std::vector<std::string>> previewed_keys;  // by table: for ConstraintChecker::check_written_keys()
 
