@@ -10,7 +10,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -135,16 +135,17 @@ def measure_refresh(url: str, executable: Path, table_rows: int) -> None:
     )
 
 
-def run_measurements(replicas: Replicas, arguments: argparse.Namespace) -> None:
-    primary_cores, other_cores = driver.split_cores(arguments.primary_cores)
-    os.sched_setaffinity(0, other_cores)
+@contextlib.contextmanager
+def run_replicas(
+    replicas: Replicas, primary_cores: list[int], other_cores: list[int], create_tables: Callable[[], None]
+) -> Iterator[None]:
+    """Calls create_tables before the standbys start."""
     replicas.run_tool("initdb", 0, "--auth=trust", "-U", "postgres", "-E", "UTF8", "--locale=C", cores=other_cores)
     with open(replicas.directory / "0/postgresql.conf", "a") as file:
         file.write(SERVER_SETTINGS)
     with contextlib.ExitStack() as servers:
         servers.enter_context(replicas.run_server(0, primary_cores))
-        print("PostgreSQL", driver.run_sql(replicas.url, "SHOW server_version"), f"with {arguments.table_rows} rows")
-        load_tables(replicas.url, arguments.executable, arguments.table_rows)
+        create_tables()
         options = [f"--dbname={replicas.url}", "--write-recovery-conf", "--checkpoint=fast", "--no-manifest"]
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda index: replicas.run_tool("pg_basebackup", index, *options, cores=other_cores), (1, 2)))
@@ -152,11 +153,22 @@ def run_measurements(replicas: Replicas, arguments: argparse.Namespace) -> None:
             servers.enter_context(replicas.run_server(index, other_cores))
         replicas.change_setting("synchronous_standby_names", "ANY 1 (*)")
         os.sync()
+        yield
+        if driver.run_sql(replicas.url, "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'") != "2":
+            raise RuntimeError("the primary does not have two synchronous standbys")
+
+
+def run_measurements(replicas: Replicas, arguments: argparse.Namespace) -> None:
+    def create_tables() -> None:
+        print("PostgreSQL", driver.run_sql(replicas.url, "SHOW server_version"), f"with {arguments.table_rows} rows")
+        load_tables(replicas.url, arguments.executable, arguments.table_rows)
+
+    primary_cores, other_cores = driver.split_cores(arguments.primary_cores)
+    os.sched_setaffinity(0, other_cores)
+    with run_replicas(replicas, primary_cores, other_cores, create_tables):
         if not arguments.refresh_only:
             measure_transactions(replicas, arguments)
         measure_refresh(replicas.url, arguments.executable, arguments.table_rows)
-        if driver.run_sql(replicas.url, "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'") != "2":
-            raise RuntimeError("the primary does not have two synchronous standbys")
 
 
 def main() -> None:
