@@ -5,7 +5,7 @@
 #include "primary/durability_queue.h"
 #include "primary/locks/table_locks.h"
 #include "primary/page_server_health.h"
-#include "primary/rows/range_reader.h"
+#include "primary/rows/range_access.h"
 #include "primary/rows/row_access.h"
 #include "primary/rows/row_relocations.h"
 #include "primary/sequence_allocator.h"
@@ -59,7 +59,7 @@ struct LoopState {
   DurabilityQueue durability;
   RowFetcher fetcher;
   RowAccess rows;
-  RangeReader ranges;
+  RangeAccess ranges;
   TailSelector tail;
   TimePoint next_slow_message_time;
   std::string record_buffer;  // for building a commit record; never in use across a suspension

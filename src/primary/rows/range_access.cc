@@ -1,4 +1,4 @@
-#include "primary/rows/range_reader.h"
+#include "primary/rows/range_access.h"
 
 #include <set>
 
@@ -25,7 +25,7 @@ Task<Result<std::vector<Result<RangeReadResult>>>> read_concurrently(std::vector
 
 }  // namespace
 
-struct RangeReader::PendingRange {
+struct RangeAccess::PendingRange {
   const KeyRange& range;
   Direction direction;
   size_t row_limit;
@@ -105,7 +105,7 @@ struct RangeReader::PendingRange {
   }
 };
 
-std::optional<Task<Result<RangeReadResult>>> RangeReader::begin_read(TransactionState& transaction, MapState& map,
+std::optional<Task<Result<RangeReadResult>>> RangeAccess::begin_read(TransactionState& transaction, MapState& map,
                                                                      PendingRange& read, Lsn snapshot) {
   const size_t visit_limit = std::clamp(read.row_limit, kMinimumVisitLimit, kMaximumVisitLimit);
   RecentVersions& recent_versions = map.get_recent_versions();
@@ -139,7 +139,7 @@ std::optional<Task<Result<RangeReadResult>>> RangeReader::begin_read(Transaction
       {map.get_id(), *read.unknown_keys, {snapshot, base_lsn}, read.direction, stored_limit});
 }
 
-Task<Result<RowBatch>> RangeReader::read_range(TransactionState& transaction, MapState& map, KeyRange range,
+Task<Result<RowBatch>> RangeAccess::read_range(TransactionState& transaction, MapState& map, KeyRange range,
                                                Direction direction, size_t row_limit, Lsn snapshot) {
   if (range.is_empty()) co_return RowBatch{};
   if (row_limit == 0) co_return RowBatch{{}, std::move(range)};
@@ -152,7 +152,7 @@ Task<Result<RowBatch>> RangeReader::read_range(TransactionState& transaction, Ma
   co_return read.build_batch(transaction, map.get_recent_versions(), snapshot);
 }
 
-Task<Result<std::vector<RowBatch>>> RangeReader::read_ranges(TransactionState& transaction, MapState& map,
+Task<Result<std::vector<RowBatch>>> RangeAccess::read_ranges(TransactionState& transaction, MapState& map,
                                                              std::span<const KeyRange> ranges, Direction direction,
                                                              size_t row_limit, Lsn snapshot) {
   std::vector<PendingRange> reads;

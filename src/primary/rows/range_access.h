@@ -9,9 +9,9 @@
 namespace sidedb {
 
 // Belongs to one event loop and lives as long as its node.
-class RangeReader {
+class RangeAccess {
  public:
-  RangeReader(PageClient& page_client, LoopMetrics& metrics) : page_client_(page_client), metrics_(metrics) {}
+  RangeAccess(PageClient& page_client, LoopMetrics& metrics) : page_client_(page_client), metrics_(metrics) {}
 
   // As EngineSession::read_range(). It advances transaction.observed_lsn.
   Task<Result<RowBatch>> read_range(TransactionState& transaction, MapState& map, KeyRange range, Direction direction,
