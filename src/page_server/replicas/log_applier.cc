@@ -63,36 +63,23 @@ Task<> LogApplier::detect_catch_up() {
 }
 
 uint64_t LogApplier::apply_batch(LogBatch& batch) {
-  // A checkpoint already reflects the catalog changes up to its position.
-  bool has_catalog_changes = !batch.catalog_changes.empty() && batch.end_lsn > store_.get_catalog_position();
-  const auto apply_pending_changes = [&] {
-    if (std::exchange(has_catalog_changes, false)) apply_catalog_changes(batch.end_lsn, batch.catalog_changes);
-    return store_.get_view();
-  };
+  std::span<const FilteredRecord> records = batch.records;
   uint64_t mutation_bytes = 0;
-  ServerViewPointer view = store_.get_view();
-  for (const FilteredRecord& record : batch.records) {
-    if (record.lsn == batch.end_lsn) view = apply_pending_changes();
-    apply_mutations(*view, record);
-    mutation_bytes += record.mutations.size();
+  for (const FilteredRecord& record : records) mutation_bytes += record.mutations.size();
+  // A checkpoint already reflects the catalog changes up to its position.
+  if (!batch.catalog_changes.empty() && batch.end_lsn > store_.get_catalog_position()) {
+    // The mutations of the record with the changes follow them.
+    const size_t earlier_count =
+        std::ranges::lower_bound(records, batch.end_lsn, {}, &FilteredRecord::lsn) - records.begin();
+    memtable_writer_.insert_records(*store_.get_view(), records.first(earlier_count));
+    records = records.subspan(earlier_count);
+    apply_catalog_changes(batch.end_lsn, batch.catalog_changes);
   }
-  apply_pending_changes();
+  memtable_writer_.insert_records(*store_.get_view(), records);
   if (batch.end_lsn > store_.get_applied_lsn()) store_.record_log_contact();
   binding_.update_position(batch.end_lsn);
   store_.advance_applied_lsn(batch.end_lsn);
   return mutation_bytes;
-}
-
-void LogApplier::apply_mutations(const ServerView& view, const FilteredRecord& record) {
-  MutationReader reader(record.mutations);
-  for (Mutation mutation; reader.read_next(mutation);) {
-    const Replica* replica = view.find_replica_of_key(mutation.map, mutation.key);
-    if (replica && record.lsn > replica->flushed_lsn && !replica->is_abandoned) {
-      replica->active_memtable->insert_version(mutation.key, mutation.kind, record.lsn, mutation.row);
-      replica->request_meter->add_mutation();
-    }
-  }
-  SIDEDB_CHECK(!reader.has_failed(), "the committed record at LSN {} is malformed", record.lsn);
 }
 
 void LogApplier::apply_catalog_changes(Lsn record_lsn, std::string serialized_changes) {

@@ -4,6 +4,7 @@
 #include "page_server/loads/prepared_loads.h"
 #include "page_server/persistence/flusher.h"
 #include "page_server/replicas/log_binding.h"
+#include "page_server/replicas/memtable_writer.h"
 
 namespace sidedb {
 
@@ -33,7 +34,6 @@ class LogApplier {
   Task<> probe_log();
   // Returns the size of the batch's mutations.
   uint64_t apply_batch(LogBatch& batch);
-  void apply_mutations(const ServerView& view, const FilteredRecord& record);
   void apply_catalog_changes(Lsn record_lsn, std::string serialized_changes);
   // Continues at the log's checkpoint after the applied position was truncated.
   Task<Status> skip_truncated_log();
@@ -46,6 +46,7 @@ class LogApplier {
   LabelStore& labels_;
   LogBinding& binding_;
   std::unique_ptr<LogReader> log_reader_;
+  MemtableWriter memtable_writer_{store_.get_config().settings.thread_count};
   std::optional<std::vector<MapRange>> filter_;
   uint64_t catch_up_count_ = 0;  // only the latest detect_catch_up() reports
 };
