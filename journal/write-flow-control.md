@@ -1,0 +1,34 @@
+# Write flow control
+
+## Problem
+
+Commits had no backpressure from the page servers. Sixteen sessions that inserted into a table with six indexes committed
+110,000-130,000 rows/s, about twice what a page server applied. Beyond a quarter of `memory_bytes`, the primary dropped
+versions that no server had. A cache miss on any written table then waited for the whole backlog: an update of another table
+took 6 s, then 12 s, and then failed.
+
+## Design
+
+- The primary keeps a version until each shard's fastest replica has applied it (`apply_progress.cc`).
+- The backlog is the memory of the durable commits after that position. From 1/16 to 1/4 of `memory_bytes`, one rate limit for
+  every session falls exponentially from 256 to 1 MiB/s (`write_throttle.cc`). A booking session writes 0.2 MiB/s, so it never waits.
+- At half of `memory_bytes`, commits wait. That check already existed, but the drops had kept it from taking effect.
+
+The alternatives were reasoned about, not built.
+
+| Alternative | Why not |
+| --- | --- |
+| Estimate the apply rate, and divide it among the sessions | The rate changes with each flush. A limit that depends only on the backlog finds it without state |
+| Delay every commit in proportion to its size | A booking would pay for an ingest job |
+| Wait before the commit | The writer would hold its locks, and so delay bookings and publishes. Its reply waits instead |
+| One backlog for all commits | One transaction of 200 MB would put every session at the minimum rate. Commits above 1 MiB count only for each other |
+| Never drop an unapplied version | A shard whose replicas are all down or full would stop all commits. After 3 s without progress, it no longer holds versions |
+
+## Results
+
+The same inserts, with three replicas, on a 32-core machine that was busy with compilers. One run each.
+
+| | Inserted rows/s | Slowest update of another table | Lag of the fastest replica |
+| --- | --- | --- | --- |
+| Release 0.3.0 | 111,000-130,000, not sustainable | Failed within 45 s | 465 MiB and growing |
+| Flow control | 48,000-60,000 | 40 ms | 3-7 MiB |
