@@ -32,3 +32,12 @@ The same inserts, with three replicas, on a 32-core machine that was busy with c
 | --- | --- | --- | --- |
 | Release 0.3.0 | 111,000-130,000, not sustainable | Failed within 45 s | 465 MiB and growing |
 | Flow control | 48,000-60,000 | 40 ms | 3-7 MiB |
+| Flow control, later and on a less busy machine | 56,000-72,000 | 43 ms | 1-7 MiB |
+| With parallel inserts as well | 93,000-104,000 | 89 ms | 2-7 MiB |
+
+## Parallel inserts
+
+An insert into a memtable takes 1.3-1.8 µs, so one thread applied about 550,000 mutations/s. `MemtableWriter` groups a batch by
+replica, and the apply loop and a pool take groups from one counter. The loop does not suspend meanwhile: flushes, splits and copies all
+rely on seeing exactly the applied position, and each would otherwise need a lock. A batch of under 2,048 mutations wakes no thread.
+One shard is still applied by one thread, until the controller splits it.
