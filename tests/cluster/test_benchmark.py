@@ -48,6 +48,7 @@ def test_booking_night_succeeds_and_can_be_repeated(create_cluster, tmp_path):
     network = json.loads(cluster.run_command("bench network", "--seconds=0.5", "--rate=200").stdout)
     assert 0 < network["round_trip_p50_ms"] <= network["round_trip_p99_ms"]
     assert network.keys() >= {"download_mb_per_second", "upload_mb_per_second"}
+    assert figures["merged_bytes"] > 0
     assert 0 < figures["load_rows_per_second_with_merges"] < figures["load_rows_per_second"]
 
 
