@@ -31,6 +31,8 @@ std::string TransactionDelays::format_causes() const {
 void DelayTrace::set_cause(DelayCause cause, TimePoint now) {
   if (std::exchange(is_started_, true)) {
     delays_.durations[static_cast<size_t>(cause_.load(std::memory_order_relaxed))] += now - cause_start_time_;
+  } else {
+    delays_.preceding_idle_time = now - cause_start_time_;
   }
   cause_start_time_ = now;
   cause_.store(cause, std::memory_order_relaxed);

@@ -12,6 +12,7 @@ namespace sidedb {
 
 struct TransactionDelays {
   std::array<Duration, kDelayCauseCount> durations{};  // indexed by DelayCause
+  Duration preceding_idle_time{};                      // of the session, since its previous transaction
 
   Duration get_duration(DelayCause cause) const { return durations[static_cast<size_t>(cause)]; }
   // Of all causes except the client.

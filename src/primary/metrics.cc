@@ -29,6 +29,16 @@ Duration LatencyHistogram::get_upper_bound(size_t bucket) {
   return std::chrono::microseconds(((bucket - (shift << kMantissaBits) + 1) << shift) - 1);
 }
 
+void LoopMetrics::add_transaction(const TransactionDelays& delays) {
+  // Otherwise one rarely used session, or one long transaction, would outweigh a whole connection pool.
+  constexpr Duration kMaximumCountedTime = 100ms;
+  const Duration server_time = delays.get_server_time();
+  transaction_latency.record_latency(server_time);
+  session_busy_microseconds.add(std::min(server_time + delays.get_duration(DelayCause::kClient), kMaximumCountedTime) /
+                                1us);
+  session_idle_microseconds.add(std::min(delays.preceding_idle_time, kMaximumCountedTime) / 1us);
+}
+
 void LoopMetrics::add_slow_transaction(const TransactionDelays& delays) {
   slow_transactions.add();
   for (size_t i = 0; i < kDelayCauseCount; ++i) slow_microseconds[i].add(delays.durations[i] / 1us);

@@ -40,10 +40,17 @@ class LatencyHistogram {
   std::array<Counter, (64 - kMantissaBits) << kMantissaBits> buckets_;
 };
 
+// The time that sessions have spent in and between their transactions.
+struct SessionOccupancy {
+  uint64_t busy_microseconds = 0;
+  uint64_t idle_microseconds = 0;
+};
+
 // The totals of all loops.
 struct ForegroundLatencies {
   LatencyCounts transactions;
   LatencyCounts commits;
+  SessionOccupancy occupancy;
 };
 
 struct LoopMetrics {
@@ -63,7 +70,10 @@ struct LoopMetrics {
   // The slowest 1% of transactions, and the sums of their times, indexed by DelayCause.
   Counter slow_transactions;
   std::array<Counter, kDelayCauseCount> slow_microseconds;
+  Counter session_busy_microseconds;
+  Counter session_idle_microseconds;
 
+  void add_transaction(const TransactionDelays& delays);
   void add_slow_transaction(const TransactionDelays& delays);
   void add_to_metrics(MetricValues& metrics) const;
 };

@@ -393,7 +393,7 @@ Task<Status> Session::wait_until_durable() {
 
 void Session::record_delays(const TransactionDelays& delays, TimePoint now) {
   const Duration server_time = delays.get_server_time();
-  loop_.metrics.transaction_latency.record_latency(server_time);
+  loop_.metrics.add_transaction(delays);
   if (loop_.tail.select_latency(server_time)) loop_.metrics.add_slow_transaction(delays);
   const uint64_t threshold_ms = shared_.settings.slow_transaction_ms;
   if (threshold_ms == 0 || server_time < threshold_ms * 1ms || now < loop_.next_slow_message_time) return;

@@ -78,7 +78,8 @@ struct TransactionEngine::Components {
                            "quarter of memory_bytes ({})",
                            shared.settings.memory_bytes);
     }
-    if (std::holds_alternative<BeginLoad>(request.change) || std::holds_alternative<RecordTime>(request.change)) {
+    if (std::holds_alternative<BeginLoad>(request.change) || std::holds_alternative<RecordTime>(request.change) ||
+        std::holds_alternative<RecordDefaultPosition>(request.change)) {
       SIDEDB_CO_TRY(shared.sequencer.check_log_space(0));
     }
     // Only this loop changes the members, and it does not suspend before the append.
@@ -189,6 +190,8 @@ ForegroundLatencies TransactionEngine::get_latencies() const {
   for (const auto& [loop, state] : components_->loops) {
     state->metrics.transaction_latency.add_to_counts(latencies.transactions);
     state->metrics.commit_latency.add_to_counts(latencies.commits);
+    latencies.occupancy.busy_microseconds += state->metrics.session_busy_microseconds.get_value();
+    latencies.occupancy.idle_microseconds += state->metrics.session_idle_microseconds.get_value();
   }
   return latencies;
 }
