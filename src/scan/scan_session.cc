@@ -70,9 +70,7 @@ struct RowExecutorPortal : PortalState {
     co_return Ok{};
   }
 
-  RowRecomputer* find_row_recomputer() override {
-    return plan_portal.state ? plan_portal.state->find_row_recomputer() : nullptr;
-  }
+  ReadSettings list_read_settings() const override { return plan_portal.state->list_read_settings(); }
 
   CursorContext context;
   bool must_complete_at_commit = false;  // it is a cursor WITH HOLD that may change the session's settings
@@ -131,6 +129,12 @@ struct ScanPortal : PortalState {
   Task<Status> prepare_for_commit() override {
     if (fallback) fallback->context.detach_settings();
     co_return Ok{};
+  }
+
+  ReadSettings list_read_settings() const override {
+    ReadSettings settings;
+    for (const std::string& name : *setting_names) settings.names.emplace(name == kTimeZoneRules ? "TimeZone" : name);
+    return settings;
   }
 
   void add_sent_rows(std::string_view messages, const DataRowEncoder& encoder) {
@@ -475,7 +479,7 @@ class ScanSession final : public BaseSession {
       co_return result;
     }
     if (result) ++services_.metrics.completed_queries;
-    if (!result || state.find_row_recomputer() == nullptr) portal.state.reset();  // with its snapshot
+    portal.state.reset();  // with its snapshot
     co_return result;
   }
 

@@ -46,20 +46,16 @@ FETCH h; CLOSE h
 DECLARE h CURSOR WITH HOLD FOR SELECT pg_sleep(0.6)
 CLOSE h; RESET statement_timeout
 
--- A SCROLL cursor on one relation computes the select list again when it returns to a row.
+-- A SCROLL cursor returns to a row after changes of the parameters that it does not read, and after a reverted change.
 CREATE TABLE refetched_rows (id int PRIMARY KEY, name text); INSERT INTO refetched_rows SELECT n, 'name ' || n FROM generate_series(1, 9) n
 BEGIN; SET LOCAL app.step = 'first'
-DECLARE s SCROLL CURSOR FOR SELECT id, name || current_setting('app.step'), to_timestamp(id)::text FROM refetched_rows WHERE id < 4
-DECLARE v SCROLL CURSOR WITH HOLD FOR SELECT upper(step) FROM (SELECT id || current_setting('app.step') AS step FROM refetched_rows WHERE id < 4) o
-DECLARE sorted SCROLL CURSOR FOR SELECT id, current_setting('app.step') FROM refetched_rows ORDER BY name DESC
-DECLARE grouped SCROLL CURSOR FOR SELECT count(*), current_setting('app.step') FROM refetched_rows
+DECLARE s SCROLL CURSOR WITH HOLD FOR SELECT id, name || current_setting('app.step'), to_timestamp(id) FROM refetched_rows WHERE id < 4
 FETCH ALL s
-FETCH v; FETCH sorted; FETCH grouped; SET LOCAL app.step = 'second'; SET LOCAL TIME ZONE 'Asia/Tokyo'
+SET LOCAL app.other = 'second'; SET LOCAL TIME ZONE 'Asia/Tokyo'
 FETCH BACKWARD 2 s
-FETCH FIRST v
-FETCH FIRST sorted
-FETCH FIRST grouped
-SET LOCAL app.step = 'commit'; COMMIT; SET app.step = 'later'
-FETCH FIRST v
-FETCH ALL v
-CLOSE v
+SET LOCAL app.step = 'second'; SET LOCAL app.step = 'first'
+FETCH FIRST s
+COMMIT; SET app.step = 'later'
+FETCH FIRST s
+FETCH ALL s
+CLOSE s

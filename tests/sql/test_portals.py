@@ -3,6 +3,7 @@
 import contextlib
 import socket
 
+import psycopg
 import pytest
 from support.cluster import wait_until
 from support.protocol import (
@@ -156,13 +157,36 @@ def test_cursor_keeps_the_table_of_a_regclass_literal(cluster, endpoint, cursor_
         assert reader.execute("FETCH FIRST c").fetchall() == primary.execute(query).fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB cannot compute a row again")
-def test_refetched_row_of_a_scan_follows_a_set(cluster):
-    with cluster.connect_scan() as scan:
-        scan.execute("""BEGIN; SET app.step = 'first';
-            DECLARE c SCROLL CURSOR FOR SELECT current_setting('app.step') FROM generate_series(1, 2);
-            FETCH ALL c; SET app.step = 'second'""")
-        assert scan.execute("FETCH FIRST c").fetchall() == [("second",)]
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+@pytest.mark.parametrize(
+    ("query", "change", "setting_name"),
+    [
+        ("SELECT current_setting('app.step') FROM {}", "SET app.step = '2'", "app.step"),
+        ("SELECT current_setting('app.unset', true) FROM {}", "SET app.unset = ''", "app.unset"),
+        ("SELECT current_setting('app.' || left('step', n + 9)) FROM {}", "SET app.step = '2'", "app.step"),
+        ("SELECT n FROM {} WHERE n::text = current_setting('app.step')", "SET app.step = '2'", "app.step"),
+        ("SELECT (SELECT n || current_setting('app.step')) FROM {}", "RESET ALL", "app.step"),
+        ("SELECT to_timestamp(n)::text FROM {}", "SET TIME ZONE 'Asia/Tokyo'", "TimeZone"),
+        ("SELECT (n / 7::float8)::text FROM {}", "SET extra_float_digits = -10", "extra_float_digits"),
+        ("SELECT current_schema FROM {}", "SELECT set_config('search_path', '', false)", "search_path"),
+    ],
+)
+def test_refetch_is_refused_after_a_change_of_a_read_setting(cluster, endpoint, query, change, setting_name):
+    for refetch in ["FETCH FIRST c", "FETCH RELATIVE 0 c", "COMMIT; RESET ALL; FETCH FIRST c"]:
+        with getattr(cluster, f"connect_{endpoint}")() as connection:
+            declaration = "DECLARE c SCROLL CURSOR WITH HOLD FOR " + query.format("generate_series(1, 2) n")
+            connection.execute(f"BEGIN; SET app.step = '1'; {declaration}; FETCH c; FETCH FIRST c; {change}")
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match=f'row 1, because parameter "{setting_name}"'):
+                connection.execute(refetch)
+
+
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+def test_refetch_ignores_other_settings(cluster, endpoint):
+    with getattr(cluster, f"connect_{endpoint}")() as connection:
+        connection.execute("""BEGIN; SET app.step = 'first';
+            DECLARE c SCROLL CURSOR FOR SELECT n, current_setting('app.step') FROM generate_series(1, 2) n;
+            FETCH ALL c; SET app.other = 'second'; SET TIME ZONE 'Asia/Tokyo'""")
+        assert connection.execute("FETCH FIRST c").fetchall() == [(1, "first")]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan learns the catalog at Execute")

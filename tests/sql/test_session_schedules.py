@@ -409,24 +409,6 @@ def test_savepoint_does_not_show_a_primary_key_after_the_serializable_snapshot(s
     assert run_simple_query(reader, "INSERT INTO cells VALUES (3, 0)").sqlstate == "40001"
 
 
-@pytest.mark.parametrize(
-    "connect",
-    [
-        pytest.param(
-            "sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refetch skips WHERE")
-        ),
-        "postgres",
-    ],
-    indirect=True,
-)
-def test_refetch_evaluates_the_predicate_with_the_current_settings(connect):
-    reader = connect()
-    reader.execute("""BEGIN; SET LOCAL app.value = '10';
-        DECLARE c SCROLL CURSOR FOR SELECT id FROM cells WHERE value::text = current_setting('app.value');
-        FETCH c; SET LOCAL app.value = '20'""")
-    assert reader.execute("FETCH FIRST c").fetchall() == [(2,)]
-
-
 @pytest.mark.parametrize("statement", ["INSERT INTO children VALUES (2, 5)", "DELETE FROM parents WHERE id = 5"])
 def test_row_behind_a_stale_entry_that_an_undone_write_checked_is_validated(create_cluster, statement):
     cluster = create_cluster("--loaders=1", "--scan-workers=1", settings=["index_sweep_percent=100000"])

@@ -4,6 +4,7 @@
 
 #include "catalog/relation_privileges.h"
 #include "sql/binder/name_scope.h"
+#include "sql/expression/setting_usage.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/system_relation.h"
 #include "types/array.h"
@@ -254,6 +255,7 @@ Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expre
   if (is_variable && is_relabeling_cast(source, target)) {
     return make_expression({.kind = expression->kind, .type = target, .index = expression->index});
   }
+  collect_read_settings(nullptr, target.id, {&expression, 1}, plan_.read_settings);
   return resolve_object_reference(make_expression({.kind = ExpressionKind::kCast,
                                                    .type = target,
                                                    .arguments = {std::move(expression)},

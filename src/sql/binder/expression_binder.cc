@@ -5,6 +5,7 @@
 
 #include <absl/strings/numbers.h>
 #include "common/interruption.h"
+#include "sql/expression/setting_usage.h"
 #include "sql/functions/record_functions.h"
 #include "sql/parser/literal_extraction.h"
 
@@ -291,8 +292,9 @@ Result<ExpressionPointer> ExpressionBinder::bind_value_function(const PgQuery__S
   const auto* definition = std::ranges::find(kValueFunctions, function.op, &ValueFunction::operation);
   if (definition == std::end(kValueFunctions)) return make_unsupported_error("type time with time zone");
   constexpr int32_t kMaximumPrecision = 6;
-  return context_.coerce_expression(make_builtin_call(definition->function_name, {}),
-                                    {definition->type, std::min(function.typmod, kMaximumPrecision)},
+  ExpressionPointer call = make_builtin_call(definition->function_name, {});
+  collect_read_settings(call->function, call->type.id, {}, context_.get_plan().read_settings);
+  return context_.coerce_expression(std::move(call), {definition->type, std::min(function.typmod, kMaximumPrecision)},
                                     CastContext::kExplicit);
 }
 

@@ -3,6 +3,7 @@
 
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/named_arguments.h"
+#include "sql/expression/setting_usage.h"
 #include "types/object_reference.h"
 #include "types/record.h"
 
@@ -68,6 +69,7 @@ Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, Ex
     SIDEDB_ASSIGN(argument, type == kAnyType ? context_.resolve_unknown_type(argument)
                                              : context_.coerce_expression(argument, {type}));
   }
+  collect_read_settings(function, function->result_type, arguments, context_.get_plan().read_settings);
   return function;
 }
 

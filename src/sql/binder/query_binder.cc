@@ -1,7 +1,6 @@
 #include "sql/binder/query_binder.h"
 
 #include "sql/binder/select_binder.h"
-#include "sql/planner/backward_scan.h"
 
 namespace sidedb {
 namespace {
@@ -32,8 +31,6 @@ Result<BoundQuery> bind_select(BindContext& context, const NameScope& scope, con
     query.targets.push_back({block->target_names[i], block->targets[i]});
   const std::vector<Projection> outputs = assign_output_slots(context, query);
   SIDEDB_ASSIGN(PlannedRows rows, context.get_query_state().planner.plan_query(*block, outputs));
-  query.refetched_projections =
-      list_refetched_projections(*block, outputs, !block->sort_keys.empty() && !rows.provides_order);
   query.root = std::move(rows.root);
   return query;
 }

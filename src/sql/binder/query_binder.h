@@ -12,8 +12,7 @@ struct BoundQuery {
   // References to the output slots. A target of type kUnknown is the untyped literal or parameter itself.
   std::vector<Target> targets;
   size_t first_output_slot = 0;
-  ExpressionList projected_expressions;           // what each target was before it became an output slot
-  std::vector<Projection> refetched_projections;  // as in Plan
+  ExpressionList projected_expressions;  // what each target was before it became an output slot
 };
 
 // With keeps_unknown_types, untyped targets are left for the caller to coerce; otherwise they become text.

@@ -76,7 +76,7 @@ Status fill_plan(BindContext& context, const ParseNode& statement) {
   plan.root = add_modifying_queries(state, std::move(query.root));
   if (reads_written_table(plan)) plan.root = make_original_rows_node(std::move(plan.root));
   plan.first_output_slot = query.first_output_slot;
-  plan.refetched_projections = std::move(query.refetched_projections);
+  plan.read_settings.may_read_any |= plan.reads_system_relation;  // such as pg_settings
   for (size_t i = 0; i < query.targets.size(); ++i)
     plan.columns.push_back(describe_column(plan, query.targets[i].name, *query.projected_expressions[i]));
   SIDEDB_TRY(state.planner.plan_subqueries());

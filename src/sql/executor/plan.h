@@ -45,7 +45,7 @@ struct Plan {
   ResultDependency result_dependency = ResultDependency::kAnyRow;  // applies unless returns_rows or no row is written
   bool must_run_to_completion = false;  // it writes rows, so a portal cannot leave a part of it for later
   bool reads_system_relation = false;
-  std::vector<Projection> refetched_projections;  // see sql/planner/backward_scan.h
+  ReadSettings read_settings;
   std::vector<ResultColumn> columns;
   size_t first_output_slot = 0;  // the result columns are consecutive
 

@@ -170,7 +170,8 @@ Task<Result<ExecutionResult>> BaseSession::execute_session_statement(Portal& por
       if (!is_in_block() && !is_holdable(*statement.get_node().declare_cursor_stmt)) {
         co_return make_no_block_error("DECLARE CURSOR");
       }
-      co_return co_await declare_cursor(*this, portals, portal, writer);
+      const CursorSettings settings{connection_.get_settings(), transaction_properties_};
+      co_return co_await declare_cursor(*this, portals, portal, settings, writer);
     }
     case PG_QUERY__NODE__NODE_FETCH_STMT:
       co_return co_await fetch_from_cursor(*this, portals, portal, writer);

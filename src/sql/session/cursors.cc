@@ -1,7 +1,6 @@
 #include "sql/session/cursors.h"
 
 #include "sql/session/plan_execution.h"
-#include "sql/session/row_recomputer.h"
 
 namespace sidedb {
 namespace {
@@ -18,19 +17,10 @@ struct CursorState : PortalState {
   int32_t options = kNoScrollOption;
   int64_t position = 0;  // the number of the current row; 0 before the first
   // Under kScrollOption.
-  std::optional<Portal> query;  // nullopt after its last row, unless it has a RowRecomputer
-  bool is_complete = false;     // query has produced its last row
+  std::optional<Portal> query;  // nullopt after its last row
   ValueRows rows;               // those that query has produced
   MemoryCharge memory;          // of rows
-
-  RowRecomputer* find_row_recomputer() override {
-    return query && query->state ? query->state->find_row_recomputer() : nullptr;
-  }
-
-  void complete_query() {
-    is_complete = true;
-    if (find_row_recomputer() == nullptr) query.reset();
-  }
+  std::optional<RefetchGuard> refetch_guard;
 
   ~CursorState() override {
     const DetachableSection section(memory.get_size_bytes());
@@ -43,6 +33,7 @@ struct Movement : PortalState {
   int64_t start_position = 0;
   int64_t step = 1;  // or -1
   int64_t step_count = 0;
+  bool rewinds = false;  // PostgreSQL may reach start_position by running the query again
 };
 
 void discard_messages(std::string_view /*messages*/) {}
@@ -73,6 +64,7 @@ Result<std::unique_ptr<Movement>> plan_movement(const PgQuery__FetchStmt& fetch,
     const int64_t origin = counts_from_end ? std::ssize(cursor.rows) + 1 : is_absolute ? 0 : cursor.position;
     movement->start_position = std::max<int64_t>(origin + count - 1, 0);
     movement->step_count = origin + count > 0 ? 1 : 0;
+    movement->rewinds = is_absolute && count > 0 && count <= cursor.position;
   } else {
     movement->start_position = cursor.position;
     movement->step = (count > 0) == (fetch.direction == PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD) ? 1 : -1;
@@ -88,28 +80,28 @@ Result<std::unique_ptr<Movement>> plan_movement(const PgQuery__FetchStmt& fetch,
 // Continues the query of a SCROLL cursor until it has produced row_count rows in total, or has ended.
 Task<Status> extend_buffered_rows(SessionHandler& session, CursorState& cursor, uint64_t row_count,
                                   ResultWriter& writer) {
-  if (cursor.is_complete || row_count <= cursor.rows.size()) co_return Ok{};
+  if (!cursor.query || row_count <= cursor.rows.size()) co_return Ok{};
+  cursor.refetch_guard->record_settings(std::ssize(cursor.rows));
   SIDEDB_CO_ASSIGN(const ExecutionResult result,
                    co_await collect_rows(session, *cursor.query, writer, row_count - cursor.rows.size(), cursor.rows,
                                          cursor.memory));
-  if (!result.is_suspended) cursor.complete_query();
+  if (!result.is_suspended) cursor.query.reset();
   co_return Ok{};
 }
 
-// cursor has a RowRecomputer.
-Status recompute_row(CursorState& cursor, size_t row_index, MemoryAccount& account) {
-  std::vector<Value>& row = cursor.rows[row_index];
-  uint64_t size_bytes = cursor.memory.get_size_bytes();
-  for (const Value& value : row) size_bytes -= value.get_memory_bytes();
-  Status status = cursor.find_row_recomputer()->recompute_row(row_index, row);
-  for (const Value& value : row) size_bytes += value.get_memory_bytes();
-  SIDEDB_TRY(cursor.memory.set_bytes(account, size_bytes));
-  return status;
+// The lowest number of a row that movement returns or passes.
+int64_t get_first_visited_row(const Movement& movement, int64_t position) {
+  if (movement.rewinds) return 1;
+  if (movement.step < 0) return std::max<int64_t>(movement.start_position - movement.step_count, 1);
+  return std::min(movement.start_position, position) + 1;
 }
 
 Task<Status> move_in_buffered_rows(SessionHandler& session, CursorState& cursor, const Movement& movement,
                                    NestedWriter& writer) {
-  const int64_t stale_row_count = cursor.find_row_recomputer() != nullptr ? std::ssize(cursor.rows) : 0;
+  if (writer.get_remaining_row_count() > 0) {
+    SIDEDB_CO_TRY(
+        cursor.refetch_guard->check_refetch(get_first_visited_row(movement, cursor.position), std::ssize(cursor.rows)));
+  }
   if (movement.step > 0) {
     const uint64_t step_count = std::min<uint64_t>(writer.get_remaining_row_count(), kMaximumRowCount);
     SIDEDB_CO_TRY(co_await extend_buffered_rows(session, cursor, movement.start_position + step_count, writer));
@@ -119,8 +111,6 @@ Task<Status> move_in_buffered_rows(SessionHandler& session, CursorState& cursor,
   while (writer.get_remaining_row_count() > 0) {
     cursor.position = std::clamp<int64_t>(cursor.position + movement.step, 0, end_position);
     if (cursor.position == 0 || cursor.position == end_position) break;
-    if (cursor.position <= stale_row_count)
-      SIDEDB_CO_TRY(recompute_row(cursor, cursor.position - 1, writer.get_computation_control().get_memory()));
     SIDEDB_CO_TRY(writer.write_row(cursor.rows[cursor.position - 1]));
     if (writer.should_flush() || is_time_slice_expired()) SIDEDB_CO_TRY(co_await writer.flush());
   }
@@ -130,8 +120,7 @@ Task<Status> move_in_buffered_rows(SessionHandler& session, CursorState& cursor,
 // Serves an Execute message that names a SCROLL cursor, as FETCH FORWARD.
 class ScrollResult final : public PendingResult {
  public:
-  ScrollResult(SessionHandler& session, CursorState& cursor, MemoryAccount& account)
-      : session_(session), cursor_(cursor), account_(account) {}
+  ScrollResult(SessionHandler& session, CursorState& cursor) : session_(session), cursor_(cursor) {}
 
   const Plan* find_running_plan() const override {
     const auto* result = cursor_.query ? dynamic_cast<const PendingResult*>(cursor_.query->state.get()) : nullptr;
@@ -140,11 +129,7 @@ class ScrollResult final : public PendingResult {
 
   // PostgreSQL runs the query again from its start, so all rows have the settings of the commit.
   Task<Status> prepare_for_commit() override {
-    for (size_t i = 0; i < cursor_.rows.size() && cursor_.find_row_recomputer() != nullptr; ++i) {
-      SIDEDB_CO_TRY(recompute_row(cursor_, i, account_));
-      if (is_time_slice_expired()) co_await yield_to_foreground();
-    }
-    if (cursor_.is_complete) cursor_.query.reset();
+    cursor_.refetch_guard->freeze_settings(std::ssize(cursor_.rows));
     if (cursor_.query) SIDEDB_CO_TRY(co_await cursor_.query->state->prepare_for_commit());
     co_return Ok{};
   }
@@ -161,7 +146,6 @@ class ScrollResult final : public PendingResult {
  private:
   SessionHandler& session_;
   CursorState& cursor_;
-  MemoryAccount& account_;
 };
 
 // Continues the cursor's query until writer's row limit.
@@ -191,16 +175,18 @@ DataRowEncoder make_cursor_encoder(const BoundPortal& cursor, const ResultWriter
   return {cursor.portal.statement->columns, cursor.result_formats, writer.get_encoder().text_options};
 }
 
-Task<Status> start_query(SessionHandler& session, BoundPortal& cursor, int32_t options, ResultWriter& writer) {
+Task<Status> start_query(SessionHandler& session, BoundPortal& cursor, int32_t options, CursorSettings settings,
+                         ResultWriter& writer) {
   auto state = std::make_unique<CursorState>();
   state->options = options;
   NestedWriter starter(writer, make_cursor_encoder(cursor, writer), 0, discard_messages);
   if ((options & kScrollOption) != 0) {
-    auto rows = std::make_unique<ScrollResult>(session, *state, writer.get_computation_control().get_memory());
+    auto rows = std::make_unique<ScrollResult>(session, *state);
     state->query = std::exchange(cursor.portal, {cursor.portal.statement, {}, std::move(rows)});
     state->query->is_scrollable = true;
     SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await session.execute_portal(*state->query, starter));
-    if (!result.is_suspended) state->complete_query();
+    if (!result.is_suspended) state->query.reset();
+    state->refetch_guard.emplace(settings, state->query ? state->query->state->list_read_settings() : ReadSettings());
   } else {
     SIDEDB_CO_TRY(co_await resume_query(session, cursor, starter));
   }
@@ -237,14 +223,14 @@ void describe_fetch(PortalStore& portals, ParsedStatement& statement) {
 bool is_holdable(const PgQuery__DeclareCursorStmt& declaration) { return (declaration.options & kHoldOption) != 0; }
 
 Task<Result<ExecutionResult>> declare_cursor(SessionHandler& session, PortalStore& portals, const Portal& portal,
-                                             ResultWriter& writer) {
+                                             CursorSettings settings, ResultWriter& writer) {
   const ParsedStatement& statement = get_parsed_statement(portal);
   const PgQuery__DeclareCursorStmt& declaration = *statement.get_node().declare_cursor_stmt;
   SIDEDB_CO_ASSIGN(BoundPortal* const cursor,
                    portals.open_cursor(declaration.portalname,
                                        {statement.cursor_query, portal.parameters, nullptr, is_holdable(declaration)}));
   cursor->is_executing = true;
-  const Status status = co_await start_query(session, *cursor, declaration.options, writer);
+  const Status status = co_await start_query(session, *cursor, declaration.options, settings, writer);
   cursor->is_executing = false;
   if (!status) portals.close_portal(declaration.portalname);
   SIDEDB_CO_TRY(status);

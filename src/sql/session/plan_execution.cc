@@ -7,7 +7,6 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/executor/plan_iterator.h"
 #include "sql/expression/constant_folding.h"
-#include "sql/session/row_recomputer.h"
 #include "sql/system/system_catalog.h"
 
 namespace sidedb {
@@ -120,25 +119,23 @@ Task<Status> buffer_rows(const Plan& plan, ExecutionContext& context, Portal& po
 // A query that computes only the rows that are fetched, in the view that it had at its start.
 class SuspendedQuery final : public PendingResult {
  public:
-  SuspendedQuery(PlanPointer plan, ExecutionContext context, std::shared_ptr<StatementView> view, bool is_scrollable)
+  SuspendedQuery(PlanPointer plan, ExecutionContext context, std::shared_ptr<StatementView> view)
       : plan_(std::move(plan)),
         parameters_(context.parameters.begin(), context.parameters.end()),
         context_(std::move(context)),
         view_(std::move(view)) {
     context_->parameters = parameters_;
-    if (is_scrollable && !plan_->refetched_projections.empty()) recomputer_.emplace(*plan_, *context_);
     if (!plan_->reads_system_relation) return;
     const DetachableSection section;
     get_system_catalog(*context_);  // so that the rows do not show later DDL
   }
 
   const Plan* find_running_plan() const override { return plan_.get(); }
-  RowRecomputer* find_row_recomputer() override { return recomputer_ ? &*recomputer_ : nullptr; }
+  ReadSettings list_read_settings() const override { return plan_->read_settings; }
 
   // Computes the remaining rows, because the view ends with the transaction.
   Task<Status> prepare_for_commit() override {
     if (!context_) co_return Ok{};
-    recomputer_.reset();
     SIDEDB_CO_TRY(co_await buffer_remaining_rows());
     rows_.reset();
     view_.reset();
@@ -157,7 +154,6 @@ class SuspendedQuery final : public PendingResult {
       if (!rows_) rows_.emplace(*plan_->root, *context_, writer.get_remaining_row_count());
       SIDEDB_CO_ASSIGN(const bool has_row, co_await rows_->advance());
       if (!has_row) co_return result;
-      if (recomputer_) SIDEDB_CO_TRY(recomputer_->save_inputs(context_->frame));
       SIDEDB_CO_TRY(write_checked_row(get_output_values(*plan_, *context_), writer));
       if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
     }
@@ -185,7 +181,6 @@ class SuspendedQuery final : public PendingResult {
   std::shared_ptr<StatementView> view_;
   std::optional<PlanIterator> rows_;
   BufferedResult remaining_rows_;
-  std::optional<RowRecomputer> recomputer_;
 };
 
 bool can_suspend(const Plan& plan) { return plan.returns_rows && !plan.must_run_to_completion && !plan.description; }
@@ -194,8 +189,7 @@ bool can_suspend(const Plan& plan) { return plan.returns_rows && !plan.must_run_
 bool try_suspend_query(const PlanPointer& plan, ExecutionContext& context, Portal& portal) {
   if (!can_suspend(*plan)) return false;
   std::shared_ptr<StatementView> view = context.get_engine().retain_statement_view();
-  if (view)
-    portal.state = std::make_unique<SuspendedQuery>(plan, std::move(context), std::move(view), portal.is_scrollable);
+  if (view) portal.state = std::make_unique<SuspendedQuery>(plan, std::move(context), std::move(view));
   return portal.state != nullptr;
 }
 

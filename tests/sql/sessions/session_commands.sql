@@ -100,7 +100,6 @@ DECLARE c SCROLL CURSOR FOR SELECT current_setting('app.step'), attrelid::regcla
 FETCH c
 SET LOCAL app.step = 'second'; SET LOCAL search_path = ''
 FETCH ALL c
-FETCH FIRST c
 COMMIT
 
 BEGIN; DECLARE s SCROLL CURSOR FOR SELECT pg_typeof(id), ARRAY[pg_typeof(name)] FROM ordinals ORDER BY name; FETCH s
