@@ -129,6 +129,14 @@ class SimulatedDisk::SimulatedFileSystem final : public FileSystem {
     return Ok{};
   }
 
+  Result<std::string> resolve_path(const std::string& path) override {
+    SIDEDB_ASSIGN(std::string resolved_path, FileSystem::resolve_path(path));
+    if (resolved_path.size() > 1 && resolved_path.ends_with('/')) resolved_path.pop_back();
+    if (resolved_path == "/" || disk_.directories_.contains(resolved_path) || disk_.names_.contains(resolved_path))
+      return resolved_path;
+    return make_missing_file_error(path);
+  }
+
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
     if (!disk_.directories_.contains(path)) return make_missing_file_error(path);
     std::vector<std::string> names;
