@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/election_number.h"
+#include "log_node/acceptor.h"
 #include "log_node/log_directory.h"
 #include "simulation/log_damage.h"
 #include "simulation/log_test_fixture.h"
@@ -344,7 +345,7 @@ TEST(LogProofTest, DirectoryOfALaterReleaseIsRefusedUnchanged) {
   // The releases of version 1 exit at this error.
   EXPECT_TRUE(read_metadata_file(*files, "/data/control", 1).has_error(ErrorCode::kFeatureNotSupported));
   std::string payload = *read_metadata_file(*files, "/data/control", 2);
-  ++payload.front();  // the field count
+  payload.front() = boost::pfr::tuple_size_v<AcceptorRecord> + 1;  // the field count
   ASSERT_TRUE(write_metadata_file(*files, "/data/control", 2, payload + '\0'));
   const SimulatedDisk::Image image = log_node.get_disk().copy_image();
   log_node.start();
