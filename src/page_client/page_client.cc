@@ -180,12 +180,10 @@ class RoutingPageClient final : public PageClient {
     });
   }
 
-  // Starts at the replica after the one that the first attempt prefers.
-  Task<Result<RowReadResult>> retry_row_read(RowRead read) {
+  Task<Result<RowReadResult>> retry_row_read(RowRead read, std::string_view tried_server = {}) {
     return call_shard(
         foreground_, std::move(read),
-        [](const ShardMap& map, const RowRead& request) { return &map.find_shard_for_key(request.key); },
-        /*affinity_offset=*/1);
+        [](const ShardMap& map, const RowRead& request) { return &map.find_shard_for_key(request.key); }, tried_server);
   }
 
   const PageServers& get_page_servers() {
@@ -335,10 +333,11 @@ class RoutingPageClient final : public PageClient {
   // kDataCorrupted if each of servers needs a corrupt page. Advances times.progress_time.
   template <typename Request>
   Task<ResultOf<Request>> call_hedged(RequestClass& request_class, std::vector<NodeName> servers, uint64_t affinity,
-                                      std::shared_ptr<const Request> request, RequestTimes& times) {
+                                      std::shared_ptr<const Request> request, RequestTimes& times,
+                                      std::string_view tried_server = {}) {
     if (servers.empty()) co_return make_error(ErrorCode::kUnavailable, "no page server is a known member");
     const auto attempts = std::make_shared<Attempts<Request>>(times);
-    servers = request_class.selector.order_servers(std::move(servers), affinity, get_monotonic_time());
+    servers = request_class.selector.order_servers(std::move(servers), affinity, get_monotonic_time(), tried_server);
     for (size_t i = 0; !attempts->is_decided() && (i < servers.size() || attempts->pending_count > 0); ++i) {
       if (i < servers.size()) spawn(run_attempt(request_class, servers[i], request, attempts));
       if (i + 1 < servers.size()) {
@@ -386,7 +385,7 @@ class RoutingPageClient final : public PageClient {
   // find_shard(map, request) chooses the shard for an attempt, and may narrow that attempt's request.
   template <typename Request, typename FindShard>
   Task<ResultOf<Request>> call_shard(RequestClass& request_class, Request request, FindShard find_shard,
-                                     uint64_t affinity_offset = 0) {
+                                     std::string_view tried_server = {}) {
     bool asks_all_servers = false;
     co_return co_await retry_transient_errors([&](const Error* previous_error,
                                                   RequestTimes& times) -> Task<ResultOf<Request>> {
@@ -404,8 +403,8 @@ class RoutingPageClient final : public PageClient {
           (is_history_missing(*previous_error) ||
            (kIsScanRequest && (is_server_failure(*previous_error) || previous_error->code == ErrorCode::kWrongServer)));
       std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
-      co_return co_await call_hedged<Request>(request_class, std::move(servers),
-                                              get_affinity(*shard, request) + affinity_offset, attempt, times);
+      co_return co_await call_hedged<Request>(request_class, std::move(servers), get_affinity(*shard, request), attempt,
+                                              times, tried_server);
     });
   }
 
@@ -413,12 +412,13 @@ class RoutingPageClient final : public PageClient {
   RoutingCatalogSource catalog_source_;
   PageServers page_servers_;  // as of membership_version_
   Lsn membership_version_ = Lsn::get_maximum();
-  RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms)};
+  RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms, /*latency_margin=*/1ms)};
   RequestClass bulk_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(1s, 20s)};
   // A paced server may take seconds for a batch, and the other replica would have to read its own disk for it.
   RequestClass scans_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(5s, 30s)};
-  RowReadBatcher row_batcher_{foreground_.channels, foreground_.selector, foreground_.attempt_timeout,
-                              [this](RowRead read) { return retry_row_read(std::move(read)); }};
+  RowReadBatcher row_batcher_{
+      foreground_.channels, foreground_.selector, foreground_.attempt_timeout,
+      [this](RowRead read, const NodeConfig& server) { return retry_row_read(std::move(read), server.name); }};
   RpcChannelPool confirmation_channels_;  // a timeout closes its connection, so reads do not share these
   uint64_t catalog_affinity_ = get_environment().draw_random();
   CatalogPointer last_catalog_ = std::make_shared<Catalog>();

@@ -19,13 +19,19 @@ inline bool is_server_failure(const Error& error) {
 // Not thread-safe.
 class ReplicaSelector {
  public:
-  ReplicaSelector(Duration minimum_hedge_delay, Duration maximum_hedge_delay)
-      : minimum_hedge_delay_(minimum_hedge_delay), maximum_hedge_delay_(maximum_hedge_delay) {}
+  // With a latency_margin, a server also loses its requests to one that is several times as fast, and faster by at
+  // least that margin. It is for requests of similar cost.
+  ReplicaSelector(Duration minimum_hedge_delay, Duration maximum_hedge_delay,
+                  std::optional<Duration> latency_margin = std::nullopt)
+      : minimum_hedge_delay_(minimum_hedge_delay),
+        maximum_hedge_delay_(maximum_hedge_delay),
+        latency_margin_(latency_margin) {}
 
-  // servers rotated by affinity, with those that recently failed or stopped responding moved to the end.
-  std::vector<NodeName> order_servers(std::vector<NodeName> servers, uint64_t affinity, TimePoint now);
-  // The first of order_servers().
+  // The server that affinity selects, unless it has recently failed, has stopped responding or is slow.
   const NodeName& choose_server(const std::vector<NodeName>& servers, uint64_t affinity, TimePoint now);
+  // That server, the other responsive ones, and then the rest. tried_server, if any, is the last of its group.
+  std::vector<NodeName> order_servers(std::vector<NodeName> servers, uint64_t affinity, TimePoint now,
+                                      std::string_view tried_server = {});
 
   // A multiple of the mean latency, so that overload, which slows every request, does not double the load.
   Duration get_hedge_delay() const;
@@ -43,12 +49,18 @@ class ReplicaSelector {
     size_t pending_count = 0;
     TimePoint waiting_since;  // the last response, or the start of the first request after an idle period
     TimePoint avoided_until;
+    double mean_squared_seconds = 0;  // of the latency; the square makes a long tail count
+    TimePoint response_time;
+    TimePoint request_time;
+    uint64_t diverted_count = 0;  // of the requests since then
   };
 
   bool is_responsive(const NodeName& server, TimePoint now);
+  const NodeName& choose_by_latency(const std::vector<NodeName>& servers, const NodeName& preferred, TimePoint now);
 
   Duration minimum_hedge_delay_;
   Duration maximum_hedge_delay_;
+  std::optional<Duration> latency_margin_;
   Duration mean_latency_{};
   double hedge_debt_ = 0;  // hedges add to it, and every request repays a fraction
   std::map<NodeName, ServerState> servers_;

@@ -27,7 +27,9 @@ Task<> RowReadBatcher::send_batch(const NodeConfig& server, std::unique_ptr<Batc
   if (Batch*& open_batch = open_batches_[&server]; open_batch == batch.get()) open_batch = nullptr;
 
   const size_t read_count = batch->results.size();
-  const auto start_retry = [&](size_t index) { spawn(retry_read(batch->request.reads[index], batch->results[index])); };
+  const auto start_retry = [&](size_t index) {
+    spawn(retry_read(batch->request.reads[index], server, batch->results[index]));
+  };
   bool is_hedged = false;
   const TimePoint start_time = get_monotonic_time();
   selector_.record_start(server.name, start_time);
@@ -63,8 +65,8 @@ Task<> RowReadBatcher::send_batch(const NodeConfig& server, std::unique_ptr<Batc
   }
 }
 
-Task<> RowReadBatcher::retry_read(RowRead read, Future<Result<RowReadResult>> result) {
-  result.set_value(co_await retry_read_(std::move(read)));
+Task<> RowReadBatcher::retry_read(RowRead read, const NodeConfig& tried_server, Future<Result<RowReadResult>> result) {
+  result.set_value(co_await retry_read_(std::move(read), tried_server));
 }
 
 }  // namespace sidedb

@@ -13,7 +13,7 @@ namespace sidedb {
 class RowReadBatcher {
  public:
   // Repeats a read that has failed or has exceeded the hedge delay.
-  using RetryFunction = std::function<Task<Result<RowReadResult>>(RowRead)>;
+  using RetryFunction = std::function<Task<Result<RowReadResult>>(RowRead, const NodeConfig& tried_server)>;
 
   RowReadBatcher(RpcChannelPool& channels, ReplicaSelector& selector, Duration timeout, RetryFunction retry_read)
       : channels_(channels), selector_(selector), timeout_(timeout), retry_read_(std::move(retry_read)) {}
@@ -31,7 +31,7 @@ class RowReadBatcher {
   };
 
   Task<> send_batch(const NodeConfig& server, std::unique_ptr<Batch> batch);
-  Task<> retry_read(RowRead read, Future<Result<RowReadResult>> result);
+  Task<> retry_read(RowRead read, const NodeConfig& tried_server, Future<Result<RowReadResult>> result);
 
   RpcChannelPool& channels_;
   ReplicaSelector& selector_;

@@ -1,0 +1,22 @@
+# Choosing a replica by its latency
+
+## Problem
+
+A page server that answered 100 ms late kept its reads: 11 to 14% of all reads took over 100 ms. The selector knew one mean latency for all servers, and
+took any steady stream of responses for health. Hedges are limited to 3% of the reads.
+
+## Design
+
+The selector keeps the root mean square of each server's latency, in which one response of 50 ms outweighs hundreds of fast ones. A shard's
+reads leave the preferred replica if another is twice as fast and 1 ms faster. Without the margin, noise would spread a shard over both caches.
+
+A slow server still gets a read after every 200 diverted ones, which keeps it out of the p99, or after 1 s. With the usual weight of 1/64 those few
+responses would need minutes to outweigh the slow ones, so the weight grows with the time since the last response.
+
+A hedge used to go to the replica after the preferred one, which may now be the one that was tried. It names that server instead.
+
+Bulk reads keep their affinity: their cost varies too much, and a paced server is slow on purpose.
+
+## Result
+
+With 300 sessions at 5,000 reads/s and one of three servers delayed by 100 ms, 0.1% of 139,475 reads took over 100 ms, in one run on a busy machine.
