@@ -11,6 +11,7 @@
 #include "cli/loads_command.h"
 #include "cli/log_command.h"
 #include "cli/node_command.h"
+#include "cli/primary_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
 #include "cli/url_command.h"
@@ -69,6 +70,7 @@ int main(int argc, char** argv) {
   sidedb::add_loads_command(application);
   sidedb::add_log_command(application);
   sidedb::add_node_command(application);
+  sidedb::add_primary_command(application);
   sidedb::add_serve_command(application);
   sidedb::add_status_command(application);
   sidedb::add_url_command(application);

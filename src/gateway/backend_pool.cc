@@ -19,8 +19,7 @@ Task<> BackendPool::probe_members() {
   std::set<NodeName> probed_nodes;
   for (;;) {
     const Lsn version = cluster_.members.get_version();
-    for (const NodeConfig* node :
-         is_primary_ ? cluster_.list_primary_candidates() : cluster_.list_nodes(Role::kScanWorker)) {
+    for (const NodeConfig* node : cluster_.list_nodes(Role::kScanWorker)) {
       if (probed_nodes.insert(node->name).second) spawn(probe_periodically(backends_.emplace_back(*node)));
     }
     while (cluster_.members.get_version() == version) co_await sleep_for(kProbeInterval);
@@ -42,13 +41,9 @@ Task<BackendPool::Reservation> BackendPool::reserve_backend(Duration timeout) {
   }
 }
 
-bool BackendPool::is_replaced(const Backend& backend) const {
-  return !backend.is_serving && std::ranges::any_of(backends_, &Backend::is_serving);
-}
-
 Task<> BackendPool::probe_backend(Backend& backend) const {
   Result<NodeStatus> status = co_await backend.channel.call(GetNodeStatus{}, kProbeTimeout);
-  backend.is_serving = status && !status->is_recovering && (status->is_active || !is_primary_);
+  backend.is_serving = status && !status->is_recovering;
   if (status) backend.active_query_count = status->metrics[kActiveQueriesMetric];
 }
 

@@ -1,4 +1,4 @@
-// The gateway's view of the nodes behind one of its addresses.
+// The gateway's view of the scan workers.
 #pragma once
 
 #include <deque>
@@ -22,9 +22,8 @@ struct Backend {
 // Belongs to the event loop that created it and lives as long as its node.
 class BackendPool {
  public:
-  // With is_primary, the backends are the primary candidates, of which only one that reports NodeStatus::is_active is
-  // serving. Otherwise they are the scan workers, of which a draining one is used only if no other is serving.
-  BackendPool(const ClusterConfig& cluster, bool is_primary) : cluster_(cluster), is_primary_(is_primary) {}
+  // A draining worker is used only if no other is serving.
+  explicit BackendPool(const ClusterConfig& cluster) : cluster_(cluster) {}
 
   // Probes the current and future members, forever.
   Task<> probe_members();
@@ -39,8 +38,6 @@ class BackendPool {
   // the kernel accepts connections for a stopped process.
   Task<Reservation> reserve_backend(Duration timeout);
 
-  // True if backend has stopped serving and another node serves.
-  bool is_replaced(const Backend& backend) const;
   const std::deque<Backend>& get_backends() const { return backends_; }
 
  private:
@@ -49,7 +46,6 @@ class BackendPool {
   Backend* find_least_busy_backend();
 
   const ClusterConfig& cluster_;
-  bool is_primary_;
   std::deque<Backend> backends_;  // with the removed ones, to which connections may still refer
 };
 

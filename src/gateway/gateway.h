@@ -1,9 +1,8 @@
-// The gateway: a stateless proxy in front of the scan workers and the primary. It ends a client's TLS and connects to
-// the server as a node. The server checks the client's password.
+// The gateway: a proxy in front of the scan workers and the primary. It ends a client's TLS and connects to the server
+// as a node. The server checks the client's password.
 //
 // Its SQL address hands each connection to the least busy live scan worker. Its bulk address hands each connection to
-// the active primary, and closes it when another node takes over. Cancel requests go to every node of the role: only
-// the one that issued the secret key acts on it.
+// the active primary, and moves the session when another node takes over.
 #pragma once
 
 #include <memory>

@@ -13,12 +13,15 @@ namespace {
 // In lease durations. A term whose first record does not commit in this time is abandoned: the only voter that had the
 // end of the log may be gone.
 constexpr int kStartTimeoutLeases = 3;
-constexpr Duration kStartPollInterval = 5ms;
+constexpr Duration kStartPollInterval = 1ms;
 
 class ElectedLogWriter : public LogWriter {
  public:
-  ElectedLogWriter(const ClusterConfig& cluster, const NodeConfig& config)
-      : cluster_(cluster), config_(config), candidate_(cluster, config), reader_(LogReader::create(cluster)) {}
+  ElectedLogWriter(const ClusterConfig& cluster, const NodeConfig& config, Notifier* election_request)
+      : cluster_(cluster),
+        config_(config),
+        candidate_(cluster, config, election_request),
+        reader_(LogReader::create(cluster)) {}
 
   Task<> establish_term() {
     for (;;) {
@@ -32,7 +35,9 @@ class ElectedLogWriter : public LogWriter {
       proposer_->stop_replication();
       candidate_.record_term_end(proposer_->get_sent_end());
     }
-    proposer_->set_deposition_handler([this](Term term) { spawn(restart_as_standby(term)); });
+    proposer_->set_deposition_handler([this](Term term) {
+      restart_as_standby(fmt::format("term {} supersedes this primary's term {}", term, catalog_->term));
+    });
     spdlog::info("{} is the primary of term {} from LSN {}", config_.name, catalog_->term, catalog_->lsn);
   }
 
@@ -53,12 +58,24 @@ class ElectedLogWriter : public LogWriter {
   LsnWatermark& get_confirmation_watermark() override { return proposer_->get_confirmation_watermark(); }
   void set_truncation_lsn(Lsn lsn) override { proposer_->set_truncation_lsn(lsn); }
 
+  Task<> release_lease(NodeName successor) override {
+    co_await run_on_loop(loop_, [&]() -> Task<Ok> {
+      proposer_->stop_replication();
+      ReleaseLease request{catalog_->term, successor};
+      co_await candidate_.release_lease(std::move(request));
+      co_return Ok{};
+    });
+  }
+
+  void restart_as_standby(std::string reason) override {
+    spawn_on(loop_, [this, reason = std::move(reason)] { return report_and_restart(reason); });
+  }
+
  private:
-  Task<> restart_as_standby(Term later_term) {
+  Task<> report_and_restart(std::string reason) {
     candidate_.record_term_end(proposer_->get_sent_end());
     co_await candidate_.report_until_majority_is_active();
-    get_environment().restart_node(
-        fmt::format("term {} supersedes this primary's term {}", later_term, catalog_->term));
+    get_environment().restart_node(reason);
   }
 
   Task<Status> start_term(ElectionResult election) {
@@ -67,11 +84,8 @@ class ElectedLogWriter : public LogWriter {
     const CatalogChange change = StartTerm{election.term, config_.name, minimum_version, election.start.lsn};
     std::string record;
     begin_log_record(record, std::span(&change, 1));
-    // If this clock is behind that of the previous primary, log nodes learn which times occur twice. That primary
-    // may have run for a while after its last heartbeat.
-    const int64_t previous_end_time =
-        election.previous_unix_microseconds + Duration(config_.settings.primary_lease_ms * 1ms) / 4 / 1us;
-    finish_log_record(record, std::max(get_unix_microseconds(), previous_end_time));
+    // If this clock is behind that of the previous primary, log nodes learn which times occur twice.
+    finish_log_record(record, std::max(get_unix_microseconds(), election.previous_end_unix_microseconds));
     const Lsn lsn = append(record);
 
     const Duration timeout = kStartTimeoutLeases * config_.settings.primary_lease_ms * 1ms;
@@ -96,6 +110,7 @@ class ElectedLogWriter : public LogWriter {
     co_return make_error(ErrorCode::kNotPrimary, "the lease has ended");
   }
 
+  EventLoop& loop_ = get_current_loop();
   const ClusterConfig& cluster_;
   const NodeConfig& config_;
   Candidate candidate_;
@@ -105,17 +120,19 @@ class ElectedLogWriter : public LogWriter {
   Lsn initial_truncation_lsn_;
 };
 
-Task<std::unique_ptr<LogWriter>> create_writer(const ClusterConfig& cluster, const NodeConfig& config) {
-  auto writer = std::make_unique<ElectedLogWriter>(cluster, config);
+Task<std::unique_ptr<LogWriter>> create_writer(const ClusterConfig& cluster, const NodeConfig& config,
+                                               Notifier* election_request) {
+  auto writer = std::make_unique<ElectedLogWriter>(cluster, config, election_request);
   co_await writer->establish_term();
   co_return std::move(writer);
 }
 
 }  // namespace
 
-Task<std::unique_ptr<LogWriter>> LogWriter::win_election(const ClusterConfig& cluster, const NodeConfig& config) {
+Task<std::unique_ptr<LogWriter>> LogWriter::win_election(const ClusterConfig& cluster, const NodeConfig& config,
+                                                         Notifier* election_request) {
   EventLoop& loop = get_environment().create_event_loop("log-writer", Priority::kInteractive);
-  co_return co_await run_on_loop(loop, [&] { return create_writer(cluster, config); });
+  co_return co_await run_on_loop(loop, [&] { return create_writer(cluster, config, election_request); });
 }
 
 }  // namespace sidedb

@@ -14,8 +14,10 @@ class LogWriter {
  public:
   virtual ~LogWriter() = default;
 
-  // Waits, as a standby, until no primary holds a lease, wins a term and commits its StartTerm record.
-  static Task<std::unique_ptr<LogWriter>> win_election(const ClusterConfig& cluster, const NodeConfig& config);
+  // Waits, as a standby, until no primary holds a lease, wins a term and commits its StartTerm record. A
+  // notification of election_request, which outlives the writer, makes it ask for votes at once.
+  static Task<std::unique_ptr<LogWriter>> win_election(const ClusterConfig& cluster, const NodeConfig& config,
+                                                       Notifier* election_request = nullptr);
 
   // The catalog after this term's StartTerm record, whose LSN is Catalog::lsn.
   virtual CatalogPointer get_initial_catalog() const = 0;
@@ -47,6 +49,11 @@ class LogWriter {
 
   // Allows log nodes to drop records up to lsn.
   virtual void set_truncation_lsn(Lsn lsn) = 0;
+
+  // Ends the term, so that successor can be elected at once. Records that are not committed yet may be lost.
+  virtual Task<> release_lease(NodeName /*successor*/) { co_return; }
+  // After release_lease().
+  virtual void restart_as_standby(std::string /*reason*/) {}
 };
 
 }  // namespace sidedb

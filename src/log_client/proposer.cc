@@ -278,7 +278,8 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
                                 flush_incarnations_,
                                 {name_, {follower.start_token}, election_.term, {election_.term, get_end_lsn()}},
                                 std::max(get_unix_microseconds(), minimum_unix_microseconds),
-                                commit_unix_microseconds_};
+                                commit_unix_microseconds_,
+                                confirms_reads_};
     const uint64_t round = started_round_;
     auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
     if (is_stopped_) break;

@@ -206,7 +206,7 @@ LogNodeState Acceptor::get_state() const {
   return {.term = record_.term,
           .is_recovering = is_recovering_,
           .is_intact = is_intact,
-          .has_lease_holder = get_monotonic_time() < lease_expiration_time_,
+          .has_lease_holder = lease_.is_held(),
           .end = positions.end,
           .flushed = positions.flushed,
           .committed = positions.committed,
@@ -232,9 +232,12 @@ Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
   const TimePoint now = get_monotonic_time();
   const LogPositions positions = store_.get_positions();
   const bool is_deriving_commit = now < commit_derivation_deadline_ && positions.committed < positions.flushed;
-  const bool may_vote =
-      !is_recovering_ && !is_deriving_commit && now >= std::max(next_vote_time_, lease_expiration_time_);
-  if (!request.term) co_return LogVote{may_vote, {}, get_state()};
+  const bool may_vote = !is_recovering_ && !is_deriving_commit && now >= next_vote_time_ && lease_.allows_vote(request);
+  if (!request.term) {
+    co_return LogVote{.is_granted = may_vote,
+                      .state = get_state(),
+                      .disconnected_lease_holder = lease_.find_disconnected_holder(record_.term)};
+  }
   // Terms that differ only in their salt must not both have a primary: those would generate the same hidden keys.
   if (!may_vote || get_election_number(request.term) <= get_election_number(record_.term))
     co_return LogVote{false, {}, get_state()};
@@ -246,8 +249,14 @@ Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
   if (co_await store_.wait_for_flush(kFlushTimeout)) status = co_await write_record();
   next_vote_time_ = get_monotonic_time() + lease_duration_ / kVoteHoldDivisor;
   SIDEDB_CO_TRY(status);
-  co_return LogVote{true,        positions.boundary, get_state(), positions.start.lsn, heartbeat_unix_microseconds_,
-                    commit_time_};
+  LogVote vote{true, positions.boundary, get_state(), positions.start.lsn, heartbeat_unix_microseconds_, commit_time_};
+  if (heartbeat_time_) vote.heartbeat_age_microseconds = (get_monotonic_time() - *heartbeat_time_) / 1us;
+  co_return vote;
+}
+
+Task<Status> Acceptor::handle_release(ReleaseLease request) {
+  lease_.release_lease(std::move(request));
+  co_return Ok{};
 }
 
 Task<Result<AppendResult>> Acceptor::handle_append(AppendEntries request) {
@@ -269,7 +278,7 @@ Task<Result<AppendResult>> Acceptor::handle_append(AppendEntries request) {
   co_return AppendResult{is_accepted, get_state()};
 }
 
-Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request) {
+Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request, DisconnectCheck is_disconnected) {
   if (request.term < record_.term) co_return get_state();
   if (request.lease_ms > static_cast<uint64_t>(lease_duration_ / 1ms)) {
     co_return make_error(ErrorCode::kInvalidParameterValue,
@@ -285,7 +294,8 @@ Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request) {
     commit_time_ = {{request.term, request.commit_lsn}, request.commit_unix_microseconds};
     directory_.set_commit_time(commit_time_);
   }
-  if (request.lease_ms > 0) lease_expiration_time_ = now + lease_duration_;
+  heartbeat_time_ = now;
+  lease_.renew_lease(request, std::move(is_disconnected));
   store_.advance_commit({request.term, request.commit_lsn});
   truncation_lsn_ = std::max(truncation_lsn_.load(), request.truncation_lsn);
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "log_node/log_store.h"
+#include "log_node/primary_lease.h"
 #include "log_node/restart_proof.h"
 
 namespace sidedb {
@@ -64,7 +65,8 @@ class Acceptor {
 
   Task<Result<LogVote>> handle_vote(RequestVote request);
   Task<Result<AppendResult>> handle_append(AppendEntries request);
-  Task<Result<LogNodeState>> handle_heartbeat(SendHeartbeat request);
+  Task<Result<LogNodeState>> handle_heartbeat(SendHeartbeat request, DisconnectCheck is_disconnected);
+  Task<Status> handle_release(ReleaseLease request);
   Task<Result<LogNodeState>> handle_announcement(AnnounceIncarnation request);
   // Applies what a peer returned, if the peer's log is more recent. Returns true if the local log has changed.
   Task<bool> apply_fetched_entries(FetchedEntries fetched);
@@ -97,7 +99,8 @@ class Acceptor {
   uint64_t proposed_cluster_id_ = 0;
   std::atomic<bool> is_recovering_ = true;
   std::atomic<Lsn> truncation_lsn_;
-  TimePoint lease_expiration_time_ = TimePoint::min();
+  PrimaryLease lease_{lease_duration_};
+  std::optional<TimePoint> heartbeat_time_;
   int64_t heartbeat_unix_microseconds_ = 0;  // see LogVote
   CommitTime commit_time_;                   // see LogVote
   TimePoint next_vote_time_;

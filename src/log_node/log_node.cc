@@ -86,7 +86,10 @@ class LogNode : public Node {
     server.add_handler<AnnounceIncarnation>([this](auto request) { return acceptor_.handle_announcement(request); });
     server.add_handler<RequestVote>([this](auto request) { return acceptor_.handle_vote(request); });
     server.add_handler<AppendEntries>([this](auto request) { return acceptor_.handle_append(std::move(request)); });
-    server.add_handler<SendHeartbeat>([this](auto request) { return acceptor_.handle_heartbeat(std::move(request)); });
+    server.add_handler<SendHeartbeat>([this](SendHeartbeat request, DisconnectCheck is_disconnected) {
+      return acceptor_.handle_heartbeat(std::move(request), std::move(is_disconnected));
+    });
+    server.add_handler<ReleaseLease>([this](auto request) { return acceptor_.handle_release(std::move(request)); });
   }
 
   void add_read_handlers() {

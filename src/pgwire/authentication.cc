@@ -72,8 +72,8 @@ ScramVerifier choose_verifier(const EndpointCredentials& credentials, std::strin
 }  // namespace
 
 Task<Result<Login>> authenticate_client(ClientStartup& client, const StartupRequest& request,
-                                        const WireServerOptions& options) {
-  SIDEDB_CO_TRY(co_await negotiate_protocol(client, request));
+                                        const WireServerOptions& options, std::optional<RoleId> resumed_role) {
+  if (!resumed_role) SIDEDB_CO_TRY(co_await negotiate_protocol(client, request));
   Login login{.user_name = request.user};
   // The administrator needs no catalog to log in, unless the startup parameters select another role.
   const bool selects_role =
@@ -85,7 +85,7 @@ Task<Result<Login>> authenticate_client(ClientStartup& client, const StartupRequ
   }
   const std::optional<RoleId> role_id = find_role(*login.access, request.user);
   const DatabaseRole* role = role_id ? &login.access->roles.at(*role_id) : nullptr;
-  if (options.credentials) {
+  if (options.credentials && !resumed_role) {
     SIDEDB_CO_ASSIGN(const bool is_authenticated,
                      co_await run_scram_exchange(client, choose_verifier(*options.credentials, request.user, role)));
     if (!is_authenticated) {
@@ -96,6 +96,9 @@ Task<Result<Login>> authenticate_client(ClientStartup& client, const StartupRequ
     co_return make_error(ErrorCode::kInvalidAuthorization, "role \"{}\" is not permitted to log in", request.user);
   }
   login.role = role_id.value_or(kAdministratorRole);
+  if (resumed_role && login.role != resumed_role) {
+    co_return make_error(ErrorCode::kInvalidAuthorization, "role \"{}\" was renamed or dropped", request.user);
+  }
   co_return login;
 }
 

@@ -9,7 +9,8 @@ namespace sidedb {
 
 // Negotiates the protocol version and checks the user's password. The caller sends AuthenticationOk. Without
 // credentials in options no password is asked for, and a name that no role has stands for the administrator.
+// resumed_role is the role with which a resumed session has logged in; the user must still denote that role.
 Task<Result<Login>> authenticate_client(ClientStartup& client, const StartupRequest& request,
-                                        const WireServerOptions& options);
+                                        const WireServerOptions& options, std::optional<RoleId> resumed_role);
 
 }  // namespace sidedb

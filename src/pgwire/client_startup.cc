@@ -1,5 +1,6 @@
 #include "pgwire/client_startup.h"
 
+#include "common/serialization.h"
 #include "pgwire/endpoint_credentials.h"
 #include "pgwire/message_io.h"
 #include "runtime/tls_stream.h"
@@ -9,10 +10,15 @@ namespace {
 
 constexpr uint32_t kSslRequestCode = 80'877'103;
 constexpr uint32_t kGssRequestCode = 80'877'104;
-// SideDB's own. The handshake between nodes follows it, and then the certificate hash with its length.
+// SideDB's own. The handshake between nodes follows it, and then a GatewayStartup with its length.
 constexpr uint32_t kGatewayRequestCode = 80'877'200;
 constexpr size_t kLengthBytes = sizeof(uint32_t);
 constexpr size_t kMaximumPacketBytes = 10'000;
+constexpr size_t kMaximumGatewayStartupBytes = size_t{256} << 20;
+
+Error make_length_error(size_t size) {
+  return make_error(ErrorCode::kProtocolViolation, "invalid length of startup packet: {}", size);
+}
 
 }  // namespace
 
@@ -24,7 +30,7 @@ ClientStartup::ClientStartup(std::unique_ptr<Stream> stream, const EndpointCrede
 
 Task<Result<StartupPacket>> ClientStartup::read_packet() {
   while (true) {
-    SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kStartupHeaderBytes));
+    SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kStartupHeaderBytes, kMaximumPacketBytes));
     const auto code = load_big_endian<uint32_t>(&bytes[kLengthBytes]);
     if (is_encrypted_) co_return parse_startup_packet(bytes);
     if (code == kGssRequestCode) {
@@ -32,7 +38,7 @@ Task<Result<StartupPacket>> ClientStartup::read_packet() {
     } else if (code == kSslRequestCode) {
       SIDEDB_CO_TRY(co_await answer_ssl_request());
     } else if (code == kGatewayRequestCode) {
-      SIDEDB_CO_TRY(co_await accept_gateway());
+      co_return co_await accept_gateway();  // which has required TLS of its client
     } else {
       // Most clients send cancel requests without TLS, whatever their session uses.
       Result<StartupPacket> packet = parse_startup_packet(bytes);
@@ -53,7 +59,7 @@ Task<Result<std::string>> ClientStartup::read_message(char type) {
     co_return make_error(ErrorCode::kProtocolViolation, "expected message type {:d} during startup, got {:d}", type,
                          received_type);
   }
-  SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kLengthBytes));
+  SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kLengthBytes, kMaximumPacketBytes));
   co_return bytes.substr(kLengthBytes);
 }
 
@@ -67,13 +73,11 @@ std::unique_ptr<Stream> ClientStartup::release_stream() {
 }
 
 // The result starts with a length that counts itself.
-Task<Result<std::string>> ClientStartup::read_sized_bytes(size_t minimum_size) {
+Task<Result<std::string>> ClientStartup::read_sized_bytes(size_t minimum_size, size_t maximum_size) {
   std::string bytes(kLengthBytes, '\0');
   SIDEDB_CO_TRY(co_await read_exactly(*stream_, bytes));
   const auto size = load_big_endian<uint32_t>(bytes.data());
-  if (size < minimum_size || size > kMaximumPacketBytes) {
-    co_return make_error(ErrorCode::kProtocolViolation, "invalid length of startup packet: {}", size);
-  }
+  if (size < minimum_size || size > maximum_size) co_return make_length_error(size);
   bytes.resize(size);
   SIDEDB_CO_TRY(co_await read_exactly(*stream_, std::span(bytes).subspan(kLengthBytes)));
   co_return bytes;
@@ -89,17 +93,19 @@ Task<Status> ClientStartup::answer_ssl_request() {
   co_return Ok{};
 }
 
-Task<Status> ClientStartup::accept_gateway() {
+Task<Result<StartupPacket>> ClientStartup::accept_gateway() {
   Executor* const pool = credentials_ == nullptr ? nullptr : &credentials_->handshake_pool;
   Network& network = get_environment().get_network();
   SIDEDB_CO_ASSIGN(stream_, co_await network.authenticate_node(std::move(stream_), ConnectionSide::kServer, pool));
-  is_encrypted_ = true;
-  SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kLengthBytes));
-  certificate_hash_ = bytes.substr(kLengthBytes);
-  co_return Ok{};
+  SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kLengthBytes, kMaximumGatewayStartupBytes));
+  SIDEDB_CO_ASSIGN(GatewayStartup startup, deserialize<GatewayStartup>(std::string_view(bytes).substr(kLengthBytes)));
+  if (startup.packet.size() < kStartupHeaderBytes) co_return make_length_error(startup.packet.size());
+  certificate_hash_ = std::move(startup.certificate_hash);
+  gateway_request_ = GatewayRequest{std::move(startup.resumption)};
+  co_return parse_startup_packet(startup.packet);
 }
 
-Task<Result<std::unique_ptr<Stream>>> connect_as_gateway(Address endpoint, std::string certificate_hash,
+Task<Result<std::unique_ptr<Stream>>> connect_as_gateway(Address endpoint, GatewayStartup startup,
                                                          Duration connect_timeout) {
   Network& network = get_environment().get_network();
   SIDEDB_CO_ASSIGN(std::unique_ptr<Stream> stream, co_await network.connect(std::move(endpoint), connect_timeout));
@@ -109,8 +115,9 @@ Task<Result<std::unique_ptr<Stream>>> connect_as_gateway(Address endpoint, std::
   SIDEDB_CO_TRY(co_await stream->write(packet));
   SIDEDB_CO_ASSIGN(stream, co_await network.authenticate_node(std::move(stream), ConnectionSide::kClient, nullptr));
   packet.clear();
-  append_big_endian<uint32_t>(packet, kLengthBytes + certificate_hash.size());
-  SIDEDB_CO_TRY(co_await stream->write(packet.append(certificate_hash)));
+  const std::string body = serialize(startup);
+  append_big_endian<uint32_t>(packet, kLengthBytes + body.size());
+  SIDEDB_CO_TRY(co_await stream->write(packet.append(body)));
   co_return stream;
 }
 

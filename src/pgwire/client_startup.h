@@ -1,12 +1,17 @@
 // A client's connection until its session starts, on a SQL endpoint or on a gateway.
 #pragma once
 
+#include "pgwire/resumption/resumption_messages.h"
 #include "pgwire/scoped_timer.h"
 #include "pgwire/startup.h"
 
 namespace sidedb {
 
 struct EndpointCredentials;
+
+struct GatewayRequest {
+  std::optional<SessionResumption> resumption;  // of a session that another server has authenticated
+};
 
 // It belongs to the stream's loop. It closes the stream unless release_stream() is called within timeout, and it reads
 // only messages of a bounded size, and no byte beyond them.
@@ -29,23 +34,32 @@ class ClientStartup {
 
   // Of the certificate that the client was shown, here or by a gateway. Empty if the client does not use TLS.
   const std::string& get_certificate_hash() const { return certificate_hash_; }
+  // Set if the peer is a gateway.
+  std::optional<GatewayRequest> take_gateway_request() { return std::move(gateway_request_); }
   std::unique_ptr<Stream> release_stream();
 
  private:
-  Task<Result<std::string>> read_sized_bytes(size_t minimum_size);
+  Task<Result<std::string>> read_sized_bytes(size_t minimum_size, size_t maximum_size);
   Task<Status> answer_ssl_request();
-  Task<Status> accept_gateway();
+  Task<Result<StartupPacket>> accept_gateway();
 
   std::unique_ptr<Stream> stream_;  // null during a handshake, and after a failed one
   const EndpointCredentials* credentials_;
   ScopedTimer timer_;
-  bool is_encrypted_ = false;  // or forwarded by a gateway, which has applied the same rule to its client
+  bool is_encrypted_ = false;
   std::string certificate_hash_;
+  std::optional<GatewayRequest> gateway_request_;
 };
 
-// For a gateway: opens a connection, authenticated as a node, on which it then sends a client's first packet.
-// certificate_hash is that of the client's ClientStartup.
-Task<Result<std::unique_ptr<Stream>>> connect_as_gateway(Address endpoint, std::string certificate_hash,
+// What a gateway sends first.
+struct GatewayStartup {
+  std::string packet;            // the client's first one
+  std::string certificate_hash;  // of the client's ClientStartup
+  std::optional<SessionResumption> resumption;
+};
+
+// For a gateway: opens a connection, authenticated as a node, and sends startup.
+Task<Result<std::unique_ptr<Stream>>> connect_as_gateway(Address endpoint, GatewayStartup startup,
                                                          Duration connect_timeout);
 
 }  // namespace sidedb

@@ -13,38 +13,49 @@ constexpr uint32_t kAuthenticationOk = 0;
 
 }  // namespace
 
+Error make_hand_off_error() { return {kHandOffCode, "this node is no longer the primary"}; }
+
 Connection::Connection(std::unique_ptr<Stream> stream, StartupRequest request, const WireServerOptions& options,
-                       MemoryPool& memory)
+                       MemoryPool& memory, TransactionGate& gate)
     : options_(options),
+      gate_(gate),
       request_(std::move(request)),
       control_(memory),
       channel_(std::move(stream), options.maximum_message_bytes, control_.get_memory()),
       settings_(options.setting_definitions, &control_.get_memory()) {}
 
-Task<> Connection::serve_client(Result<CancelKey> key) {
+Task<> Connection::serve_client(Result<CancelKey> key, SessionStart start) {
   check_client();
-  if (const Status status = co_await start_session(std::move(key))) {
-    co_await processor_.emplace(channel_, *handler_, settings_, portals_, control_).serve_messages();
+  if (const Status status = co_await start_session(std::move(key), std::move(start))) {
+    co_await processor_->serve_messages();
   } else {
     channel_.close(status.get_error());
   }
   // The handler releases its locks now, however long the last write takes.
   processor_.reset();
+  reporter_.reset();
   portals_.close_all_portals();
   portals_.close_all_statements();
   handler_.reset();
   co_await channel_.wait_for_background_tasks();
 }
 
-Task<Status> Connection::start_session(Result<CancelKey> key) {
+Task<Status> Connection::start_session(Result<CancelKey> key, SessionStart start) {
   SIDEDB_CO_TRY(key);
   process_id_ = key->process_id;
   for (const auto& [name, value] : request_.settings) SIDEDB_CO_TRY(settings_.set_startup_value(name, value));
   std::string& output = channel_.get_output();
-  MessageBuilder(output, kAuthentication).add_integer(kAuthenticationOk);
-  MessageBuilder(output, kBackendKeyData).add_integer(key->process_id).add_integer(key->secret);
+  const bool is_resumed = start.gateway_request && start.gateway_request->resumption;
+  if (!is_resumed) {
+    MessageBuilder(output, kAuthentication).add_integer(kAuthenticationOk);
+    MessageBuilder(output, kBackendKeyData).add_integer(key->process_id).add_integer(key->secret);
+  }
   SIDEDB_CO_ASSIGN(handler_, co_await options_.create_handler(*this));
-  co_return Ok{};
+  const auto* session = dynamic_cast<const RestorableSession*>(handler_.get());
+  if (session != nullptr && start.gateway_request) reporter_.emplace(output, *session, settings_, portals_, *key);
+  processor_.emplace(channel_, *handler_, settings_, portals_, control_, gate_, reporter_ ? &*reporter_ : nullptr);
+  if (!is_resumed) co_return processor_->start_session(std::move(start.permit));
+  co_return co_await processor_->resume_session(std::move(start.permit), *start.gateway_request->resumption);
 }
 
 void Connection::cancel_statement() {
@@ -56,6 +67,15 @@ void Connection::cancel_statement() {
 void Connection::terminate(const Error& error) {
   channel_.close(error);
   if (processor_) processor_->get_monitor().interrupt_statement(error);
+}
+
+void Connection::hand_off_session() {
+  const Error error{ErrorCode::kAdminShutdown, "terminating connection because the primary is changing"};
+  if (channel_.is_closed()) return;
+  if (!reporter_) return terminate(error);
+  if (processor_->is_between_transactions()) return terminate(make_hand_off_error());
+  channel_.close();  // which the gateway treats like a crash
+  terminate(error);
 }
 
 void Connection::send_notice(Severity severity, const Error& notice) {

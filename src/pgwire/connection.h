@@ -1,21 +1,32 @@
 // One client connection after its startup packet. It belongs to one event loop.
 #pragma once
 
+#include "pgwire/client_startup.h"
 #include "pgwire/query_processor.h"
 #include "pgwire/wire_server.h"
 
 namespace sidedb {
 
+// Has kHandOffCode.
+Error make_hand_off_error();
+
+struct SessionStart {
+  std::optional<GatewayRequest> gateway_request;
+  TransactionGate::Permit permit;  // for the login
+};
+
 class Connection final : public SessionContext {
  public:
-  // options and memory outlive the connection.
+  // options, memory and gate outlive the connection.
   Connection(std::unique_ptr<Stream> stream, StartupRequest request, const WireServerOptions& options,
-             MemoryPool& memory);
+             MemoryPool& memory, TransactionGate& gate);
 
   // Completes the startup and serves queries until the connection ends. An error in key refuses the connection.
-  Task<> serve_client(Result<CancelKey> key);
+  Task<> serve_client(Result<CancelKey> key, SessionStart start);
   void cancel_statement();
   void terminate(const Error& error);
+  // See WireServer::hand_off_connections().
+  void hand_off_session();
 
   const StartupRequest& get_startup_request() const override { return request_; }
   uint32_t get_process_id() const override { return process_id_; }
@@ -28,7 +39,7 @@ class Connection final : public SessionContext {
   void disable_statement_timeout() override { processor_->get_monitor().disable_timeout(); }
 
  private:
-  Task<Status> start_session(Result<CancelKey> key);
+  Task<Status> start_session(Result<CancelKey> key, SessionStart start);
   // Periodic, so that detecting a disconnected or idle client costs nothing per message.
   void check_client();
   Status check_timeouts() const;
@@ -36,13 +47,15 @@ class Connection final : public SessionContext {
   void enforce_memory_revocation();
 
   const WireServerOptions& options_;
+  TransactionGate& gate_;
   const StartupRequest request_;
   uint32_t process_id_ = 0;
   ComputationControl control_;
   MessageChannel channel_;
   SessionSettings settings_;
   std::unique_ptr<SessionHandler> handler_;
-  PortalStore portals_{control_};  // destroyed before handler_
+  PortalStore portals_{control_};                 // destroyed before handler_
+  std::optional<SessionStateReporter> reporter_;  // if a gateway can resume the session
   std::optional<QueryProcessor> processor_;
   ScopedTimer check_timer_;
   uint64_t checked_progress_count_ = 0;

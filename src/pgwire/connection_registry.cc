@@ -7,13 +7,20 @@ Error make_descriptor_limit_error(size_t connection_limit) {
                     get_open_file_limit(), connection_limit);
 }
 
-Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> connection) {
+Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> connection,
+                                                     std::optional<CancelKey> resumed_key) {
   const auto secret = static_cast<uint32_t>(get_environment().draw_random());
   const std::scoped_lock lock(mutex_);
   if (entries_.size() >= process_id_count_) {
     return make_error(ErrorCode::kTooManyConnections, "too many connections: the maximum is {}", process_id_count_);
   }
   if (entries_.size() >= descriptor_limit_) return make_descriptor_limit_error(descriptor_limit_);
+  if (resumed_key) {
+    if (entries_.try_emplace(resumed_key->process_id, resumed_key->secret, &get_current_loop(), std::move(connection))
+            .second)
+      return *resumed_key;
+    return make_error(ErrorCode::kAdminShutdown, "process id {} is in use", resumed_key->process_id);
+  }
   uint32_t process_id = 0;
   do {
     process_id = first_process_id_ + allocation_count_++ % process_id_count_;
@@ -41,11 +48,11 @@ Task<> ConnectionRegistry::cancel_statement(CancelKey key) {
   });
 }
 
-void ConnectionRegistry::terminate_connections(const Error& error) {
+void ConnectionRegistry::post_to_connections(const std::function<void(Connection&)>& function) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [process_id, entry] : entries_) {
-    entry.loop->post([weak_connection = entry.connection, error] {
-      if (const std::shared_ptr<Connection> connection = weak_connection.lock()) connection->terminate(error);
+    entry.loop->post([weak_connection = entry.connection, function] {
+      if (const std::shared_ptr<Connection> connection = weak_connection.lock()) function(*connection);
     });
   }
 }

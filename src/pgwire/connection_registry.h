@@ -16,15 +16,17 @@ class ConnectionRegistry {
   ConnectionRegistry(uint32_t first_process_id, uint32_t process_id_count)
       : first_process_id_(first_process_id), process_id_count_(process_id_count) {}
 
-  // Call it on connection's loop. kTooManyConnections if no process id or descriptor is free.
-  Result<CancelKey> add_connection(std::weak_ptr<Connection> connection);
+  // Call it on connection's loop. kTooManyConnections if no process id or descriptor is free. A resumed
+  // session keeps its key.
+  Result<CancelKey> add_connection(std::weak_ptr<Connection> connection, std::optional<CancelKey> resumed_key);
   void remove_connection(uint32_t process_id);
   size_t get_connection_count() const;
 
   // Returns after the delivery, so the request cannot reach a statement that the client sends afterwards. An unknown
   // key is ignored.
   Task<> cancel_statement(CancelKey key);
-  void terminate_connections(const Error& error);
+  // Calls function for each connection, later and on its loop.
+  void post_to_connections(const std::function<void(Connection&)>& function);
 
  private:
   struct Entry {

@@ -70,7 +70,24 @@ Status PortalStore::add_statement(std::string_view name, WireStatementPointer st
   SIDEDB_TRY(stored.memory.add_bytes(control_.get_memory(), std::exchange(stored.statement->uncounted_bytes, 0)));
   SIDEDB_TRY(stored.name_memory.add_bytes(control_.get_memory(), name.size()));
   statements_.emplace(name, std::move(stored));
+  if (records_changes_) changed_names_.emplace_back(name);
   return Ok{};
+}
+
+void PortalStore::close_statement(std::string_view name) {
+  if (statements_.erase(name) > 0 && records_changes_) changed_names_.emplace_back(name);
+}
+
+void PortalStore::close_all_statements() {
+  if (records_changes_) {
+    for (const auto& [name, statement] : statements_) changed_names_.push_back(name);
+  }
+  statements_.clear();
+}
+
+bool PortalStore::has_held_cursor() const {
+  return std::ranges::any_of(named_portals_,
+                             [](const auto& entry) { return entry.second.lifetime == PortalLifetime::kSession; });
 }
 
 Result<const WireStatementPointer*> PortalStore::get_statement(std::string_view name) const {

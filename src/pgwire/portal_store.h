@@ -35,8 +35,11 @@ class PortalStore {
   Status add_statement(std::string_view name, WireStatementPointer statement);
   Result<const WireStatementPointer*> get_statement(std::string_view name) const;
   // The portals of a closed statement stay open.
-  void close_statement(std::string_view name) { statements_.erase(name); }
-  void close_all_statements() { statements_.clear(); }
+  void close_statement(std::string_view name);
+  void close_all_statements();
+  void start_recording_changes() { records_changes_ = true; }
+  // Of the statements that were added or closed since the last call.
+  absl::InlinedVector<std::string, 2> take_changed_statement_names() { return std::exchange(changed_names_, {}); }
 
   // Checks message against statement and decodes its parameters. The portal is valid until it is closed.
   Result<BoundPortal*> open_portal(const BindMessage& message, const WireStatementPointer& statement,
@@ -52,6 +55,7 @@ class PortalStore {
   bool may_have_runnable_portal() const {
     return !named_portals_.empty() || (unnamed_portal_.is_runnable && !unnamed_portal_.is_executing);
   }
+  bool has_held_cursor() const;
   // The number of the newest named portal so far.
   uint64_t get_last_portal_number() const { return last_portal_number_; }
   // Closes the named portals with greater numbers, except for one that is executing.
@@ -85,6 +89,8 @@ class PortalStore {
 
   ComputationControl& control_;
   absl::flat_hash_map<std::string, StoredStatement> statements_;
+  bool records_changes_ = false;
+  absl::InlinedVector<std::string, 2> changed_names_;
   BoundPortal unnamed_portal_;
   std::map<std::string, BoundPortal, std::less<>> named_portals_;
   uint64_t last_portal_number_ = 0;

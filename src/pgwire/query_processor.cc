@@ -2,6 +2,7 @@
 
 #include "common/memory_prefetch.h"
 #include "pgwire/message_io.h"
+#include "pgwire/resumption/interrupted_requests.h"
 
 namespace sidedb {
 namespace {
@@ -84,9 +85,46 @@ class QueryProcessor::PortalWriter final : public ResultWriter {
   uint64_t remaining_row_count_;
 };
 
-Task<> QueryProcessor::serve_messages() {
+Status QueryProcessor::start_session(TransactionGate::Permit permit) {
+  permit_ = std::move(permit);
   append_ready_for_query();
+  return Ok{};
+}
+
+Task<Status> QueryProcessor::resume_session(TransactionGate::Permit permit, const SessionResumption& resumption) {
+  permit_ = std::move(permit);
+  if (reporter_ == nullptr) co_return make_error(ErrorCode::kProtocolViolation, "this endpoint resumes no session");
+  SessionStateReporter::PrepareFunction prepare =
+      [this](std::string_view sql, std::span<const TypeId> types) -> Task<Result<WireStatementPointer>> {
+    Result<WireStatementPointer> statement = co_await prepare_statement(sql, types);
+    handler_.fail_transaction(make_lost_transaction_error());  // releases the statement's locks
+    co_return statement;
+  };
+  SIDEDB_CO_TRY(co_await reporter_->restore_state(resumption.state, std::move(prepare)));
+  const RestorableSession& session = reporter_->get_session();
+  const InterruptionOutcome outcome =
+      answer_interrupted_requests(resumption.requests, session, [&](std::string_view name) {
+        const Result<const WireStatementPointer*> statement = portals_.get_statement(name);
+        return statement ? std::optional(session.get_statement_text(***statement)) : std::nullopt;
+      });
+  if (outcome.is_in_block) {
+    BoundPortal begin;
+    SIDEDB_CO_ASSIGN(begin.portal.statement, co_await handler_.prepare_statement("BEGIN", {}));
+    PortalWriter writer(*this, begin, kNoRowLimit);
+    SIDEDB_CO_TRY(co_await handler_.execute_portal(begin.portal, writer));
+    handler_.fail_transaction(make_lost_transaction_error());
+    loss_ = TransactionLoss::kReported;
+  }
+  if (outcome.is_loss_unreported) loss_ = TransactionLoss::kUnreported;
+  is_skipping_until_sync_ = outcome.is_skipping_until_sync;
+  std::ignore = settings_.take_unreported_settings();
+  channel_.get_output() += outcome.replies;
+  co_return Ok{};
+}
+
+Task<> QueryProcessor::serve_messages() {
   Status status = co_await flush_output();
+  if (loss_ == TransactionLoss::kNone && !is_skipping_until_sync_) permit_.reset();
   while (status && !channel_.is_closed()) {
     is_waiting_for_input_ = true;
     status = co_await channel_.read_input();
@@ -109,9 +147,21 @@ Task<Status> QueryProcessor::process_buffered_messages() {
   while (const std::optional<FrontendMessage> message = channel_.take_message()) {
     if (is_time_slice_expired()) [[unlikely]]
       co_await yield_to_foreground();
+    const bool is_answered = is_skippable(message->type) || ends_request(message->type);
+    if (!permit_ && is_answered) permit_ = gate_.try_acquire_permit();
+    if (!permit_ && is_answered) [[unlikely]] {
+      permit_ = co_await gate_.acquire_permit();
+      if (!permit_) break;  // Connection::hand_off_session() follows
+    }
     if (channel_.is_closed()) break;
     ++progress_count_;
     const auto [type, body] = *message;
+    if (is_lost_implicit_transaction() && is_answered) [[unlikely]] {
+      report_error(make_lost_transaction_error());
+      if (ends_request(type)) append_ready_for_query();
+      SIDEDB_CO_TRY(co_await flush_output());
+      continue;
+    }
     if (is_skipping_until_sync_ && is_skippable(type)) continue;
     is_processing_execute_ = type == FrontendType::kExecute;
     Status status = Ok{};
@@ -158,8 +208,21 @@ Task<Status> QueryProcessor::process_buffered_messages() {
     if (ends_request(type)) append_ready_for_query();
     if (ends_request(type) || type == FrontendType::kFlush || channel_.is_output_full())
       SIDEDB_CO_TRY(co_await flush_output());
+    if (ends_request(type) && handler_.get_transaction_status() == TransactionStatus::kIdle) permit_.reset();
   }
   co_return Ok{};
+}
+
+bool QueryProcessor::is_lost_implicit_transaction() const {
+  return loss_ == TransactionLoss::kUnreported && handler_.get_transaction_status() == TransactionStatus::kIdle;
+}
+
+// COMMIT in a failed block succeeds as a rollback, which a client that has seen no error would take for a commit.
+Status QueryProcessor::end_lost_block(const WireStatement& statement) {
+  if (std::exchange(loss_, TransactionLoss::kNone) != TransactionLoss::kUnreported) return Ok{};
+  const RestorableSession& session = reporter_->get_session();
+  const TransactionEffects effects = session.list_transaction_effects(session.get_statement_text(statement));
+  return effects.at(0) == TransactionEffect::kRollback ? Status(Ok{}) : make_lost_transaction_error();
 }
 
 Task<Status> QueryProcessor::flush_output() {
@@ -185,6 +248,9 @@ Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
       SIDEDB_CO_TRY(status);
       continue;
     }
+    if (message->type == FrontendType::kSync && reporter_ != nullptr)
+      append_empty_message(channel_.get_output(), kIgnoredSyncMessage);
+    if (channel_.is_output_full()) SIDEDB_CO_TRY(co_await flush_output());
     if (message->type == FrontendType::kFlush || message->type == FrontendType::kSync) continue;
     SIDEDB_CO_TRY(monitor_.check_interrupt());
     if (message->type == FrontendType::kCopyData) co_return message->body;
@@ -276,6 +342,7 @@ Task<Status> QueryProcessor::process_parse(std::string_view body) {
   SIDEDB_CO_TRY(portals_.reserve_statement_name(message.statement_name));
   SIDEDB_CO_ASSIGN(WireStatementPointer statement, co_await prepare_statement(message.sql, message.parameter_types));
   SIDEDB_CO_TRY(portals_.add_statement(message.statement_name, std::move(statement)));
+  if (reporter_ != nullptr) reporter_->report_changes();
   append_empty_message(channel_.get_output(), kParseComplete);
   co_return Ok{};
 }
@@ -285,6 +352,7 @@ Status QueryProcessor::process_bind(std::string_view body) {
   SIDEDB_TRY(decode_bind(body, message));
   SIDEDB_ASSIGN(const WireStatementPointer* statement, portals_.get_statement(message.statement_name));
   SIDEDB_TRY(open_portal(message, *statement));
+  if (reporter_ != nullptr && message.statement_name.empty()) reporter_->record_unnamed_bind();
   append_empty_message(channel_.get_output(), kBindComplete);
   return Ok{};
 }
@@ -331,6 +399,7 @@ Status QueryProcessor::process_close(std::string_view body) {
 }
 
 Task<Status> QueryProcessor::process_flush() {
+  if (reporter_ != nullptr) reporter_->report_changes_and_unnamed_statement();
   if (is_skipping_until_sync_ || !portals_.may_have_runnable_portal()) co_return Ok{};
   monitor_.begin_statement(settings_.get_statement_timeout());
   const Status status = co_await handler_.start_bound_portals();
@@ -381,6 +450,8 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   monitor_.end_statement();
   bound.is_runnable = result && result->is_suspended;
   SIDEDB_CO_TRY(result);
+  if (loss_ != TransactionLoss::kNone) [[unlikely]]
+    SIDEDB_CO_TRY(end_lost_block(*bound.portal.statement));
   bound.executed_row_count += result->row_count.value_or(0);
   if (result->is_suspended) {
     append_empty_message(channel_.get_output(), kPortalSuspended);
@@ -388,6 +459,7 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   }
   if (bound.portal.statement->returns_rows) bound.completed_command = result->command;
   if (ends_implicit_transaction && !channel_.is_closed()) SIDEDB_CO_TRY(co_await end_implicit_transaction());
+  if (reporter_ != nullptr) reporter_->report_changes();
   append_command_complete(channel_.get_output(), result->command, result->row_count);
   if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle)
     portals_.close_transaction_portals();
@@ -427,7 +499,13 @@ void QueryProcessor::prefetch_pipeline() {
   handler_.prefetch_pipeline(binds);
 }
 
-void QueryProcessor::report_error(const Error& error) {
+void QueryProcessor::report_error(Error error) {
+  // The savepoints of a lost block are gone too.
+  if (loss_ == TransactionLoss::kUnreported ||
+      (loss_ == TransactionLoss::kReported && error.code == ErrorCode::kInvalidSavepointSpecification)) {
+    error = make_lost_transaction_error();
+    loss_ = is_lost_implicit_transaction() ? TransactionLoss::kNone : TransactionLoss::kReported;
+  }
   handler_.fail_transaction(error);
   append_error_message(channel_.get_output(), Severity::kError, error);
   is_skipping_until_sync_ = true;
@@ -441,6 +519,7 @@ void QueryProcessor::append_ready_for_query() {
   for (const SessionSettings::Setting& setting : settings_.take_unreported_settings()) {
     MessageBuilder(channel_.get_output(), kParameterStatus).add_string(setting.name).add_string(setting.value);
   }
+  if (reporter_ != nullptr) reporter_->report_changes_and_unnamed_statement();
   MessageBuilder(channel_.get_output(), kReadyForQuery).add_integer(static_cast<char>(status));
 }
 

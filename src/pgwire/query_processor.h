@@ -3,23 +3,31 @@
 
 #include "pgwire/message_channel.h"
 #include "pgwire/portal_store.h"
+#include "pgwire/resumption/session_state_reporter.h"
 #include "pgwire/statement_monitor.h"
+#include "pgwire/transaction_gate.h"
 
 namespace sidedb {
 
 // It belongs to the connection's event loop. Its constructor's arguments outlive it.
 class QueryProcessor {
  public:
+  // reporter may be null.
   QueryProcessor(MessageChannel& channel, SessionHandler& handler, SessionSettings& settings, PortalStore& portals,
-                 ComputationControl& control)
+                 ComputationControl& control, TransactionGate& gate, SessionStateReporter* reporter)
       : channel_(channel),
         handler_(handler),
         settings_(settings),
         portals_(portals),
         control_(control),
+        gate_(gate),
+        reporter_(reporter),
         monitor_(handler, control) {}
 
-  // Sends ReadyForQuery, then serves messages until it has closed the channel or finds it closed.
+  // One of these precedes serve_messages(). permit is that of the login.
+  Status start_session(TransactionGate::Permit permit);
+  Task<Status> resume_session(TransactionGate::Permit permit, const SessionResumption& resumption);
+  // Serves messages until it has closed the channel or finds it closed.
   Task<> serve_messages();
 
   // As those of SessionContext.
@@ -30,9 +38,13 @@ class QueryProcessor {
   // It grows with every read and every message: an unchanged value means that the connection has been waiting.
   uint64_t get_progress_count() const { return progress_count_; }
   bool is_waiting_for_input() const { return is_waiting_for_input_; }
+  // No message has been processed since the last ReadyForQuery, which was sent outside a transaction.
+  bool is_between_transactions() const { return !permit_; }
 
  private:
   class PortalWriter;
+  // Whether the open transaction was lost with an earlier server, and whether the client knows that.
+  enum class TransactionLoss : uint8_t { kNone, kUnreported, kReported };
 
   // Tells the client if status is a protocol violation or a lack of memory.
   void close_channel(const Status& status);
@@ -56,7 +68,10 @@ class QueryProcessor {
   Task<Status> execute_portal(BoundPortal& bound, uint64_t row_limit, bool ends_implicit_transaction);
   void prefetch_state() const;
   void prefetch_pipeline();
-  void report_error(const Error& error);
+  // These two tell the client of a TransactionLoss::kUnreported that would otherwise cause no error.
+  bool is_lost_implicit_transaction() const;
+  Status end_lost_block(const WireStatement& statement);
+  void report_error(Error error);
   void append_ready_for_query();
 
   MessageChannel& channel_;
@@ -64,7 +79,11 @@ class QueryProcessor {
   SessionSettings& settings_;
   PortalStore& portals_;
   ComputationControl& control_;
+  TransactionGate& gate_;
+  SessionStateReporter* reporter_;
   StatementMonitor monitor_;
+  TransactionGate::Permit permit_;
+  TransactionLoss loss_ = TransactionLoss::kNone;
   uint64_t progress_count_ = 0;
   bool is_waiting_for_input_ = false;
   bool is_skipping_until_sync_ = false;

@@ -19,24 +19,42 @@ Task<> WireServer::serve_connection(std::unique_ptr<Stream> stream) {
   if (const auto* cancel_key = std::get_if<CancelKey>(&packet->request)) {
     co_return co_await registry_->cancel_statement(*cancel_key);
   }
-  auto& request = std::get<StartupRequest>(packet->request);
-  Result<Login> login = co_await authenticate_client(client, request, options_);
-  if (!login) co_return co_await client.refuse_connection(login.get_error());
-  co_await serve_session(client.release_stream(), std::move(request), *std::move(login));
+  const Status status = co_await serve_session(client, std::get<StartupRequest>(std::move(packet->request)));
+  if (!status) co_await client.refuse_connection(status.get_error());
 }
 
-Task<> WireServer::serve_session(std::unique_ptr<Stream> stream, StartupRequest request, Login login) {
-  Stream& client = *stream;
-  const auto connection = std::make_shared<Connection>(std::move(stream), std::move(request), options_, memory_);
-  PeerMonitor monitor(client);
+Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest request) {
+  SessionStart start{.gateway_request = client.take_gateway_request()};
+  start.permit = co_await gate_.acquire_permit();
+  if (!start.permit) co_return make_hand_off_error();
+  std::optional<RoleId> resumed_role;
+  std::optional<CancelKey> resumed_key;
+  if (start.gateway_request && start.gateway_request->resumption) {
+    SIDEDB_CO_ASSIGN(const SessionIdentity identity, read_session_identity(start.gateway_request->resumption->state));
+    resumed_role = identity.login_role;
+    resumed_key = identity.cancel_key;
+  }
+  SIDEDB_CO_ASSIGN(Login login, co_await authenticate_client(client, request, options_, resumed_role));
+  std::unique_ptr<Stream> owned_stream = client.release_stream();
+  Stream& stream = *owned_stream;
+  const auto connection =
+      std::make_shared<Connection>(std::move(owned_stream), std::move(request), options_, memory_, gate_);
+  PeerMonitor monitor(stream);
   connection->get_settings().set_login(std::move(login));
-  const Result<CancelKey> key = registry_->add_connection(connection);
-  co_await connection->serve_client(key);
+  const Result<CancelKey> key = registry_->add_connection(connection, resumed_key);
+  // hand_off_connections() may have run during the login.
+  Result<CancelKey> admission = gate_.is_closed() ? make_hand_off_error() : key;
+  co_await connection->serve_client(std::move(admission), std::move(start));
   if (key) registry_->remove_connection(key->process_id);
+  co_return Ok{};
 }
 
 size_t WireServer::get_connection_count() const { return registry_->get_connection_count(); }
 
-void WireServer::terminate_connections(const Error& error) { registry_->terminate_connections(error); }
+void WireServer::terminate_connections(const Error& error) {
+  registry_->post_to_connections([error](Connection& connection) { connection.terminate(error); });
+}
+
+void WireServer::hand_off_connections() { registry_->post_to_connections(&Connection::hand_off_session); }
 
 }  // namespace sidedb

@@ -4,9 +4,11 @@
 #include <functional>
 
 #include "pgwire/session_handler.h"
+#include "pgwire/transaction_gate.h"
 
 namespace sidedb {
 
+class ClientStartup;
 class ConnectionRegistry;
 struct EndpointCredentials;
 
@@ -41,11 +43,16 @@ class WireServer {
   MemoryPool& get_memory_pool() { return memory_; }
   // Ends every open connection with a FATAL error, interrupting its handler. New connections are still accepted.
   void terminate_connections(const Error& error);
+  TransactionGate& get_gate() { return gate_; }
+  // After the gate has closed: ends every connection such that a gateway can continue its session elsewhere.
+  void hand_off_connections();
 
  private:
-  Task<> serve_session(std::unique_ptr<Stream> stream, StartupRequest request, Login login);
+  // Fails only before it has taken the stream from client.
+  Task<Status> serve_session(ClientStartup& client, StartupRequest request);
 
   WireServerOptions options_;
+  TransactionGate gate_;
   MemoryPool memory_{options_.memory_bytes};
   std::unique_ptr<ConnectionRegistry> registry_;
 };

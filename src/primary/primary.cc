@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log_client/quorum.h"
 #include "page_client/read_coalescer.h"
 #include "pgwire/endpoint_credentials.h"
 #include "pgwire/wire_server.h"
 #include "primary/bulk_governor.h"
 #include "primary/ddl/bulk_ddl_client.h"
+#include "primary/failover/role_coordinator.h"
 #include "primary/hot_keys.h"
 #include "primary/transaction_engine.h"
 #include "protocol/controller_heartbeat.h"
@@ -17,17 +17,11 @@
 namespace sidedb {
 namespace {
 
-constexpr Duration kProbeInterval = 2s;
-constexpr Duration kProbeTimeout = 1s;
-// After this many consecutive probes in which only a standby reaches a page server, the primary gives up its role.
-constexpr int kMaximumFailedProbes = 5;
-// A standby restarts after fewer probes, so that it has left the election before the primary gives up its role.
-constexpr int kMaximumFailedStandbyProbes = 2;
-// A starting node that reaches no page server lets the standby win, by waiting this many leases per probe.
-constexpr int kElectionDelayLeases = 4;
-constexpr Duration kStartProbeTimeout = 250ms;
-constexpr auto kReachableServersMetric = "reachable_page_servers";
-constexpr auto kReachableLogNodesMetric = "reachable_log_nodes";
+// A session keeps its process id at a failover, so each process takes new ones from another range.
+uint32_t draw_first_process_id() {
+  constexpr uint32_t kRangeCount = 200'000;
+  return 1 + get_environment().draw_random() % kRangeCount * WireServerOptions().process_id_count;
+}
 
 // The loop that starts it serves the RPCs and is the engine's maintenance loop. SQL runs on loops of its own.
 class Primary final : public PrimaryNode {
@@ -38,6 +32,7 @@ class Primary final : public PrimaryNode {
         config_(config),
         governor_(cluster, config.settings),
         wire_server_({.create_handler = [this](SessionContext& connection) { return create_handler(connection); },
+                      .first_process_id = draw_first_process_id(),
                       .memory_bytes = config.settings.memory_bytes,
                       .read_access = [this] { return engine_->read_access(); },
                       .credentials = std::move(credentials)}) {}
@@ -54,9 +49,9 @@ class Primary final : public PrimaryNode {
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
     rpc_server_.add_handler<ListHotKeys>([this](ListHotKeys request) { return list_hot_keys(request); });
     rpc_server_.add_handler<SendControllerHeartbeat>([this](auto request) { return accept_heartbeat(request); });
+    role_coordinator_.add_handlers(rpc_server_);
     SIDEDB_TRY(rpc_server_.listen(config_.get_rpc_address()));
     spawn(become_primary());
-    spawn(probe_page_servers());
     return Ok{};
   }
 
@@ -75,13 +70,7 @@ class Primary final : public PrimaryNode {
     get_environment().dedicate_cores(sql_loops);
 
     spawn(hot_keys_.follow_primary(cluster_, config_.settings.standby_key_bytes));
-    Duration probe_timeout = kStartProbeTimeout;
-    while (co_await probe_isolation(probe_timeout)) {
-      probe_timeout = kProbeTimeout;
-      co_await sleep_for(kElectionDelayLeases * config_.settings.primary_lease_ms * 1ms);
-    }
-    has_entered_election_ = true;
-    log_ = co_await LogWriter::win_election(cluster_, config_);
+    log_ = co_await role_coordinator_.win_election();
     engine_.emplace(config_.settings, *log_, cluster_, [this](RoutingCatalogSource source) {
       return PageClient::create(cluster_, std::move(source), &read_coalescer_);
     });
@@ -90,6 +79,7 @@ class Primary final : public PrimaryNode {
     if (!listener) co_return get_environment().terminate_node(listener.get_error().message);
     controller_heartbeat_time_ = get_monotonic_time();
     is_active_ = true;
+    role_coordinator_.start_serving(*log_, [this] { return engine_->get_catalog(); });
     spawn(govern_bulk_work());
     if (auto keys = hot_keys_.take_keys(); !keys.empty()) spawn(engine_->warm_cache(std::move(keys)));
     spdlog::info("serving SQL on {} as the primary of term {}", config_.get_sql_address(),
@@ -97,47 +87,6 @@ class Primary final : public PrimaryNode {
     co_await accept_connections(*std::move(listener), std::move(sql_loops), [this](std::unique_ptr<Stream> stream) {
       return wire_server_.serve_connection(std::move(stream));
     });
-  }
-
-  // The statuses of those nodes that respond.
-  Task<std::vector<NodeStatus>> poll_statuses(std::vector<const NodeConfig*> nodes, Duration timeout) {
-    ConcurrentCalls<NodeStatus> calls;
-    for (size_t index = 0; index < nodes.size(); ++index) {
-      RpcChannel& channel = probe_channels_.get_channel(nodes[index]->get_rpc_address());
-      calls.add_call(index, channel.call(GetNodeStatus{}, timeout));
-    }
-    std::vector<NodeStatus> statuses;
-    while (auto response = co_await calls.wait_for_response()) {
-      if (response->result) statuses.push_back(*std::move(response->result));
-    }
-    co_return statuses;
-  }
-
-  // True if this node reaches no page server, but a standby reaches one and also a majority of the log nodes.
-  Task<bool> probe_isolation(Duration timeout) {
-    reachable_server_count_ = (co_await poll_statuses(cluster_.list_nodes(Role::kPageServer), timeout)).size();
-    if (reachable_server_count_ > 0) co_return false;
-    const std::vector<NodeStatus> candidates = co_await poll_statuses(cluster_.list_primary_candidates(), timeout);
-    const size_t majority = get_majority(cluster_.list_nodes(Role::kLogNode).size());
-    co_return std::ranges::any_of(candidates, [majority](const NodeStatus& status) {
-      return status.get_metric(kReachableServersMetric) > 0 && status.get_metric(kReachableLogNodesMetric) >= majority;
-    });
-  }
-
-  Task<> probe_log_nodes() {
-    const std::vector<NodeStatus> statuses = co_await poll_statuses(cluster_.list_nodes(Role::kLogNode), kProbeTimeout);
-    reachable_log_node_count_ = static_cast<uint64_t>(std::ranges::count(statuses, false, &NodeStatus::is_recovering));
-  }
-
-  // A primary that reaches the log nodes keeps its lease, although it can read no row without a page server.
-  Task<> probe_page_servers() {
-    for (int failed_count = 0; failed_count < (is_active_ ? kMaximumFailedProbes : kMaximumFailedStandbyProbes);) {
-      co_await sleep_for(kProbeInterval);
-      if (!is_active_) co_await probe_log_nodes();
-      const bool is_isolated = co_await probe_isolation(kProbeTimeout);
-      failed_count = is_isolated && has_entered_election_ ? failed_count + 1 : 0;
-    }
-    get_environment().restart_node("no page server responds to this node, but a standby reaches one");
   }
 
   Task<Result<std::unique_ptr<SessionHandler>>> create_handler(SessionContext& connection) {
@@ -181,12 +130,8 @@ class Primary final : public PrimaryNode {
   Error make_standby_error() const { return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name); }
 
   Task<Result<NodeStatus>> get_status() const {
-    if (!is_active_) {
-      co_return NodeStatus{.metrics = {{"hot_keys", hot_keys_.get_key_count()},
-                                       {kReachableServersMetric, reachable_server_count_},
-                                       {kReachableLogNodesMetric, reachable_log_node_count_}}};
-    }
-    NodeStatus status{.is_active = log_->has_lease(), .metrics = engine_->get_metrics()};
+    if (!is_active_) co_return NodeStatus{.metrics = {{"hot_keys", hot_keys_.get_key_count()}}};
+    NodeStatus status{.is_active = role_coordinator_.is_serving(), .metrics = engine_->get_metrics()};
     status.metrics["connections"] = wire_server_.get_connection_count();
     status.metrics["session_memory_bytes"] = wire_server_.get_memory_bytes();
     governor_.add_to_metrics(status.metrics);
@@ -207,16 +152,13 @@ class Primary final : public PrimaryNode {
   Lsn controller_epoch_;     // the latest that has sent a heartbeat
   TimePoint controller_heartbeat_time_;
   HotKeyCopy hot_keys_;
-  RpcChannelPool probe_channels_;
-  uint64_t reachable_server_count_ = 0;    // in the last probe
-  uint64_t reachable_log_node_count_ = 0;  // in the last probe, without recovering nodes
-  bool has_entered_election_ = false;
   BulkDdlClient bulk_ddl_client_{cluster_};
   std::unique_ptr<LogWriter> log_;
   std::optional<TransactionEngine> engine_;
   std::atomic<bool> is_active_ = false;  // log_ and engine_ are set
   std::map<const EventLoop*, StatementCache> statement_caches_;
   WireServer wire_server_;
+  RoleCoordinator role_coordinator_{cluster_, config_, wire_server_};
   RpcServer rpc_server_;
 };
 

@@ -128,6 +128,10 @@ struct LogVote {
   Lsn start_lsn;                            // of the retained log
   int64_t heartbeat_unix_microseconds = 0;  // the primary's clock in the last heartbeat, also across restarts
   CommitTime commit_time;                   // from the last heartbeat that had one, also across restarts
+  // Since that heartbeat, if this process has received it.
+  std::optional<int64_t> heartbeat_age_microseconds;
+  // Set if the holder of a revocable lease for state.term has closed its connection.
+  NodeName disconnected_lease_holder;
 };
 
 struct RequestVote {
@@ -135,6 +139,15 @@ struct RequestVote {
   using Response = LogVote;
   Term term;  // zero is a pre-vote: it changes nothing and is granted if a vote for a new term would be
   std::optional<CandidateReport> report;
+  Term ended_term;  // the candidate has found that the process of this term's disconnected_lease_holder has ended
+};
+
+// Ends the lease of term, whose primary has stopped using it. For a short time, only successor gets pre-votes.
+struct ReleaseLease {
+  static constexpr std::string_view kMethod = "log.release_lease";
+  using Response = Ok;
+  Term term;
+  NodeName successor;
 };
 
 struct AppendResult {
@@ -165,6 +178,7 @@ struct SendHeartbeat {
   CandidateReport report;
   int64_t unix_microseconds = 0;
   int64_t commit_unix_microseconds = 0;  // of commit_lsn; see CommitTime
+  bool is_lease_revocable = false;       // the primary confirms its reads, so no result depends on the lease
 };
 
 // Requests to the bulk address.

@@ -7,6 +7,7 @@
 #include "sql/ddl/ddl_statements.h"
 #include "sql/session/lock_statement.h"
 #include "sql/session/plan_execution.h"
+#include "sql/session/transaction_effects.h"
 
 namespace sidedb {
 namespace {
@@ -32,7 +33,7 @@ std::string make_cache_key(const StatementRequest& request, const SessionSetting
   return key;
 }
 
-class SqlSession final : public BaseSession {
+class SqlSession final : public BaseSession, public RestorableSession {
  public:
   SqlSession(std::unique_ptr<EngineSession> engine, const Settings& settings, StatementCache& statement_cache,
              SessionContext& connection)
@@ -70,6 +71,20 @@ class SqlSession final : public BaseSession {
   Status check_may_continue() const override {
     if (!get_transaction_start()) return Ok{};
     return engine_->check_may_keep_schema_lock(get_connection().get_settings().get_authorization().get_login_role());
+  }
+
+  std::string_view find_unrestorable_state() const override {
+    return engine_->has_session_locks() ? "an advisory lock" : "";
+  }
+
+  std::string_view get_statement_text(const WireStatement& prepared) const override {
+    const auto& statement = static_cast<const SqlStatement&>(prepared);
+    if (statement.is_empty || !statement.text_with_literals.empty()) return statement.text_with_literals;
+    return statement.tree->get_statement_text(0);
+  }
+
+  TransactionEffects list_transaction_effects(std::string_view sql) const override {
+    return parse_transaction_effects(sql);
   }
 
   void interrupt(const Error& error) override {

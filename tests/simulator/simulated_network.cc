@@ -143,7 +143,9 @@ Duration SimulatedNetwork::draw_latency() {
 void SimulatedNetwork::send_packet(const std::shared_ptr<Socket>& receiver, std::string bytes) {
   receiver->packets_in_flight.push_back(std::move(bytes));
   if (receiver->packets_in_flight.size() > 1 && !conditions.delays_each_write) return;
-  events_.schedule(draw_latency(), [this, receiver] { deliver_packet(receiver); });
+  const auto delay = host_delays_.find(receiver->peer_host);
+  const Duration latency = draw_latency() + (delay == host_delays_.end() ? Duration::zero() : delay->second);
+  events_.schedule(latency, [this, receiver] { deliver_packet(receiver); });
 }
 
 // Delivers a random, non-empty prefix of the packets in flight, so that their rate is not bound by the latency.

@@ -31,7 +31,12 @@ class SimulatedNetwork {
   void block_link(const std::string& source, const std::string& destination) {
     blocked_links_.emplace(source, destination);
   }
-  void heal() { blocked_links_.clear(); }
+  // Adds delay to what host sends, until heal().
+  void delay_host(const std::string& host, Duration delay) { host_delays_[host] = delay; }
+  void heal() {
+    blocked_links_.clear();
+    host_delays_.clear();
+  }
 
   NetworkConditions conditions;
   // If set, it is called for every write of the side that opened a connection.
@@ -54,6 +59,7 @@ class SimulatedNetwork {
 
   EventQueue& events_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::string, Duration> host_delays_;
   std::map<Address, std::weak_ptr<AcceptQueue>> listeners_;
   uint16_t last_automatic_port_ = 40'000;
 };

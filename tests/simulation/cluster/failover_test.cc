@@ -1,6 +1,7 @@
 // A primary that still reaches the log nodes is replaced only if a standby can do more than it.
 #include <gtest/gtest.h>
 
+#include "cluster_admin/switchover.h"
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "primary/primary.h"
@@ -12,12 +13,12 @@ namespace {
 
 class FailoverTest : public testing::Test {
  public:
-  void start_cluster(uint8_t standby_count) {
+  void start_cluster(uint8_t standby_count, Settings settings = {.thread_count = 1}) {
     config = make_cluster_config({.node_counts = {{Role::kLogNode, 3},
                                                   {Role::kPageServer, 2},
                                                   {Role::kPrimary, 1},
                                                   {Role::kStandby, standby_count}},
-                                  .settings = {.thread_count = 1}});
+                                  .settings = settings});
     for (const NodeConfig& node : config.nodes) {
       simulation.add_machine(node.name, [this, &node] {
         ++start_counts[node.name];
@@ -42,10 +43,72 @@ class FailoverTest : public testing::Test {
       simulation.get_network().block_link(name, node->name);
   }
 
+  // The nodes run for 10 ms in every 610 ms.
+  void stall_nodes(const std::vector<NodeName>& names, Duration duration) {
+    for (; duration > 0s; duration -= 610ms) {
+      for (const NodeName& name : names) simulation.get_machine(name).pause();
+      simulation.run_for(600ms);
+      for (const NodeName& name : names) simulation.get_machine(name).resume();
+      simulation.run_for(10ms);
+    }
+  }
+
   ClusterConfig config;
   std::map<NodeName, int> start_counts;
   Simulation simulation{1};
 };
+
+TEST_F(FailoverTest, AKilledPrimaryIsReplacedBeforeItsLeaseEnds) {
+  start_cluster(1);
+  simulation.get_machine("primary-1").kill();
+  simulation.run_for(200ms);
+  EXPECT_TRUE(is_active("standby-1"));
+}
+
+TEST_F(FailoverTest, TheLeaseOfAPrimaryWithoutReadConfirmationIsNotRevoked) {
+  start_cluster(1, {.thread_count = 1, .disable_read_confirmation = 1});
+  simulation.get_machine("primary-1").kill();
+  simulation.run_for(850ms);
+  EXPECT_FALSE(is_active("standby-1"));
+  simulation.run_for(350ms);
+  EXPECT_TRUE(is_active("standby-1"));
+}
+
+TEST_F(FailoverTest, SilentNodesOfThePrimarysZoneDoNotDelayTheElection) {
+  start_cluster(1);
+  for (const char* name : {"primary-1", "log_node-1", "page_server-1"}) simulation.isolate_machine(name);
+  simulation.run_for(1200ms);
+  EXPECT_TRUE(is_active("standby-1"));
+}
+
+TEST_F(FailoverTest, AStalledPrimaryIsReplacedOnlyByARunningStandbyAndWithoutFlapping) {
+  start_cluster(1);
+  stall_nodes({"primary-1", "standby-1"}, 10s);
+  simulation.run_for(5s);
+  ASSERT_TRUE(is_active("primary-1"));
+  stall_nodes({"primary-1"}, 4s);
+  ASSERT_TRUE(is_active("standby-1"));
+  stall_nodes({"standby-1"}, 50s);
+  ASSERT_FALSE(is_active("primary-1"));
+  stall_nodes({"standby-1"}, 15s);
+  EXPECT_TRUE(is_active("primary-1"));
+}
+
+TEST_F(FailoverTest, APartitionedPrimaryIsReplacedWithinFiveSeconds) {
+  start_cluster(1);
+  block_page_servers("primary-1");
+  simulation.run_for(5s);
+  EXPECT_TRUE(is_active("standby-1"));
+}
+
+TEST_F(FailoverTest, ASwitchoverElectsTheRequestedStandby) {
+  start_cluster(3);
+  for (const char* name : {"standby-3", "standby-1", "primary-1", "standby-1"}) {
+    ASSERT_TRUE(
+        simulation.run_task(simulation.get_machine("client"), [&] { return switch_primary(config, name, 1s); }));
+    EXPECT_TRUE(is_active(name));
+  }
+}
 
 TEST_F(FailoverTest, PrimaryWithoutPageServersIsReplacedOnlyByAStandbyThatReachesOne) {
   start_cluster(1);

@@ -1,0 +1,21 @@
+// The gateway's connections to the primary and to scan workers.
+#pragma once
+
+#include "pgwire/client_startup.h"
+
+namespace sidedb {
+
+constexpr size_t kProxyBufferBytes = size_t{64} << 10;
+// How long a new connection waits for a server. It is longer than a failover of the primary.
+constexpr Duration kBackendTimeout = 5s;
+
+// kTimeout if node does not complete the handshake, as when it is stopped.
+Task<Result<std::unique_ptr<Stream>>> open_backend_connection(const NodeConfig& node, GatewayStartup startup);
+
+// Returns when each of nodes has processed the request, or is too slow to. Only the one that has the session acts on
+// it.
+Task<> broadcast_cancel_request(std::vector<const NodeConfig*> nodes, std::string packet);
+
+Error make_no_backend_error(std::string_view role, std::string detail = {});
+
+}  // namespace sidedb

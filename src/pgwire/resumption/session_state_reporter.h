@@ -1,0 +1,54 @@
+// Keeps a gateway's copy of a session's state current, and restores a session from such a copy.
+#pragma once
+
+#include "pgwire/portal_store.h"
+#include "pgwire/resumption/restorable_session.h"
+#include "pgwire/resumption/resumption_messages.h"
+
+namespace sidedb {
+
+struct SessionIdentity {
+  ClusterId cluster_id;
+  RoleId login_role;
+  CancelKey cancel_key;
+};
+
+// Fails if state is of another cluster.
+Result<SessionIdentity> read_session_identity(const SessionStateEntries& state);
+
+// Belongs to the connection's event loop. The constructor's arguments outlive it.
+class SessionStateReporter {
+ public:
+  SessionStateReporter(std::string& output, const RestorableSession& session, SessionSettings& settings,
+                       PortalStore& portals, CancelKey cancel_key);
+
+  const RestorableSession& get_session() const { return session_; }
+  // Call it before each message that tells the client of a change.
+  void report_changes();
+  // The same before a wait for the client. Most unnamed statements are bound by then, and are never reported.
+  void report_changes_and_unnamed_statement();
+  void record_unnamed_bind() { is_unnamed_statement_bound_ = true; }
+
+  using PrepareFunction =
+      std::function<Task<Result<WireStatementPointer>>(std::string_view sql, std::span<const TypeId> parameter_types)>;
+  // A statement that fails, or now has other result columns, is left out. A role or setting that fails is an error.
+  Task<Status> restore_state(const SessionStateEntries& state, PrepareFunction prepare_statement);
+
+ private:
+  void report_entry(std::string_view key, std::optional<std::string> value);
+  void report_statement(std::string_view name);
+  Status restore_settings(std::string_view value);
+
+  std::string& output_;
+  const RestorableSession& session_;
+  SessionSettings& settings_;
+  PortalStore& portals_;
+  uint64_t settings_version_ = 0;
+  std::string reported_settings_;
+  std::string_view reported_unrestorable_state_;
+  bool is_unnamed_statement_changed_ = false;
+  bool is_unnamed_statement_bound_ = false;
+  bool is_unnamed_statement_reported_ = false;
+};
+
+}  // namespace sidedb
