@@ -40,10 +40,12 @@ dependencies:
   - benchmark
   - openjdk
   - postgresql=17
+  - prometheus
   - psycopg
   - pyarrow
   - pytest
   - pytest-xdist
+  - seaweedfs
   - sqlalchemy
   # The benchmarks' peer. SideDB links its own build; see third_party/duckdb.
   - libduckdb=1.4.3
