@@ -112,6 +112,8 @@ ResourceAmounts BulkGovernor::Machine::add_up_resource_demands() const {
 
 double BulkGovernor::get_limit(const Machine& machine, Resource resource) const {
   if (!machine.serves_transactions || !latency_.has_transactions()) return INFINITY;
+  // Not zero, because the busy sessions may be waiting for DDL that needs bulk work.
+  if (backlog_.has_backlog()) return MachineBudget::kMinimumLimits[resource];
   return latency_.is_probing() ? 0 : machine.budget.get_limit(resource);
 }
 
@@ -163,7 +165,8 @@ void BulkGovernor::adjust_limits(double excess_ratio) {
 
 void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now) {
   const bool was_unloaded = latency_.get_unloaded_tick_count() >= kReportDelayTicks;
-  LatencyTarget::BulkState bulk{.is_starved = true};
+  backlog_.run_tick(latencies.occupancy, was_unloaded);
+  LatencyTarget::BulkState bulk{.is_starved = true, .has_backlog = backlog_.has_backlog()};
   for (auto& [host, machine] : machines_) {
     std::erase_if(machine.nodes, [&](const auto& node) { return now - node.second.report_time > kReportLifetime; });
     if (!machine.serves_transactions) continue;
@@ -235,6 +238,7 @@ void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
     uint64_t& least_count = metrics.try_emplace("bulk_limit_cores", UINT64_MAX).first->second;
     least_count = std::min<uint64_t>(least_count, machine.budget.get_bulk_core_count());
   }
+  metrics["bulk_session_idle_percent"] = std::llround(100 * backlog_.get_idle_fraction());
   metrics["transaction_latency_target_us"] = latency_.get_target(kTransactionSignal) / 1us;
   metrics["commit_latency_target_us"] = latency_.get_target(kCommitSignal) / 1us;
   BulkClassValues total_demands{};

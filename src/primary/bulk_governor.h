@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/cluster_config.h"
+#include "primary/backlog_detector.h"
 #include "primary/latency_target.h"
 #include "primary/machine_budget.h"
 #include "runtime/bulk_messages.h"
@@ -70,6 +71,7 @@ class BulkGovernor {
   std::vector<double> compute_duty_cycles(const Machine& machine, const NodeDemand& node) const;
 
   LatencyTarget latency_;
+  BacklogDetector backlog_;
   uint64_t excess_tick_count_ = 0;           // consecutive ones
   std::map<std::string, Machine> machines_;  // by host
   std::map<NodeName, std::pair<Machine*, Role>> members_;

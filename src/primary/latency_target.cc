@@ -52,14 +52,15 @@ double compute_excess_ratio(const LatencyCounts& counts, Duration target, double
 }  // namespace
 
 bool LatencyTarget::is_probe_due(BulkState bulk) const {
-  if (ticks_without_samples_ > 0) return false;
+  if (ticks_without_samples_ > 0 || bulk.has_backlog) return false;
   const bool has_target = std::ranges::any_of(signals_, [](const Signal& signal) { return signal.target > 0s; });
   return loaded_tick_count_ >= (bulk.is_starved || !has_target ? kMinimumProbePeriodTicks : kProbePeriodTicks);
 }
 
 void LatencyTarget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, BulkState bulk) {
   // Nodes learn of a probe during its first tick.
-  const bool is_unloaded = !bulk.has_work || (is_probing() && remaining_probe_ticks_ < kProbeTicks);
+  const bool is_unloaded =
+      !bulk.has_backlog && (!bulk.has_work || (is_probing() && remaining_probe_ticks_ < kProbeTicks));
   unloaded_tick_count_ = is_unloaded ? unloaded_tick_count_ + 1 : 0;
   // A pause that is too short to measure anything does not postpone the probe.
   if (!is_unloaded) ++loaded_tick_count_;
@@ -83,7 +84,7 @@ void LatencyTarget::run_tick(const std::vector<LatencyCounts>& cumulative_counts
     --remaining_probe_ticks_;
   } else if (is_probe_due(bulk)) {
     remaining_probe_ticks_ = kProbeTicks;
-  } else if (!is_unloaded && has_transactions()) {
+  } else if (!is_unloaded && !bulk.has_backlog && has_transactions()) {
     excess_ratio_ = excess_ratio;
   }
 }

@@ -21,6 +21,7 @@ class LatencyTarget {
   struct BulkState {
     bool has_work = false;    // on a machine that serves transactions
     bool is_starved = false;  // all its budgets are near their minimum, which may mean that the targets are out of date
+    bool has_backlog = false;  // latencies then say nothing about bulk work, or about the unloaded state
   };
   // cumulative_counts has one histogram for each signal, with all samples so far.
   void run_tick(const std::vector<LatencyCounts>& cumulative_counts, BulkState bulk);

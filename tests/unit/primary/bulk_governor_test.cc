@@ -9,6 +9,8 @@
 namespace sidedb {
 namespace {
 
+constexpr double kPoolMicrosecondsPerTick = 256 * 100'000;
+
 // Machines on which a resource delays transactions once bulk work uses more of it than its capacity.
 class BulkBudgetTest : public testing::Test {
  protected:
@@ -37,7 +39,9 @@ class BulkBudgetTest : public testing::Test {
                                                                 tail_delay_per_thread_ * tail_threads));
         histogram_.record_latency(samples_.back());
       }
-      ForegroundLatencies latencies;
+      occupancy_.busy_microseconds += static_cast<uint64_t>((1 - idle_fraction_) * kPoolMicrosecondsPerTick);
+      occupancy_.idle_microseconds += static_cast<uint64_t>(idle_fraction_ * kPoolMicrosecondsPerTick);
+      ForegroundLatencies latencies{.occupancy = occupancy_};
       histogram_.add_to_counts(latencies.transactions);
       governor_.run_tick(latencies, TimePoint());
     }
@@ -90,6 +94,8 @@ class BulkBudgetTest : public testing::Test {
   Duration unloaded_latency_ = 1ms;
   Duration tail_delay_per_thread_{};  // of 4% of the transactions
   std::vector<Duration> samples_;     // of the last run_ticks()
+  SessionOccupancy occupancy_;
+  double idle_fraction_ = 0.5;
   bool shows_delays_ = true;
   double available_cores_ = INFINITY;
   double& thread_capacity_ = machines_[0].capacities[Resource::kCpu];
@@ -168,6 +174,29 @@ TEST_F(BulkBudgetTest, StaysAtTheMinimumWhileABacklogDrains) {
   unloaded_latency_ = 5ms;
   run_ticks(25, 16);
   EXPECT_LE(run_ticks(100, 16), MachineBudget::kMinimumLimits[Resource::kCpu]);
+}
+
+TEST_F(BulkBudgetTest, YieldsToABacklogThatOnlyBusySessionsShow) {
+  run_ticks(50, 0);
+  run_ticks(90, 16);
+  const uint64_t target = get_metric("transaction_latency_target_us");
+  idle_fraction_ = 0.03;
+  run_ticks(1, 16);
+  EXPECT_LE(run_ticks(10, 16), MachineBudget::kMinimumLimits[Resource::kCpu] + 1e-6);
+  unloaded_latency_ = 5ms;
+  run_ticks(80, 16);
+  EXPECT_EQ(get_metric("transaction_latency_target_us"), target);
+  idle_fraction_ = 0.5;
+  unloaded_latency_ = 1ms;
+  EXPECT_GT(run_ticks(20, 16), 8);
+}
+
+TEST_F(BulkBudgetTest, AClosedLoopClientDoesNotStarveBulkWork) {
+  run_ticks(50, 0);
+  run_ticks(50, 16);
+  idle_fraction_ = 0.03;
+  run_ticks(BacklogDetector::kMaximumBacklogTicks + 1, 16);
+  EXPECT_GT(run_ticks(500, 16), 13);
 }
 
 TEST_F(BulkBudgetTest, MeasuresTheUnloadedLatencyWhenBulkWorkStartedFirst) {
