@@ -10,6 +10,9 @@ materialized views. Beyond 32 tables the guide said "load parents first", which 
 constraints are dropped before the loads and added afterwards, so groups of 32 tables load in any order. The verification used
 two process substitutions, whose failures the shell ignores; it now uses pipelines, and also reports tables that the destination lacks.
 
+**Wrong guess.** The first version queried each table without `ONLY`. A model reviewer found that the rows of an inheriting table
+were then loaded into its parent too, and that the verification accepted this.
+
 **Rejected.** Sorting the tables by foreign key depth fails for a cycle that crosses two groups.
 
 **Test.** `tests/cluster/test_migration.py` runs the guide's code blocks on a source with all these cases and a cycle of 40 tables.

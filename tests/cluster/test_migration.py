@@ -25,6 +25,7 @@ def replace_by_plain_tables(schema):
     """The guide's replacements for generated columns, partitions and materialized views."""
     schema = re.sub(r" GENERATED ALWAYS AS .* STORED|\nPARTITION BY [^;]*", "", schema)
     schema = re.sub(r"^(CREATE|ALTER) TABLE [^;]*events_\d[^;]*;", "", schema, flags=re.MULTILINE)
+    schema = re.sub(r"\)\nINHERITS [^;]*", "id int)", schema)
     return re.sub(r"CREATE MATERIALIZED VIEW[^;]*", "CREATE TABLE public.totals (total numeric)", schema)
 
 
@@ -42,15 +43,17 @@ def test_migration_of_generated_columns_partitions_and_many_tables(create_cluste
             CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);
             CREATE TABLE events_2 PARTITION OF events DEFAULT; INSERT INTO events VALUES (1), (2);
             CREATE MATERIALIZED VIEW totals AS SELECT sum(net) AS total FROM "Charges";
-            CREATE TABLE empty_table (id int)""")
+            CREATE TABLE ships (id int); CREATE TABLE tankers () INHERITS (ships);
+            INSERT INTO ships VALUES (1); INSERT INTO tankers VALUES (2); CREATE TABLE empty_table (id int)""")
         for leg in legs:
             source.execute(f"CREATE TABLE {leg} (id int PRIMARY KEY); INSERT INTO {leg} VALUES (1)")
         for leg, next_leg in zip(legs, legs[1:] + legs[:1], strict=True):
             source.execute(f"ALTER TABLE {leg} ADD FOREIGN KEY (id) REFERENCES {next_leg}")
         run_guide(source_url, cluster, tmp_path, replace_by_plain_tables)
-        queries = [f"TABLE {table} ORDER BY 1" for table in ['"Charges"', "events", "totals", *legs]]
+        queries = [f"TABLE {table} ORDER BY 1" for table in ['"Charges"', "events", "totals", "tankers", *legs]]
         queries.append("SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384 ORDER BY 1")
         with cluster.connect_primary() as primary:
+            assert primary.execute("TABLE ships").fetchall() == [(1,)]
             for query in queries:
                 assert primary.execute(query).fetchall() == source.execute(query).fetchall(), query
 
