@@ -45,16 +45,12 @@ struct WireStatement {
 };
 using WireStatementPointer = std::shared_ptr<WireStatement>;
 
-class RowRecomputer;
-
 // Handlers derive from it to keep the position of a suspended portal.
 struct PortalState {
   virtual ~PortalState() = default;
 
   // Called for a cursor WITH HOLD before its transaction commits. An error fails the transaction.
   virtual Task<Status> prepare_for_commit() { co_return Ok{}; }
-  // Null unless it is a SCROLL cursor whose values may differ when a row is fetched again.
-  virtual RowRecomputer* find_row_recomputer() { return nullptr; }
   // Of a suspended query.
   virtual ReadSettings list_read_settings() const { return {.may_read_any = true}; }
 };

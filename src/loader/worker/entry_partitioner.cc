@@ -44,6 +44,7 @@ Status EntryPartitioner::add_record(std::span<const std::string_view> keys, std:
                                     uint64_t line_offset) {
   if (record_count_++ % kRowsPerPacingCall == 0) pace_bulk_thread();
   for (size_t i = 0; i < maps_.size(); ++i) {
+    if (keys[i].empty()) continue;  // a partial index omits the row
     ShuffleEntry entry{keys[i]};
     if (i == 0) entry = {entry.key, row, {split_, line_offset}};
     const size_t partition = maps_[i].find_partition(entry.key);
