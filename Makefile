@@ -86,15 +86,15 @@ sanitizer-test: sanitizer-build
 	$(MAKE) unit-test SANITIZER=thread TARGETS='$(SHORT_THREAD_TESTS)'
 	$(MAKE) test SANITIZER=address,undefined TARGETS='$(SHORT_ADDRESS_TESTS)' PYTEST_ARGUMENTS='$(SHORT_CLUSTER_TESTS)'
 
-# FILES restricts clang-tidy to the given source files. It parses each alone, and so also finds a missing #include.
-lint: dependencies
-	@cmake -S . -B build/lint -G Ninja -DSIDEDB_DEPENDENCY_DIRECTORY=$(DEPENDENCY_DIRECTORY) -DSIDEDB_UNITY_BUILD=OFF >/dev/null
+# FILES restricts clang-tidy to the groups of the given source files.
+lint: configure
+	@cmake --build $(BUILD_DIRECTORY) --target build.ninja >/dev/null
 	@clang-format --dry-run --Werror $(CPP_FILES)
 	@python scripts/check_conditional_await.py $(CPP_FILES)
 	python scripts/check_include_graph.py src
 	ruff check .
 	ruff format --check .
-	@python scripts/run_clang_tidy.py build/lint $(DEPENDENCY_DIRECTORY) $(JOBS) \
+	@python scripts/run_clang_tidy.py $(BUILD_DIRECTORY) $(DEPENDENCY_DIRECTORY) $(JOBS) \
 	  $(or $(FILES),$(filter %.cc,$(CPP_FILES)))
 
 format: dependencies

@@ -3,9 +3,7 @@
 include(${CMAKE_CURRENT_LIST_DIR}/unity_build.cmake)
 
 function(sidedb_configure_target target)
-  if(SIDEDB_UNITY_BUILD)
-    sidedb_group_sources(${target})
-  endif()
+  sidedb_group_sources(${target})
   target_include_directories(${target} PUBLIC "${CMAKE_SOURCE_DIR}/src")
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers -Werror
                          -Wno-maybe-uninitialized)

@@ -1,6 +1,5 @@
 # Compiles several source files of a directory as one, because their headers take most of the time. Two files of a group
 # cannot define the same name, even in anonymous namespaces: rename one. See journal/build-time.md.
-option(SIDEDB_UNITY_BUILD "Compile source files in groups" ON)
 
 # These define a name that another file of their group has too.
 set(sidedb_separate_sources

@@ -18,7 +18,9 @@ A precompiled header of only the standard library, Abseil, fmt and spdlog saved 
 and so expose name clashes in files that nobody had touched. The executable now takes about 29 core-minutes. About 25 existing files clash, mostly by constants such as
 `kRetryInterval`, and are compiled alone.
 
-**Costs.** An edit of one file compiles its group, which takes about twice as long. A missing `#include` goes unnoticed until `make lint`, which parses each
-file alone. A call could resolve to another file's overload; if that leaves its own function unused, `-Werror` reports it, as it did once.
+**Costs.** An edit of one file compiles its group, which takes about twice as long. A missing `#include` goes unnoticed while another file of the group
+has it. A call could resolve to another file's overload; if that leaves its own function unused, `-Werror` reports it, as it did once.
 
 **clang-tidy** results are cached by a hash of the checks, the flags and all included files (`scripts/run_clang_tidy.py`).
+The first version parsed each file alone, to find missing includes. But one change of `catalog.h` empties most of that cache, and a cold run was still the
+longest stage. It now checks the groups too. `misc-unused-using-decls` ignores included files, so it runs alone on the files with a using-declaration.
