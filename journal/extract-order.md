@@ -39,6 +39,14 @@ refusal, never a wrong row. No load waits for another open one any more.
 | A deferred run that yields to a list of later publishes | Exact for any number of extracts, but the list must reach manifests, replica copies, previews and the primary's cache, and scans go row by row meanwhile |
 | Refusing all conflicting loads, without comparing keys | Parallel loads of disjoint keys would fail |
 
+## What failed
+
+The archive of release 0.3.0 showed two needless refusals in the first version:
+
+- An LSN took the precedence of the last time of its position. Page servers identify an extract by its precedence, so a third extract then conflicted with the
+  keys of both. An LSN now takes the greatest precedence of a position that is known to end a record.
+- An extract that 0.3.0 had placed between two bounds looked like an ambiguous commit. New extracts of that outage now share its precedences.
+
 ## Costs and limits
 
 - A `keep-newer` load reads the catalog once more, after its seal. Without a conflict it reads no key. Each conflicting extract costs one lookup of each key.

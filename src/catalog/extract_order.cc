@@ -11,6 +11,8 @@ namespace {
 using Cause = ExtractConflict::Cause;
 
 constexpr size_t kMaximumExtractsPerTable = 128;
+// Release 0.3.0 recorded a time with two bounds as this distance from the lower one.
+constexpr int64_t kLegacyAmbiguousOffset = 18;
 
 Lsn add_offset(Lsn lsn, int64_t offset) { return Lsn(lsn.value + offset); }
 
@@ -73,16 +75,27 @@ void evict_earliest_extract(TableExtracts& table) {
   table.extracts.erase(evicted);
 }
 
+// The lower bound of position, or the position of the legacy extracts with the same bounds. No commit is between them.
+Lsn find_lowest_precedence(const ExtractPosition& position, std::span<const PublishedExtract> others) {
+  const Lsn legacy_lsn = add_offset(position.lower_lsn, kLegacyAmbiguousOffset);
+  const auto is_at_legacy_lsn = [&](const PublishedExtract& other) {
+    return other.position.unix_microseconds && other.position.lower_lsn == legacy_lsn;
+  };
+  return legacy_lsn < position.upper_lsn && std::ranges::any_of(others, is_at_legacy_lsn) ? legacy_lsn
+                                                                                          : position.lower_lsn;
+}
+
 // The bound of position whose precedences the load takes.
 Lsn choose_bound(const ExtractPosition& position, AmbiguityPolicy policy, std::span<const PublishedExtract> others) {
-  if (policy == AmbiguityPolicy::kKeep) return position.lower_lsn;
+  const Lsn lowest = find_lowest_precedence(position, others);
+  if (policy == AmbiguityPolicy::kKeep) return lowest;
   if (policy == AmbiguityPolicy::kOverwrite) return position.upper_lsn;
   // The load has no key of the commits between the bounds, so both give the same rows.
   const auto requires_upper_bound = [&](const PublishedExtract& other) {
     return std::is_lteq(compare_extract_positions(other.position, position)) &&
-           other.precedence >= add_offset(position.lower_lsn, kPrecedencesPerPosition);
+           other.precedence >= add_offset(lowest, kPrecedencesPerPosition);
   };
-  return std::ranges::any_of(others, requires_upper_bound) ? position.upper_lsn : position.lower_lsn;
+  return std::ranges::any_of(others, requires_upper_bound) ? position.upper_lsn : lowest;
 }
 
 }  // namespace
@@ -144,8 +157,8 @@ std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, cons
   const TableExtracts published = collect_extracts(catalog, table);
   std::set<ExtractConflict> conflicts;
   if (!is_exact(position) && load.begin.ambiguity_policy == AmbiguityPolicy::kRefuse) {
-    conflicts.insert(
-        {Cause::kAmbiguousCommits, {add_offset(position.lower_lsn, kPrecedencesPerPosition), position.upper_lsn}});
+    const Lsn first = add_offset(find_lowest_precedence(position, published.extracts), kPrecedencesPerPosition);
+    conflicts.insert({Cause::kAmbiguousCommits, {first, position.upper_lsn}});
   }
   for (const PublishedExtract& other : published.extracts) {
     if (const auto cause = find_conflict_cause(definition, next, other))
