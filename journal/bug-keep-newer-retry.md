@@ -16,7 +16,10 @@ tombstone horizon or a `TRUNCATE`. A publish erases the entry, and generated lab
 | Forgetting positions behind the tombstone horizon | The retry would then silently take a new one, which is the bug |
 | A bounded list in every catalog | The same, after enough failed loads |
 
-**Limits.** A dry run uses a label's position but records none. A first run that cannot reach the primary records nothing, and neither does a run under
-another label. A retry with a new extract keeps more rows than it must; a notice gives the position.
+**Second attempt.** A model tester of the fix stopped the primary before the first run. That run recorded nothing and exited with 75, so the retry lost commits
+as before. It now exits with 1 and prints its start time as a `--since`. Waiting for the cluster instead would not help a command that a scheduler's timeout kills.
 
-**Tests.** The first six of `tests/cluster/test_extract_order.py`.
+**Limits.** A dry run uses a label's position but records none. A command that is killed before its record is durable leaves no trace.
+A retry with a new extract keeps more rows than it must; a notice gives the position.
+
+**Tests.** The first seven of `tests/cluster/test_extract_order.py`.

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 
 import pytest
 from support.cluster import wait_until
@@ -118,6 +119,25 @@ def test_the_first_position_survives_a_restart_of_all_nodes(create_cluster):
     cluster.start()
     cluster.run_command("load", *arguments, input="id,a,b\n1,5,5\n2,5,5\n3,5,5\n")
     with cluster.connect_primary() as connection:
+        assert read_rows(connection, "t") == ROWS_WITH_KEPT_COMMITS
+
+
+@pytest.mark.parametrize("stopped_node", ["primary-1", "log-1"])
+def test_a_run_that_cannot_record_its_position_is_not_retryable(create_cluster, stopped_node):
+    cluster = create_cluster("--standbys=0", "--log-nodes=1")
+    arguments = ["load", "--table=t", "--on-conflict=keep-newer", "--label=night", "-"]
+    text = "id,a,b\n1,5,5\n2,5,5\n3,5,5\n"
+    with cluster.connect_primary() as connection:
+        create_table(connection, "t")
+        connection.execute("INSERT INTO t SELECT generate_series(1, 2), 0, 0")
+    cluster.kill_node(stopped_node)
+    result = cluster.run_command(*arguments, input=text, check=False)
+    assert result.returncode == 1, result.stderr
+    cluster.stop()
+    cluster.start()
+    with cluster.connect_primary() as connection:
+        commit_changes(connection, "t")
+        cluster.run_command(*arguments, "--since", re.search(r"--since (\S+Z)", result.stderr)[1], input=text)
         assert read_rows(connection, "t") == ROWS_WITH_KEPT_COMMITS
 
 

@@ -1,5 +1,7 @@
 #include "bulk_load/driver/extract_position.h"
 
+#include <absl/time/time.h>
+
 #include "catalog/extract_order.h"
 #include "runtime/wall_clock.h"
 
@@ -36,24 +38,40 @@ void describe_default_position(LoadContext& context, const LabelPage& labels, Be
   begin.since_unix_microseconds = get_unix_microseconds();
 }
 
+// After either record, every later extract has a later position, also if nothing commits.
+Task<Status> log_start_position(LoadContext& context, bool records_label) {
+  ClusterClients& clients = context.resources.clients;
+  SIDEDB_CO_ASSIGN(context.start_lsn, co_await clients.read_latest_lsn());
+  context.default_since_lsn = context.start_lsn;
+  if (records_label) {
+    RecordDefaultPosition change{context.options.label, context.start_lsn};
+    SIDEDB_CO_TRY(co_await clients.propose_change(std::move(change)));
+  } else {
+    SIDEDB_CO_TRY(co_await clients.append_empty_record());
+  }
+  co_return Ok{};
+}
+
 }  // namespace
 
 Task<Status> record_default_position(LoadContext& context) {
   const LoadOptions& options = context.options;
   if (options.policy != ConflictPolicy::kKeepNewer || options.since_lsn || options.since_unix_microseconds)
     co_return Ok{};
-  ClusterClients& clients = context.resources.clients;
-  SIDEDB_CO_ASSIGN(context.start_lsn, co_await clients.read_latest_lsn());
-  context.default_since_lsn = context.start_lsn;
-  // After either record, every later extract has a later position, also if nothing commits. Only DDL passes a source,
-  // and it never uses a label again.
-  if (!options.is_dry_run && !options.source) {
-    RecordDefaultPosition change{options.label, context.start_lsn};
-    SIDEDB_CO_TRY(co_await clients.propose_change(std::move(change)));
-  } else {
-    SIDEDB_CO_TRY(co_await clients.append_empty_record());
-  }
-  co_return Ok{};
+  // Only DDL passes a source, and it never uses a label again.
+  const bool may_be_repeated = !options.is_dry_run && !options.source;
+  const absl::Time start_time = absl::FromUnixMicros(get_unix_microseconds());
+  const Status status = co_await log_start_position(context, may_be_repeated);
+  if (status || !may_be_repeated || !is_retryable(status.get_error().code)) co_return status;
+  Error error = make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                           "load \"{}\" could not record the position of its extract: {}", options.label,
+                           status.get_error().message);
+  error.detail = "This run has loaded nothing. Repeated as it is, it could overwrite the commits from now on.";
+  error.hint = fmt::format(
+      "If this was the first run under the label, repeat it with --since {}. After an earlier run that reached the "
+      "primary, repeat it as it is.",
+      absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", start_time, absl::UTCTimeZone()));
+  co_return add_reason(std::move(error), kDefaultPositionUnrecorded);
 }
 
 Task<Status> describe_extract(LoadContext& context, const LabelPage& labels, BeginLoad& begin) {
@@ -81,7 +99,7 @@ Error explain_refused_begin(const LoadContext& context, const BeginLoad& begin, 
   if (error.code != ErrorCode::kInvalidParameterValue || begin.since_lsn >= context.start_lsn) return error;
   error.detail = fmt::format("That is the position of the first run under label \"{}\".", begin.label);
   error.hint = "Take a new extract, and give it a new label.";
-  return error;
+  return add_reason(std::move(error), kFirstPositionTooOld);
 }
 
 Error make_ambiguous_since_error(Lsn lower_lsn, Lsn upper_lsn) {

@@ -2,8 +2,14 @@
 #pragma once
 
 #include "bulk_load/driver/load_context.h"
+#include "common/error_reason.h"
 
 namespace sidedb {
+
+// The run could not record its default position. That is not retryable, because another run would take a later one.
+constexpr ErrorReason kDefaultPositionUnrecorded{"record_default_position"};
+// The table's changes since the first run under the label are no longer known.
+constexpr ErrorReason kFirstPositionTooOld{"explain_refused_begin"};
 
 // Call it before any input is read. For a keep-newer load without --since, it sets LoadContext::default_since_lsn and
 // records that position under the label, for later runs.

@@ -1,3 +1,4 @@
+#include "bulk_load/driver/extract_position.h"
 #include "bulk_load/load_driver.h"
 #include "runtime/file_system.h"
 #include "simulation/cluster/clients.h"
@@ -130,8 +131,13 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       if (events.draw_chance(0.9)) unfinished_load.reset();
     } else if (result.has_error(ErrorCode::kUndefinedTable) && workload.ddl_probability > 0) {
       continue;  // the next run loads the table that has replaced it
+    } else if (has_reason(result.get_error(), kDefaultPositionUnrecorded)) {
+      continue;  // this run has read no input, so the history takes the position of a later one
     } else if (!is_retryable(result.get_error().code)) {
-      if (load.policy != ConflictPolicy::kFail || !result.has_error(ErrorCode::kUniqueViolation)) {
+      const bool is_table_replaced =
+          workload.ddl_probability > 0 && has_reason(result.get_error(), kFirstPositionTooOld);
+      const bool has_conflict = load.policy == ConflictPolicy::kFail && result.has_error(ErrorCode::kUniqueViolation);
+      if (!is_table_replaced && !has_conflict) {
         history.violations.push_back(fmt::format("load {} failed for good: {}", *unfinished_load, result.get_error()));
       }
       load.was_refused = true;
