@@ -32,7 +32,7 @@ class HistoryChecker {
         report("load {} was acknowledged but is not in the log", i);
       }
       const auto had_row = [&](const auto& row) { return keys_[row.first].has_had_row; };
-      if (load.was_refused && std::ranges::none_of(load.rows, had_row)) {
+      if (load.was_refused && load.policy == ConflictPolicy::kFail && std::ranges::none_of(load.rows, had_row)) {
         report("load {} was refused although none of its keys ever had a row", i);
       }
     }
@@ -108,13 +108,14 @@ class HistoryChecker {
     return writes;
   }
 
-  // True if lsn follows every write that was acknowledged before run began, and none that was requested after run had
-  // begun to read its input.
-  bool may_be_extract_position(Lsn lsn, const LoadRun& run) const {
-    return run.first_read_time != kNever && std::ranges::all_of(write_times_, [&](const auto& entry) {
+  // True if lsn follows every write that was acknowledged before the first run of load began, and none that was
+  // requested after any run had begun to read its input.
+  bool may_be_extract_position(Lsn lsn, const LoadRecord& load) const {
+    const Duration first_read_time = std::ranges::min(load.runs, {}, &LoadRun::first_read_time).first_read_time;
+    return first_read_time != kNever && std::ranges::all_of(write_times_, [&](const auto& entry) {
              const auto& [write_lsn, times] = entry;
-             return write_lsn <= lsn ? times.request_time <= run.first_read_time
-                                     : times.acknowledged_time >= run.begin_time;
+             return write_lsn <= lsn ? times.request_time <= first_read_time
+                                     : times.acknowledged_time >= load.runs.front().begin_time;
            });
   }
 
@@ -130,13 +131,10 @@ class HistoryChecker {
         report("load {} overwrote table {} key {} although its policy is fail", write.index, key.table, key.key);
       }
     }
-    const auto has_taken_position = [&](const LoadRun& run) {
-      return may_be_extract_position(write.load_since_lsn, run);
-    };
     if (write.load_since_lsn > write.load_begin_lsn ||
-        (load.policy == ConflictPolicy::kKeepNewer && std::ranges::none_of(load.runs, has_taken_position))) {
-      report("extract position {} of load {} is not between the start of a run and its first read",
-             write.load_since_lsn, write.index);
+        (load.policy == ConflictPolicy::kKeepNewer && !may_be_extract_position(write.load_since_lsn, load))) {
+      report("extract position {} of load {} is not between its first start and its first read", write.load_since_lsn,
+             write.index);
     }
     write_rows(list_load_writes(load, write.lsn), write.lsn,
                load.policy == ConflictPolicy::kKeepNewer ? write.load_since_lsn : write.lsn);

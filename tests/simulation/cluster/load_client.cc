@@ -91,6 +91,20 @@ Task<Result<LoadResult>> resolve_refused_label(LoadDriver& driver, std::string l
   co_return LoadResult{LoadState::kAlreadyPublished, loads.at(label).row_count, loads.at(label).publish_lsn};
 }
 
+bool is_refusal_justified(const History& history, const LoadRecord& load, const Error& error) {
+  if (load.policy != ConflictPolicy::kKeepNewer)
+    return load.policy == ConflictPolicy::kFail && error.code == ErrorCode::kUniqueViolation;
+  if (has_reason(error, kFirstPositionTooOld)) return load.runs.size() > 1;
+  // Updates lack the column key_copy, which the other modes write.
+  const auto is_update_of_common_key = [&](const LoadRecord& other) {
+    return other.policy == ConflictPolicy::kKeepNewer && other.mode == LoadMode::kUpdate &&
+           other.acknowledged_time > load.begin_time &&
+           std::ranges::any_of(other.rows, [&](const auto& row) { return load.rows.contains(row.first); });
+  };
+  return error.message.find("from a later extract") != std::string::npos && load.mode != LoadMode::kUpdate &&
+         std::ranges::any_of(history.loads, is_update_of_common_key);
+}
+
 }  // namespace
 
 Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<size_t>& unfinished_load) {
@@ -134,10 +148,7 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
     } else if (has_reason(result.get_error(), kDefaultPositionUnrecorded)) {
       continue;  // this run has read no input, so the history takes the position of a later one
     } else if (!is_retryable(result.get_error().code)) {
-      const bool is_table_replaced =
-          workload.ddl_probability > 0 && has_reason(result.get_error(), kFirstPositionTooOld);
-      const bool has_conflict = load.policy == ConflictPolicy::kFail && result.has_error(ErrorCode::kUniqueViolation);
-      if (!is_table_replaced && !has_conflict) {
+      if (!is_refusal_justified(history, load, result.get_error())) {
         history.violations.push_back(fmt::format("load {} failed for good: {}", *unfinished_load, result.get_error()));
       }
       load.was_refused = true;
