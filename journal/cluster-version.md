@@ -36,4 +36,13 @@ stored manifest is looked up by the checksum of its stored bytes.
 One-byte enums are checked with magic_enum, which needs no sentinel in each enum and handles sparse ones such as `ReferentialAction`.
 `ErrorCode` and `TypeId` stay unchecked: they are PostgreSQL's open sets, and an unknown SQLSTATE must still reach the client.
 
+`finalize-upgrade` first has every node write a marker file, which keeps an older release from starting there. Leaving it to that release to fail on the new
+formats would look like damage, and start a repair. A node with an empty directory has no marker; so far only a primary also checks the catalog.
+
+There is only one version yet. `SIDEDB_SIMULATE_NEXT_RELEASE` makes a process claim the next one, so that `test_rolling_upgrade.py` covers mixed nodes, the way back
+and the finalization. It cannot show a real difference of formats: the next release should set `SIDEDB_PREVIOUS_EXECUTABLE` in CI.
+
+Stored SQL, in defaults, checks and views, got no version field. An omitted field equals its default, so the release that first changes the meaning of such
+text can append one, and all stored text then has version 0.
+
 The salt is still read for records of version 0, because 0.3.0 applied them that way and a replay must give the same catalog.

@@ -12,6 +12,7 @@ target_link_libraries(sidedb PRIVATE
   sidedb_primary
   sidedb_scan
   sidedb_gateway
+  sidedb_monitoring
   sidedb_log_node
   sidedb_page_server
   sidedb_loader
@@ -31,4 +32,4 @@ install(CODE "execute_process(COMMAND \"${SIDEDB_ENVIRONMENT}/bin/patchelf\" --f
                                       \"\${CMAKE_INSTALL_PREFIX}/bin/sidedb\" COMMAND_ERROR_IS_FATAL ANY)")
 install(CODE "execute_process(COMMAND \"${SIDEDB_ENVIRONMENT}/bin/patchelf\" --force-rpath --set-rpath [[$ORIGIN]]
                                       \"\${CMAKE_INSTALL_PREFIX}/lib/libsidedb_duckdb.so\" COMMAND_ERROR_IS_FATAL ANY)")
-install(DIRECTORY "${CMAKE_SOURCE_DIR}/deploy/systemd" DESTINATION share)
+install(DIRECTORY "${CMAKE_SOURCE_DIR}/deploy/systemd" "${CMAKE_SOURCE_DIR}/deploy/monitoring" DESTINATION share)

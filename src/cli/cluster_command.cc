@@ -1,9 +1,12 @@
 #include "cli/cluster_command.h"
 
+#include <nlohmann/json.hpp>
+
 #include "cli/cluster_directory.h"
 #include "cli/credentials_command.h"
 #include "cli/local_cluster_layout.h"
 #include "cli/node_process.h"
+#include "cluster_admin/upgrade_finalization.h"
 #include "common/diagnostics.h"
 #include "runtime/file_system.h"
 
@@ -54,6 +57,22 @@ Status stop_cluster(const ClusterDirectory& directory) {
   return kill_node_processes(directory.get_cluster_path(), cluster);
 }
 
+Status run_finalization(const ClusterConfig& cluster, bool prints_json) {
+  SIDEDB_ASSIGN(const VersionChange change, run_synchronously(get_main_loop(), [&] {
+                  static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
+                  return finalize_upgrade(cluster, *log_reader);
+                }));
+  if (prints_json) {
+    const nlohmann::ordered_json description = {{"cluster_version", change.version.value},
+                                                {"previous_version", change.previous_version.value}};
+    print_output("{}\n", description.dump());
+  } else {
+    print_output("the cluster version is {} {}\n", change.version == change.previous_version ? "already" : "now",
+                 change.version);
+  }
+  return Ok{};
+}
+
 void add_layout_options(CLI::App& group, LocalClusterOptions& options) {
   group.option_defaults()->always_capture_default();
   group.add_option("--log-nodes", options.log_node_count, "Log nodes")->check(CLI::IsMember({1, 3, 5}));
@@ -75,7 +94,8 @@ void add_cluster_command(CLI::App& application) {
     NodeName node;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App* cluster = application.add_subcommand("cluster", "Run a cluster on this machine")->require_subcommand(1);
+  CLI::App* cluster = application.add_subcommand("cluster", "Run a cluster on this machine, or finalize an upgrade")
+                          ->require_subcommand(1);
   const auto add_subcommand = [&](const std::string& name, const std::string& description) {
     CLI::App* command = cluster->add_subcommand(name, description);
     command->add_option("--dir", arguments->directory.path, "The cluster's directory")->type_name("DIR")->required();
@@ -94,6 +114,12 @@ void add_cluster_command(CLI::App& application) {
   CLI::App* start = add_subcommand("start", "Start one stopped or killed node");
   start->add_option("NODE", arguments->node, "The node's name")->required();
   set_command_action(*start, [=] { return start_single_node(arguments->directory, arguments->node); });
+
+  CLI::App* finalize =
+      cluster->add_subcommand("finalize-upgrade", "Use the formats of this release; there is then no way back");
+  const CLI::Option* json = finalize->add_flag("--json", "Print one JSON object");
+  set_cluster_action(*finalize,
+                     [json](const ClusterConfig& config) { return run_finalization(config, json->count() > 0); });
 }
 
 }  // namespace sidedb

@@ -19,6 +19,7 @@ namespace {
 
 constexpr uint64_t kMebibyte = 1 << 20;
 // Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
+constexpr size_t kSparePortCount = 30;
 constexpr size_t kFirstAutomaticPort = 10'000;
 constexpr size_t kLastAutomaticPort = 32'767;
 
@@ -116,15 +117,19 @@ Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count) 
                        port_count);
 }
 
-// The first free ports of one node after those of all nodes that the cluster has had.
+// The first free ports of one node, with its metrics port, after those of all nodes that the cluster has had.
 Task<Result<size_t>> choose_next_port(const ClusterConfig& cluster) {
-  constexpr size_t kPortCount = NodeConfig::kPortsPerNode;
+  constexpr size_t kPortCount = NodeConfig::kPortsPerNode + 1;
   uint16_t last_port = 0;
   for (const NodeConfig& node : cluster.nodes) last_port = std::max(last_port, node.port);
   for (const auto entries = cluster.members.get_entries(); const auto& [name, entry] : *entries) {
     last_port = std::max(last_port, entry.config->port);
   }
   for (size_t port = last_port + kPortCount; port + kPortCount - 1 <= UINT16_MAX; port += kPortCount) {
+    const auto has_metrics_port_in_range = [&](const NodeConfig& node) {
+      return node.settings.metrics_port - port < kPortCount;
+    };
+    if (std::ranges::any_of(cluster.nodes, has_metrics_port_in_range)) continue;
     if (check_ports_free(NodeConfig().host, port, kPortCount) && try_reserve_ports(port, kPortCount)) co_return port;
   }
   co_return make_error(ErrorCode::kInsufficientResources, "found no free ports after port {}; pass --port", last_port);
@@ -154,14 +159,25 @@ Result<ClusterConfig> plan_local_cluster(const LocalClusterOptions& options) {
   add_nodes(Role::kGateway, 1);
   add_nodes(Role::kLoader, options.loader_count);
   add_nodes(Role::kScanWorker, options.scan_worker_count);
+  for (NodeConfig& node : cluster.nodes)
+    node.settings.metrics_port = 1;  // assigned below, unless an override clears it
   for (const std::string& setting_override : options.setting_overrides) {
     SIDEDB_TRY(apply_override(cluster, setting_override));
   }
 
+  // The metrics ports follow after a gap for added nodes. A node also runs while its metrics port is in use.
+  const size_t node_port_count = cluster.nodes.size() * NodeConfig::kPortsPerNode;
+  const size_t metrics_offset = node_port_count + kSparePortCount;
   SIDEDB_ASSIGN(size_t port, run_synchronously(get_main_loop(), [&] {
-                  return choose_base_port(options.base_port, cluster.nodes.size() * NodeConfig::kPortsPerNode);
+                  return choose_base_port(options.base_port, options.base_port == 0
+                                                                 ? metrics_offset + cluster.nodes.size()
+                                                                 : node_port_count);
                 }));
-  for (NodeConfig& node : cluster.nodes) node.port = std::exchange(port, port + NodeConfig::kPortsPerNode);
+  size_t metrics_port = port + metrics_offset;
+  for (NodeConfig& node : cluster.nodes) {
+    node.port = std::exchange(port, port + NodeConfig::kPortsPerNode);
+    if (node.settings.metrics_port != 0) node.settings.metrics_port = metrics_port <= UINT16_MAX ? metrics_port++ : 0;
+  }
   return cluster;
 }
 
@@ -178,6 +194,8 @@ Result<NodeConfig> plan_local_node(const ClusterConfig& cluster, Role role, Node
   SIDEDB_ASSIGN(node.port, run_synchronously(get_main_loop(), [&] {
                   return port == 0 ? choose_next_port(cluster) : choose_base_port(port, NodeConfig::kPortsPerNode);
                 }));
+  if (port == 0 && cluster.nodes.front().settings.metrics_port != 0)
+    node.settings.metrics_port = node.port + NodeConfig::kPortsPerNode;
   return node;
 }
 

@@ -63,7 +63,9 @@ Result<NodeConfig> define_new_node(const ClusterConfig& cluster, const NodeArgum
     node = {arguments.name, role, arguments.host, arguments.port};
   }
   if (const std::vector<const NodeConfig*> peers = cluster.list_nodes(role); !peers.empty()) {
+    const uint64_t metrics_port = node.settings.metrics_port;
     node.settings = peers.front()->settings;
+    node.settings.metrics_port = metrics_port;
     node.settings.first_core = node.settings.core_count = 0;
     node.import_directories = peers.front()->import_directories;
   }

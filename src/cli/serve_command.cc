@@ -16,12 +16,14 @@
 #include "log_client/log_reader.h"
 #include "log_client/membership_follower.h"
 #include "log_node/log_node.h"
+#include "monitoring/metrics_server.h"
 #include "page_server/page_server.h"
 #include "primary/primary.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/core_affinity.h"
 #include "runtime/node.h"
 #include "runtime/rpc.h"
+#include "runtime/version_marker.h"
 #include "scan/scan_worker.h"
 
 namespace sidedb {
@@ -104,6 +106,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
   if (!is_in_file) SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return read_added_nodes(cluster, name); }));
   SIDEDB_ASSIGN(const NodeConfig* config, cluster.get_node(name));
   SIDEDB_TRY(lock_data_directory(*config));
+  SIDEDB_TRY(open_version_marker(config->data_directory));
   set_own_node_name(name);
   const Settings& settings = config->settings;
   if (settings.core_count > 0) {
@@ -129,6 +132,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
   });
   SIDEDB_ASSIGN(const auto node,
                 run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config, cluster_path); }));
+  spawn_on(get_main_loop(), [config] { return serve_metrics(*config); });
   SIDEDB_TRY(mark_node_listening(*config));
   spdlog::info("{} {} listens on {}", format_role(config->role), name, config->get_rpc_address());
   for (;;) pause();

@@ -8,7 +8,8 @@
 #include <set>
 
 #include "cli/node_process.h"
-#include "cluster_admin/cluster_observer.h"
+#include "cluster_admin/node_conditions.h"
+#include "monitoring/metrics_server.h"
 #include "runtime/bulk_messages.h"
 
 namespace sidedb {
@@ -67,13 +68,32 @@ std::set<NodeName> list_awaited_nodes(const ClusterSummary& summary) {
   return names;
 }
 
-Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summary) {
+// Empty if the cluster is healthy.
+std::vector<std::string> list_problems(const ClusterSummary& summary, const NodeConditions& conditions) {
+  std::vector<std::string> problems;
+  const auto primary = summary.statuses.find(summary.primary);
+  if (primary == summary.statuses.end() || !primary->second || !primary->second->is_active)
+    problems.emplace_back("no primary is active");
+  for (const auto& [name, status] : summary.statuses) {
+    if (!status || status->is_recovering)
+      problems.push_back(fmt::format("{} is {}", name, status ? "recovering" : "down"));
+  }
+  for (const auto& [name, condition] : conditions)
+    problems.push_back(fmt::format("{} is {}: {}", name, condition.state, condition.reason));
+  if (summary.under_replicated_shard_count > 0) {
+    problems.push_back(fmt::format("shards with too few replicas: {}", summary.under_replicated_shard_count));
+  }
+  return problems;
+}
+
+Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summary, const NodeConditions& conditions) {
   Json nodes = Json::array();
   for (const NodeConfig& node : summary.nodes) {
     const Result<NodeStatus>& status = summary.statuses.at(node.name);
     const std::optional<pid_t> process_id = find_node_process(node);
-    const char* state = "down";
+    std::string_view state = "down";
     if (status) state = status->is_recovering ? "recovering" : "up";
+    if (state == "up" && conditions.contains(node.name)) state = conditions.at(node.name).state;
     nodes.push_back({{"name", node.name},
                      {"role", format_role(get_current_role(node, status, summary))},
                      {"state", state},
@@ -83,6 +103,7 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
                      {"replicas", describe_replica_count(node, summary)},
                      {"pid", process_id ? Json(*process_id) : Json()},
                      {"address", format_as(node.get_rpc_address())},
+                     {"metrics_url", node.settings.metrics_port == 0 ? Json() : Json(format_metrics_url(node))},
                      {"data_directory", node.data_directory},
                      {"metrics", status ? Json(status->metrics) : Json::object()}});
   }
@@ -96,8 +117,10 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
           {"pending_compactions", sum_metric(summary, "pending_compactions")},
           {"stored_bytes", summary.stored_bytes},
           {"staged_bytes", summary.staged_bytes},
+          {"held_bytes", sum_metric(summary, "held_bytes")},
           {"shards", summary.shard_count ? Json(*summary.shard_count) : Json()},
           {"under_replicated_shards", summary.shard_count ? Json(summary.under_replicated_shard_count) : Json()},
+          {"problems", list_problems(summary, conditions)},
           {"waiting_for", list_awaited_nodes(summary)},
           {"bulk_classes", describe_bulk_classes(summary)},
           {"nodes", std::move(nodes)}};
@@ -159,6 +182,8 @@ void print_table(const Json& description) {
                  format_value(node["pid"]), format_value(node["replicas"]), format_value(node["zone"]),
                  format_value(node["address"]));
   }
+  if (!description["problems"].empty()) print_output("\nProblems:\n");
+  for (const Json& problem : description["problems"]) print_output("  {}\n", format_value(problem));
   print_blocked_nodes(description);
 }
 
@@ -169,19 +194,25 @@ void add_status_command(CLI::App& application) {
   const CLI::Option* json = command->add_flag("--json", "Print one JSON object, with each node's metrics");
   const CLI::Option* usage =
       command->add_flag("--usage", "Add each process's CPU, memory, disk and network totals")->needs("--json");
-  set_cluster_action(*command, [json, usage](const ClusterConfig& cluster) -> Status {
+  const CLI::Option* check =
+      command->add_flag("--check", "Exit with 1, and name the problems, unless the cluster is healthy");
+  set_cluster_action(*command, [json, usage, check](const ClusterConfig& cluster) -> Status {
     const ClusterSummary summary = run_synchronously(get_main_loop(), [&] {
       static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
       return summarize_cluster(cluster, *log_reader);
     });
-    Json description = describe_cluster(cluster, summary);
+    const NodeConditions conditions = run_synchronously(get_main_loop(), [&] { return find_node_conditions(summary); });
+    Json description = describe_cluster(cluster, summary, conditions);
     if (*usage) add_process_usage(summary, description["nodes"]);
     if (*json) {
       print_output("{}\n", description.dump(2, ' ', false, Json::error_handler_t::replace));
-    } else {
+    } else if (!*check) {
       print_table(description);
     }
-    return Ok{};
+    const auto problems = description["problems"].get<std::vector<std::string>>();
+    if (!*check || problems.empty()) return Ok{};
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "the cluster is not healthy:\n  {}",
+                      fmt::join(problems, "\n  "));
   });
 }
 

@@ -204,6 +204,10 @@ Status assign_setting(Settings& settings, std::string_view name, int64_t value) 
     return make_error(ErrorCode::kConfigFileError, "setting {} must be {}a positive integer", name,
                       accepts_zero ? "0 or " : "");
   }
+  if (name == "metrics_port" && value > UINT16_MAX) {
+    return make_error(ErrorCode::kConfigFileError, "setting metrics_port must be at most {}, not {}", UINT16_MAX,
+                      value);
+  }
   if (name == "thread_count" && value > kMaximumThreadCount) {
     return make_error(ErrorCode::kConfigFileError, "setting thread_count must be at most {}, not {}",
                       kMaximumThreadCount, value);

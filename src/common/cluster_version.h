@@ -22,4 +22,8 @@ constexpr ClusterVersion kOldestWrittenClusterVersion = kClusterVersion1;
 // The version of a new cluster.
 constexpr ClusterVersion kNewestClusterVersion = kClusterVersion1;
 
+// The version up to which this process can be upgraded: kNewestClusterVersion. For tests of mixed releases, it is the
+// next one if the environment variable SIDEDB_SIMULATE_NEXT_RELEASE is set.
+ClusterVersion get_supported_cluster_version();
+
 }  // namespace sidedb

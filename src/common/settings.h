@@ -12,6 +12,7 @@ struct Settings {
   // All other memory of a primary, page server, loader or scan worker; docs/operations.md has the shares.
   uint64_t memory_bytes = uint64_t{256} << 20;
   uint64_t replica_count = 2;
+  uint64_t metrics_port = 0;  // of the HTTP endpoint for Prometheus, on the node's host; 0 serves none
   // The node runs only on these cores, unless core_count is 0. A primary with thread_count to thread_count + 2 cores
   // gives each loop its own. Use it to confine a role on a shared machine. It is off because it gained no capacity
   // beyond the noise (journal/transaction-path.md).

@@ -1,5 +1,7 @@
 #include "log_client/election.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/election_number.h"
 #include "log_client/cluster_identity.h"
 
@@ -83,6 +85,10 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
   while (auto response = co_await calls.wait_for_response(response_timeout)) {
     if (!response->result) continue;
     LogVote& vote = *response->result;
+    if (const Status status = check_log_node_count(vote.state, channels_.size()); !status) {
+      if (!std::exchange(has_reported_count_mismatch_, true)) spdlog::error("{}", status.get_error().message);
+      continue;
+    }
     if (!vote.disconnected_lease_holder.empty())
       spawn(probe_lease_holder(vote.disconnected_lease_holder, vote.state.term));
     if (vote.state.has_lease_holder) defers_to_primary_ = false;

@@ -67,6 +67,7 @@ class Candidate {
   Notifier own_election_request_;
   Notifier& election_request_;
   Term ended_term_;  // see RequestVote
+  bool has_reported_count_mismatch_ = false;
   bool is_probing_lease_holder_ = false;
   // When a majority last had the lease and a commit of one primary.
   TimePoint established_primary_time_ = TimePoint::min();

@@ -5,6 +5,7 @@
 #include "catalog/log_record.h"
 #include "log_client/log_reader.h"
 #include "log_client/proposer.h"
+#include "runtime/version_marker.h"
 #include "runtime/wall_clock.h"
 
 namespace sidedb {
@@ -100,6 +101,9 @@ class ElectedLogWriter : public LogWriter {
     while (has_lease()) {
       const auto catalog = co_await reader_->read_catalog(lsn, timeout);
       if (catalog && has_lease() && (*catalog)->term == election.term) {
+        if (const Status status = check_cluster_version((*catalog)->cluster_version); !status) {
+          get_environment().terminate_node(status.get_error().message);
+        }
         const auto own_catalog = std::make_shared<Catalog>(**catalog);
         own_catalog->omits_labels = false;  // the primary keeps the labels of its term
         catalog_ = own_catalog;

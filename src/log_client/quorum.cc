@@ -8,6 +8,15 @@ LogNodeChannels create_log_node_channels(const ClusterConfig& cluster, Address (
   return channels;
 }
 
+Status check_log_node_count(const LogNodeState& state, size_t node_count) {
+  if (state.incarnations.size() == node_count) return Ok{};
+  return make_error(
+      ErrorCode::kConfigFileError,
+      "the cluster file has {} log nodes, but a running log node counts {}; their number cannot be changed "
+      "while the cluster runs",
+      node_count, state.incarnations.size());
+}
+
 std::vector<size_t> select_quorum_members(const LogNodeStates& states) {
   std::vector<size_t> members;
   for (size_t index = 0; index < states.size(); ++index) {

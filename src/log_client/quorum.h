@@ -17,6 +17,10 @@ LogNodeChannels create_log_node_channels(const ClusterConfig& cluster, Address (
 
 constexpr size_t get_majority(size_t node_count) { return node_count / 2 + 1; }
 
+// Majorities of different numbers of nodes need not overlap. kConfigFileError unless the node that has reported state
+// counts node_count log nodes too.
+Status check_log_node_count(const LogNodeState& state, size_t node_count);
+
 // The indexes of the states that may be counted together. It omits recovering nodes, and nodes of which another state
 // knows a later incarnation: such a node may have lost its disk, and been rebuilt without what it reported here.
 std::vector<size_t> select_quorum_members(const LogNodeStates& states);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kControlFileName = "control";
 constexpr Duration kFlushTimeout = 5s;
+constexpr Duration kPeerCountTimeout = 250ms;
 constexpr Duration kStreamingTimeout = 50ms;
 constexpr Duration kAcknowledgmentWriteInterval = 1s;
 // Once a vote is durable, the candidate has this fraction of a lease to send its first heartbeat before another can
@@ -52,7 +53,8 @@ bool replaces_committed_entries(const FetchedEntries& fetched, LogPosition commi
 }  // namespace
 
 Acceptor::Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig& cluster, const NodeConfig& config)
-    : directory_(directory),
+    : cluster_(cluster),
+      directory_(directory),
       store_(store),
       lease_duration_(config.settings.primary_lease_ms * 1ms),
       can_disk_roll_back_(config.settings.log_disks_can_roll_back != 0),
@@ -72,6 +74,12 @@ Task<Status> Acceptor::recover_state() {
   } else if (!record.has_error(ErrorCode::kUndefinedFile)) {
     co_return record.get_error();
   }
+  if (record_.node_names.size() > node_count_) {
+    co_return make_error(ErrorCode::kConfigFileError,
+                         "the cluster file has {} log nodes, but this log has {}; leaving some out could lose commits",
+                         node_count_, record_.node_names.size());
+  }
+  if (record_.node_names.size() != node_count_) SIDEDB_CO_TRY(co_await check_node_count_of_peers());
   // Release 0.1.0 has no flush mark. So it does not list its files, and its backup leaves a later mark in place.
   const bool is_control_file_older =
       record && record_.node_names.empty() && recovered.mark && recovered.mark->primary_unix_microseconds != 0;
@@ -96,6 +104,15 @@ Task<Status> Acceptor::recover_state() {
   if (record_lost_entries(recovered, has_mixed_files)) SIDEDB_CO_TRY(co_await write_record());
   if (!recovered.mark || recovered.mark->position <= recovered.highest_boundary) co_return Ok{};
   co_return co_await directory_.update_mark([](FlushRecord& mark) { mark.position = {}; });
+}
+
+Task<Status> Acceptor::check_node_count_of_peers() const {
+  LogNodeChannels channels = create_log_node_channels(cluster_, &NodeConfig::get_rpc_address);
+  ConcurrentCalls<LogNodeState> calls(channels, GetLogNodeState{}, kPeerCountTimeout);
+  while (const auto response = co_await calls.wait_for_response()) {
+    if (response->result) SIDEDB_CO_TRY(check_log_node_count(*response->result, node_count_));
+  }
+  co_return Ok{};
 }
 
 bool Acceptor::record_lost_entries(const LogStore::RecoveryResult& recovered, bool has_mixed_files) {

@@ -79,11 +79,13 @@ class Acceptor {
   bool record_lost_entries(const LogStore::RecoveryResult& recovered, bool has_mixed_files);
   // The flush mark gets a slightly later time, so that heartbeats do not each cause a sync.
   void store_heartbeat_time();
+  Task<Status> check_node_count_of_peers() const;
   Task<Status> write_record();
   // Requires record_mutex_.
   Task<Status> write_control_file(AcceptorRecord record);
   Task<> write_acknowledgments();
 
+  const ClusterConfig& cluster_;
   LogDirectory& directory_;
   LogStore& store_;
   const Duration lease_duration_;

@@ -24,6 +24,7 @@ struct CandidateHealth {
   bool reaches_log_majority = false;
   std::map<NodeName, uint64_t> page_server_round_trips_us;
   std::set<NodeName> unreachable_page_servers;
+  std::map<NodeName, uint64_t> log_node_round_trips_us;  // without the recovering ones
 };
 
 struct GetCandidateHealth {

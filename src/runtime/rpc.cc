@@ -3,6 +3,7 @@
 #include "runtime/frame_connection.h"
 #include "runtime/log_locations.h"
 #include "runtime/node.h"
+#include "runtime/version_marker.h"
 
 namespace sidedb {
 namespace {
@@ -164,6 +165,9 @@ RpcServer::RpcServer() {
   });
   add_handler<GetProcessUsage>(
       [](GetProcessUsage) -> Task<Result<ProcessUsage>> { co_return get_environment().get_process_usage(); });
+  add_handler<GetSupportedVersion>(
+      [](GetSupportedVersion) -> Task<Result<ClusterVersion>> { co_return get_supported_cluster_version(); });
+  add_handler<WriteVersionMarker>([](WriteVersionMarker request) { return write_version_marker(request.version); });
   add_handler<Echo>([](Echo request) -> Task<Result<EchoResponse>> {
     co_return EchoResponse{std::string(std::min(request.response_bytes, kMaximumEchoBytes), '\0')};
   });

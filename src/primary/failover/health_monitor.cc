@@ -14,14 +14,30 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMinimumObservationPeriod = 2s;
 constexpr int kObservationPeriodLeases = 2;
 
-// After a failure it replaces channel, whose TCP connection may have backed off for seconds.
-template <typename Request>
-Task<Result<typename Request::Response>> send_probe(const NodeConfig& node, std::optional<RpcChannel>& channel) {
-  if (!channel) channel.emplace(node.get_rpc_address());
-  auto response = co_await channel->call(Request{}, kProbeTimeout);
-  if (!response) channel.reset();
-  co_return response;
-}
+class PeerProbe {
+ public:
+  explicit PeerProbe(const NodeConfig& node) : node_(node) {}
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> send_probe() {
+    if (!channel_) channel_.emplace(node_.get_rpc_address());
+    const TimePoint start_time = get_monotonic_time();
+    auto response = co_await channel_->call(Request{}, kProbeTimeout);
+    previous_round_trip_ = std::exchange(round_trip_, get_monotonic_time() - start_time);
+    // The TCP connection may have backed off for seconds.
+    if (!response) channel_.reset();
+    co_return response;
+  }
+
+  // One late response may be due to this process.
+  uint64_t get_round_trip_us() const { return std::min(round_trip_, previous_round_trip_) / 1us; }
+
+ private:
+  const NodeConfig& node_;
+  std::optional<RpcChannel> channel_;
+  Duration round_trip_{};
+  Duration previous_round_trip_{};
+};
 
 }  // namespace
 
@@ -39,7 +55,7 @@ CandidateHealth HealthMonitor::get_health() const {
   const TimePoint period_begin = get_monotonic_time() - observation_period_;
   const std::scoped_lock lock(mutex_);
   CandidateHealth health = health_;
-  health.reaches_log_majority = active_log_nodes_.size() >= majority;
+  health.reaches_log_majority = health.log_node_round_trips_us.size() >= majority;
   Duration stalled_time{};
   for (const auto& [begin, end] : stalls_) {
     if (end <= period_begin) continue;
@@ -74,18 +90,14 @@ Task<> HealthMonitor::probe_members() {
 }
 
 Task<> HealthMonitor::probe_page_server(const NodeConfig& server) {
-  std::optional<RpcChannel> channel;
-  for (Duration round_trip{};; co_await sleep_for(kProbeInterval)) {
-    const TimePoint start_time = get_monotonic_time();
-    const auto response = co_await send_probe<Echo>(server, channel);
-    const Duration previous_round_trip = std::exchange(round_trip, get_monotonic_time() - start_time);
+  for (PeerProbe probe(server);; co_await sleep_for(kProbeInterval)) {
+    const auto response = co_await probe.send_probe<Echo>();
     const std::scoped_lock lock(mutex_);
     health_.page_server_round_trips_us.erase(server.name);
     health_.unreachable_page_servers.erase(server.name);
     if (cluster_.get_state(server.name) == MemberState::kRemoved) co_return;
     if (response) {
-      // One late response may be due to this process.
-      health_.page_server_round_trips_us[server.name] = std::min(round_trip, previous_round_trip) / 1us;
+      health_.page_server_round_trips_us[server.name] = probe.get_round_trip_us();
     } else {
       health_.unreachable_page_servers.insert(server.name);
     }
@@ -93,11 +105,11 @@ Task<> HealthMonitor::probe_page_server(const NodeConfig& server) {
 }
 
 Task<> HealthMonitor::probe_log_node(const NodeConfig& node) {
-  for (std::optional<RpcChannel> channel;; co_await sleep_for(kProbeInterval)) {
-    const auto state = co_await send_probe<GetLogNodeState>(node, channel);
+  for (PeerProbe probe(node);; co_await sleep_for(kProbeInterval)) {
+    const auto state = co_await probe.send_probe<GetLogNodeState>();
     const std::scoped_lock lock(mutex_);
-    active_log_nodes_.erase(node.name);
-    if (state && !state->is_recovering) active_log_nodes_.insert(node.name);
+    health_.log_node_round_trips_us.erase(node.name);
+    if (state && !state->is_recovering) health_.log_node_round_trips_us[node.name] = probe.get_round_trip_us();
   }
 }
 

@@ -30,7 +30,6 @@ class HealthMonitor {
   const Duration observation_period_;
   mutable std::mutex mutex_;
   CandidateHealth health_;
-  std::set<NodeName> active_log_nodes_;
   std::deque<std::pair<TimePoint, TimePoint>> stalls_;  // the begin and end of each
 };
 

@@ -1,0 +1,17 @@
+// Finds the nodes that answer a status request but do not do their work well.
+#pragma once
+
+#include "cluster_admin/cluster_observer.h"
+
+namespace sidedb {
+
+struct NodeCondition {
+  std::string_view state;  // "slow", "lagging" or "disconnected"
+  std::string reason;
+};
+using NodeConditions = std::map<NodeName, NodeCondition>;
+
+// As the primary and the standbys see them. A condition must last a second, which then delays the result.
+Task<NodeConditions> find_node_conditions(const ClusterSummary& summary);
+
+}  // namespace sidedb

@@ -1,0 +1,1 @@
+sidedb_add_library(monitoring sidedb_runtime)

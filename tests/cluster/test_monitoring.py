@@ -1,0 +1,140 @@
+"""`sidedb status --check`, and the shipped alert rules and dashboard on a real Prometheus."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+import urllib.parse
+import urllib.request
+
+from support.cluster import REPOSITORY, SIDEDB, run_program, wait_until
+
+MONITORING_DIRECTORY = REPOSITORY / "deploy/monitoring"
+OPTIONS = ("--loaders=1", "--scan-workers=1")
+
+
+def read_url(url):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=60) as response:
+        return response.read().decode()
+
+
+@contextlib.contextmanager
+def run_prometheus(cluster, directory):
+    """Yields a function that runs a query. The rules fire without their delays."""
+    rules = re.sub(r" +for: .*\n", "", (MONITORING_DIRECTORY / "alerts.yml").read_text())
+    (directory / "alerts.yml").write_text(rules)
+    targets = [urllib.parse.urlparse(node["metrics_url"]).netloc for node in cluster.get_status()["nodes"]]
+    configuration = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "500ms"},
+        "rule_files": ["alerts.yml"],
+        "scrape_configs": [{"job_name": "sidedb", "static_configs": [{"targets": targets}]}],
+    }
+    (directory / "prometheus.yml").write_text(json.dumps(configuration))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+
+    def run_query(query):
+        with contextlib.suppress(OSError):
+            text = read_url(f"http://{address}/api/v1/query?{urllib.parse.urlencode({'query': query})}")
+            return json.loads(text)["data"]["result"]
+        return []
+
+    with subprocess.Popen(["prometheus", f"--web.listen-address={address}"], cwd=directory) as process:
+        try:
+            wait_until(lambda: len(run_query("up == 1")) == len(targets), "all nodes are scraped")
+            yield run_query
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def stall_node(cluster, name):
+    process_id = cluster.get_node(name)["pid"]
+    is_stopped = threading.Event()
+
+    def repeat_pauses():
+        while not is_stopped.is_set():
+            os.kill(process_id, signal.SIGSTOP)
+            time.sleep(0.4)
+            os.kill(process_id, signal.SIGCONT)
+            time.sleep(0.05)
+
+    thread = threading.Thread(target=repeat_pauses)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        thread.join()
+
+
+def wait_for_problem(cluster, text):
+    def has_problem():
+        result = cluster.run_command("status", "--check", check=False)
+        return result.returncode == 1 and text in result.stderr
+
+    wait_until(has_problem, text)
+
+
+def test_faults_raise_their_alerts_and_fail_the_check(create_cluster, tmp_path):
+    cluster = create_cluster(*OPTIONS)
+    wait_until(lambda: cluster.run_command("status", "--check", check=False).returncode == 0, "the cluster is healthy")
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE secret_table AS SELECT 'secret' AS secret_column")
+    assert not any("secret" in read_url(node["metrics_url"]) for node in cluster.get_status()["nodes"])
+    with run_prometheus(cluster, tmp_path) as run_query:
+
+        def wait_for_alert(name, labels=""):
+            wait_until(lambda: run_query(f'ALERTS{{alertname="SideDB{name}", {labels}}}'), f"{name} fires")
+
+        for panel in json.loads((MONITORING_DIRECTORY / "grafana-dashboard.json").read_text())["panels"]:
+            for target in panel["targets"]:
+                wait_until(lambda query=target["expr"]: run_query(query), f"{panel['title']} has data")
+        wait_until(lambda: not run_query('ALERTS{alertname!="SideDBSlowCommits"}'), "no alert fires")
+        with stall_node(cluster, "page-1"):
+            wait_for_alert("NodeSlow", 'peer="page-1"')
+            wait_for_problem(cluster, "page-1 is slow")
+        with stall_node(cluster, "primary-1"):
+            wait_for_alert("ProcessStalled", 'node="primary-1"')
+            wait_for_alert("PrimaryChanged")
+            wait_for_problem(cluster, "primary-1 is slow")
+        cluster.kill_node("page-2")
+        wait_for_alert("NodeDown")
+        wait_for_alert("PageServerUnreachable", 'peer="page-2"')
+        cluster.kill_node("log-1")
+        cluster.kill_node("log-2")
+        shutil.rmtree(cluster.get_node("log-2")["data_directory"])
+        run_program(SIDEDB, "cluster", "start", "--dir", cluster.directory, "log-2")
+        wait_for_alert("NoPrimary")
+        wait_for_alert("NodeRecovering", 'node="log-2"')
+        wait_for_alert("LogNodeMissing", 'node="log-2"')
+        wait_for_problem(cluster, "no primary is active")
+
+
+def test_a_log_node_at_an_address_that_the_primary_lacks_is_disconnected(create_cluster):
+    cluster = create_cluster(*OPTIONS)
+    cluster.kill_node("log-3")
+    entries = cluster.cluster_file.read_text().split("[[node]]")
+    entries = [entry.replace("127.0.0.1", "127.0.0.2") if "log-3" in entry else entry for entry in entries]
+    cluster.cluster_file.write_text("[[node]]".join(entries))
+    run_program(SIDEDB, "cluster", "start", "--dir", cluster.directory, "log-3")
+    wait_for_problem(cluster, "log-3 is disconnected")
+
+
+def test_a_log_node_with_another_number_of_log_nodes_does_not_start(create_cluster):
+    cluster = create_cluster(*OPTIONS)
+    cluster.kill_node("log-1")
+    entries = cluster.cluster_file.read_text().split("[[node]]")
+    added_entries = [entries[1].replace("log-1", name) for name in ("log-4", "log-5")]
+    changed_file = cluster.directory / "changed.toml"
+    for changed_entries, count in ((entries[:2] + entries[4:], 1), (entries[:2] + added_entries + entries[2:], 5)):
+        changed_file.write_text("[[node]]".join(changed_entries))
+        result = run_program(SIDEDB, "serve", "--cluster", changed_file, "--node", "log-1", check=False, timeout=60)
+        assert f"the cluster file has {count} log nodes" in result.stderr
+    cluster.start_node("log-1")
