@@ -143,10 +143,9 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       load.acknowledged_lsn = result->publish_lsn;
       workload.event_counts.add_event(ProtocolEvent::kRepeatedLabel, result->state == LoadState::kAlreadyPublished);
       if (events.draw_chance(0.9)) unfinished_load.reset();
-    } else if (result.has_error(ErrorCode::kUndefinedTable) && workload.ddl_probability > 0) {
-      continue;  // the next run loads the table that has replaced it
-    } else if (has_reason(result.get_error(), kDefaultPositionUnrecorded)) {
-      continue;  // this run has read no input, so the history takes the position of a later one
+    } else if ((result.has_error(ErrorCode::kUndefinedTable) && workload.ddl_probability > 0) ||
+               has_reason(result.get_error(), kDefaultPositionUnrecorded)) {
+      continue;  // the next run loads the table that has replaced it, or records the position of unread input
     } else if (!is_retryable(result.get_error().code)) {
       if (!is_refusal_justified(history, load, result.get_error())) {
         history.violations.push_back(fmt::format("load {} failed for good: {}", *unfinished_load, result.get_error()));
