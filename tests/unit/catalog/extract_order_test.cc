@@ -9,7 +9,7 @@ namespace {
 
 using Cause = ExtractConflict::Cause;
 
-constexpr MapId kTable(1);
+constexpr MapId kExtractedTable(1);
 constexpr uint64_t kRecordBytes = 100;
 constexpr int64_t kDayMicroseconds = 86'400'000'000;
 
@@ -17,7 +17,7 @@ class ExtractOrderTest : public testing::Test {
  protected:
   ExtractOrderTest() {
     catalog_ = std::make_shared<Catalog>(Catalog{.cluster_version = kNewestClusterVersion});
-    create_table(kTable, "rates");
+    create_table(kExtractedTable, "rates");
     for (int i = 0; i < 1000; ++i) apply_change(ClaimController{"controller"});
   }
 
@@ -34,25 +34,25 @@ class ExtractOrderTest : public testing::Test {
 
   LoadId begin_load(ExtractPosition position, AmbiguityPolicy policy = {}, const WrittenColumns& columns = {}) {
     BeginLoad begin{.label = std::to_string(catalog_->lsn.value),
-                    .tables = {kTable},
+                    .tables = {kExtractedTable},
                     .policy = ConflictPolicy::kKeepNewer,
                     .since_lsn = position.lower_lsn,
                     .since_unix_microseconds = position.unix_microseconds.value_or(kTimeOfLsnExtract),
                     .has_explicit_time = true,
                     .since_upper_lsn = position.upper_lsn,
                     .ambiguity_policy = policy};
-    if (columns) begin.updated_columns[kTable] = *columns;
+    if (columns) begin.updated_columns[kExtractedTable] = *columns;
     apply_change(begin);
     return LoadId(catalog_->lsn.value);
   }
 
   std::vector<ExtractConflict> seal_load(LoadId load) {
     apply_change(SealLoad{load, 77, catalog_->lsn});
-    return list_extract_conflicts(*catalog_, get_load(load), kTable);
+    return list_extract_conflicts(*catalog_, get_load(load), kExtractedTable);
   }
 
   Status publish_load(LoadId load) {
-    return try_apply_change(PublishLoad{load, {kTable}, 77, get_load(load).seal_lsn});
+    return try_apply_change(PublishLoad{load, {kExtractedTable}, 77, get_load(load).seal_lsn});
   }
 
   // Returns the precedence.
@@ -110,7 +110,7 @@ TEST_F(ExtractOrderTest, TheLatestPublishedExtractOfAKeyWinsInEveryInterleaving)
       }
       ASSERT_TRUE(publish_load(load->id));
       ++publish_count;
-      const VersionStamp stamp = open.get_stamp(kTable, catalog_->lsn);
+      const VersionStamp stamp = open.get_stamp(kExtractedTable, catalog_->lsn);
       const Lsn last_commit(stamp.precedence.value / kRecordBytes * kRecordBytes);
       const AmbiguityPolicy policy = open.begin.ambiguity_policy;
       ASSERT_TRUE((last_commit == open.extract_lsn && policy != AmbiguityPolicy::kOverwrite) ||
@@ -144,7 +144,7 @@ TEST_F(ExtractOrderTest, EvictedExtractsStillConflict) {
   const Lsn ambiguous_precedence = publish_extract({Lsn(300), Lsn(500), 3});
   const Lsn update_precedence = publish_extract({Lsn(600), Lsn(600)}, {{ColumnId(1), ColumnId(2)}});
   for (uint64_t lsn = 700; lsn < 20'000; lsn += kRecordBytes) publish_extract({Lsn(lsn), Lsn(lsn)});
-  EXPECT_EQ(catalog_->extracts.at(kTable)->extracts.size(), 128U);
+  EXPECT_EQ(catalog_->extracts.at(kExtractedTable)->extracts.size(), 128U);
   EXPECT_TRUE(covers_precedence(seal_load(begin_load({Lsn(200), Lsn(200), 1}, {}, {{ColumnId(2)}})), timed_precedence));
   EXPECT_TRUE(covers_precedence(seal_load(begin_load({Lsn(200), Lsn(200)}, {}, {{ColumnId(2)}})), timed_precedence));
   const std::vector<ExtractConflict> conflicts = seal_load(begin_load({Lsn(400), Lsn(400)}));
@@ -167,7 +167,7 @@ TEST_F(ExtractOrderTest, ALabelKeepsItsLeastDefaultPositionUntilItIsPublishedOrE
   EXPECT_EQ(catalog_->last_expired_label, generated_label);
   EXPECT_EQ(catalog_->default_positions.at("night"), Lsn(200));
 
-  apply_change(BeginLoad{"night", {kTable}});
+  apply_change(BeginLoad{"night", {kExtractedTable}});
   const LoadId load(catalog_->lsn.value);
   apply_change(SealLoad{load, 77, catalog_->lsn});
   ASSERT_TRUE(publish_load(load));
@@ -177,7 +177,7 @@ TEST_F(ExtractOrderTest, ALabelKeepsItsLeastDefaultPositionUntilItIsPublishedOrE
 
 TEST_F(ExtractOrderTest, AnEvictedNameStillRefusesEarlierExtracts) {
   const Lsn since_lsn = catalog_->lsn;
-  apply_change(DropTable{kTable});
+  apply_change(DropTable{kExtractedTable});
   for (uint32_t id = 2; id < 2000; ++id) {
     create_table(MapId(id), std::to_string(id));
     apply_change(DropTable{MapId(id)});
