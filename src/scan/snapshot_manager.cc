@@ -1,0 +1,80 @@
+#include "scan/snapshot_manager.h"
+
+#include <absl/strings/numbers.h>
+
+#include "catalog/access_change.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kLsnPollInterval = 20ms;
+
+}  // namespace
+
+Task<Result<SnapshotPointer>> SnapshotManager::acquire_snapshot() {
+  SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position_and_update_access());
+  TransactionProperties& transaction = context_.transaction;
+  transaction.snapshot_object_id = snapshot->get_catalog().last_object_id;
+  if (has_transaction_snapshot(transaction.isolation_level)) transaction_snapshot_ = snapshot;
+  co_return snapshot;
+}
+
+bool SnapshotManager::reads_latest_position() const {
+  return !transaction_snapshot_ && context_.connection.get_settings().get_setting(kSnapshotSetting)->value == "0";
+}
+
+Task<Result<SnapshotPointer>> SnapshotManager::pin_position_and_update_access() {
+  const bool is_latest = reads_latest_position();
+  SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position());
+  SIDEDB_CO_TRY(co_await update_access_for_position(*snapshot, is_latest));
+  co_return snapshot;
+}
+
+Task<Status> SnapshotManager::update_access_for_position(const TableSource& snapshot, bool is_latest) {
+  if (is_latest || context_.get_authorization().is_administrator()) {
+    update_access(snapshot.get_catalog().access);
+    co_return Ok{};
+  }
+  SIDEDB_CO_ASSIGN(const CatalogPointer newest,
+                   co_await context_.run_interruptibly(context_.services.load_driver.read_latest_catalog()));
+  update_access(restore_dropped_access(newest->access, *snapshot.get_catalog().access, snapshot.get_lsn()));
+  context_.get_authorization().set_earlier_access(snapshot.get_catalog().access);
+  co_return Ok{};
+}
+
+void SnapshotManager::release_position() {
+  transaction_snapshot_.reset();
+  context_.get_authorization().set_earlier_access(nullptr);
+}
+
+Task<Result<SnapshotPointer>> SnapshotManager::pin_position() {
+  Lsn lsn;
+  std::ignore = absl::SimpleAtoi(context_.connection.get_settings().get_setting(kSnapshotSetting)->value, &lsn.value);
+  if (transaction_snapshot_) {
+    if (!lsn || lsn == transaction_snapshot_->get_lsn()) co_return transaction_snapshot_;
+    co_return make_error(ErrorCode::kActiveSqlTransaction,
+                         "{} cannot change after the first query of a REPEATABLE READ transaction", kSnapshotSetting);
+  }
+  SIDEDB_CO_ASSIGN(Lsn latest_lsn, co_await context_.run_interruptibly(context_.services.snapshots.read_latest_lsn()));
+  while (latest_lsn < lsn) {
+    co_await sleep_for(kLsnPollInterval);
+    SIDEDB_CO_ASSIGN(latest_lsn, co_await context_.run_interruptibly(context_.services.snapshots.read_latest_lsn()));
+  }
+  co_return co_await context_.run_interruptibly(
+      context_.services.snapshots.pin_snapshot(lsn ? lsn : latest_lsn, /*is_recent=*/!lsn));
+}
+
+void SnapshotManager::update_access(AccessPointer access) {
+  context_.access = std::move(access);
+  context_.connection.get_settings().update_access(context_.access);
+  context_.get_authorization().set_earlier_access(nullptr);
+}
+
+Task<Status> SnapshotManager::refresh_access() {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
+                   co_await context_.run_interruptibly(context_.services.load_driver.read_latest_catalog()));
+  update_access(catalog->access);
+  co_return Ok{};
+}
+
+}  // namespace sidedb
