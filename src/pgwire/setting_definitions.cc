@@ -211,6 +211,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"server_version", "17.0 (SideDB)", nullptr, true, "The compatible PostgreSQL version."},
     {"server_version_num", "170000", nullptr, false, "The compatible PostgreSQL version, as an integer."},
     {"session_authorization", "", validate_text_setting, true, "The user of the session."},
+    {"sidedb.offload", "on", validate_boolean_setting, false,
+     "Whether scan workers run statements over the row budget."},
     {"sidedb.statement_row_budget", "0", validate_unsigned_setting, false, "If not 0, replaces the primary's budget."},
     {"standard_conforming_strings", "on", validate_enabled_setting, true, "Whether backslashes are literal."},
     {"statement_timeout", "0", validate_timeout, false, "The time limit of a statement."},

@@ -7,6 +7,7 @@
 #include "common/serialization.h"
 #include "primary/ddl/session_bulk_ddl.h"
 #include "primary/log_space.h"
+#include "primary/offload/session_offload.h"
 #include "primary/part_writer.h"
 #include "primary/sequence_rollback.h"
 #include "runtime/detachable_section.h"
@@ -117,7 +118,9 @@ Status Session::enter_statement_view(StatementView& view) {
 
 Task<Status> Session::commit() {
   Status status = Ok{};
-  if (transaction_.writes || catalog_.has_changes()) {
+  if (offload_ && offload_->has_prepared_load()) {
+    status = co_await offload_->commit_prepared_load();
+  } else if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
     owner_.get_trace().set_cause(DelayCause::kExecution, start_time);
     // Only in a pipeline. Otherwise the previous reply has waited, when the session had no locks.
@@ -147,7 +150,7 @@ void Session::create_savepoint() {
   if (!savepoints_) savepoints_ = std::make_unique<Savepoints>();
   savepoints_->stack.push_back({savepoints_->undo_log.get_entry_count(),
                                 relocations_ ? relocations_->get_relocation_count() : 0, transaction_.row_locks.size(),
-                                locks_.get_mark(), catalog_.get_mark()});
+                                locks_.get_mark(), catalog_.get_mark(), offload_ && offload_->has_prepared_load()});
 }
 
 void Session::undo_writes(const Savepoint& savepoint) {
@@ -158,6 +161,7 @@ void Session::undo_writes(const Savepoint& savepoint) {
 
 // reads_ stays as it is, because the client has seen what was read.
 void Session::roll_back_to_savepoint(size_t index) {
+  if (offload_ && !savepoints_->stack[index].has_prepared_load) offload_->discard_prepared_load();
   const DetachableSection section(reserved_bytes_);
   savepoints_->stack.resize(index + 1);
   const Savepoint& savepoint = savepoints_->stack.back();
@@ -364,6 +368,7 @@ void Session::release_transaction_resources() {
 
 void Session::end_transaction() {
   // It starts tasks, which a DetachableSection must not. Those who get the locks see which indexes it has abandoned.
+  offload_ = nullptr;
   bulk_ddl_ = nullptr;
   release_transaction_resources();
   transaction_.observe_lsn(hidden_lsn_);
@@ -402,6 +407,7 @@ void Session::record_delays(const TransactionDelays& delays, TimePoint now) {
 }
 
 Task<Status> Session::lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy) {
+  if (offload_) SIDEDB_CO_TRY(offload_->check_may_lock_table(table, mode));
   if (is_weak_mode(mode) && shared_.table_locks.try_acquire_weak(owner_, table, mode)) co_return Ok{};
   const TracedWait wait(owner_.get_trace(), DelayCause::kTableLock);
   SIDEDB_CO_ASSIGN(const bool is_acquired, co_await locks_.acquire_lock(table, mode, LockScope::kTransaction, policy));
@@ -416,6 +422,11 @@ BulkDdlService* Session::get_bulk_ddl_service() {
   if (!bulk_ddl_ && shared_.bulk_ddl_client != nullptr)
     bulk_ddl_ = std::make_unique<SessionBulkDdl>(shared_, loop_, transaction_.owner);
   return bulk_ddl_.get();
+}
+
+OffloadService* Session::get_offload_service() {
+  if (!offload_ && shared_.bulk_ddl_client != nullptr) offload_ = std::make_unique<SessionOffload>(*this);
+  return offload_.get();
 }
 
 Status Session::change_catalog(CatalogChange change) {

@@ -10,6 +10,8 @@
 
 namespace sidedb {
 
+class SessionOffload;
+
 // A snapshot includes commits that are not yet durable, because their locks are already released. The session records
 // the versions that it actually sees, and its replies wait only for those.
 class Session final : public EngineSession {
@@ -57,6 +59,7 @@ class Session final : public EngineSession {
   bool is_index_abandoned(MapId index) override;
   bool is_map_in_snapshot(MapId map) override;
   BulkDdlService* get_bulk_ddl_service() override;
+  OffloadService* get_offload_service() override;
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
@@ -100,12 +103,15 @@ class Session final : public EngineSession {
   void observe_latest_commit() override;
 
  private:
+  friend class SessionOffload;
+
   struct Savepoint {
     size_t undo_entry_count = 0;
     size_t relocation_count = 0;
     size_t row_lock_count = 0;
     SessionLocks::Mark locks;
     SessionCatalog::Mark catalog;
+    bool has_prepared_load = false;
   };
   struct CatalogCommit {
     std::vector<CatalogChange> changes;
@@ -162,6 +168,7 @@ class Session final : public EngineSession {
   std::unique_ptr<ReadSet> reads_;                       // null unless the transaction is kSerializable
   std::unique_ptr<TransactionRelocations> relocations_;  // null before the transaction's first
   std::unique_ptr<BulkDdlService> bulk_ddl_;             // null before the transaction needs it
+  std::unique_ptr<SessionOffload> offload_;              // too
   std::unique_ptr<StatementViews> views_;                // null before the transaction's first
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;

@@ -4,6 +4,7 @@
 #include "catalog/relation_privileges.h"
 #include "common/error_reason.h"
 #include "records/copy_text.h"
+#include "scan/load_privileges.h"
 #include "sql/copy/copy_reader.h"
 #include "sql/parser/quoting.h"
 
@@ -59,31 +60,6 @@ PrivilegeSet get_required_privileges(const LoadOptions& options) {
   if (options.mode == LoadMode::kDelete) return kDeletePrivilege;
   if (options.mode == LoadMode::kReplaceTable) return kInsertPrivilege | kTruncatePrivilege;
   return options.policy == ConflictPolicy::kFail ? kInsertPrivilege : kInsertPrivilege | kUpdatePrivilege;
-}
-
-// Those of nextval(), for the columns that the load fills from a sequence. An identity column needs none.
-Status check_default_privileges(const SessionAuthorization& authorization, const Catalog& catalog, const Table& table,
-                                const LoadOptions& options) {
-  if (!takes_defaults(options.mode, options.policy)) return Ok{};
-  for (const Column& column : table.columns) {
-    const std::optional<SequenceId> id = find_default_sequence(catalog, column);
-    if (!id || column.identity != IdentityKind::kNone ||
-        std::ranges::count(options.read_options.columns, column.name) > 0) {
-      continue;
-    }
-    const CatalogRelation sequence = find_relation(catalog, ObjectId(id->value));
-    if (sequence && !authorization.has_any_privilege(ObjectKind::kSequence, sequence.get_object_id(),
-                                                     kUsagePrivilege | kUpdatePrivilege)) {
-      return make_permission_error(describe_object(sequence));
-    }
-  }
-  return Ok{};
-}
-
-// The detail of these errors may have values of stored rows.
-bool may_show_stored_values(ErrorCode code) {
-  return code == ErrorCode::kCheckViolation || code == ErrorCode::kUniqueViolation ||
-         code == ErrorCode::kForeignKeyViolation;
 }
 
 // The hints of these errors name options of `sidedb load`.
@@ -221,18 +197,13 @@ Task<Result<ExecutionResult>> load_from_client(LoadDriver& driver, const PgQuery
       list_requirements(*catalog, {RelationKind::kTable, table}, get_required_privileges(options))));
   text.describe_text(options.read_options);
   SIDEDB_CO_TRY(check_default_privileges(authorization, *catalog, *table, options));
-  const bool may_select = authorization.has_any_privilege(ObjectKind::kTable, table->get_object_id(), kSelectPrivilege);
   options.inputs.push_back({.table = quote_identifier(table->schema_name) + "." + quote_identifier(table->name),
                             .read_stream = [&] { return text.read_chunk(); },
                             .stream_name = "COPY " + table->name,
                             .resolved_table = table});
   options.is_canceled = &is_canceled;
   const Result<LoadResult> outcome = co_await driver.run_load(options);
-  if (!outcome) {
-    Error error = replace_command_line_hint(outcome.get_error());
-    if (!may_select && may_show_stored_values(error.code)) error.detail.clear();
-    co_return error;
-  }
+  if (!outcome) co_return hide_unreadable_values(replace_command_line_hint(outcome.get_error()), authorization, *table);
   const LoadResult& result = *outcome;
   if (result.state != LoadState::kAlreadyPublished) co_return ExecutionResult{"COPY", result.row_count};
   connection.send_notice(Severity::kNotice,

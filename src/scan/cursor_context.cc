@@ -6,15 +6,6 @@
 namespace sidedb {
 namespace {
 
-bool calls_set_config(const ParseNode& query) {
-  bool has_call = false;
-  visit_nodes(query, [&](const ParseNode& node) {
-    has_call |= node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-                get_string(*SIDEDB_NODE_LIST(*node.func_call, funcname).back()) == "set_config";
-  });
-  return has_call;
-}
-
 // Whether other equals zone at the start of time, and after each transition of zone.
 bool matches_at_transitions(TimeZone zone, TimeZone other) {
   // Before all transitions. The result for InfinitePast() has no offset.
@@ -48,11 +39,25 @@ Result<std::string> CursorContext::get_setting_value(std::string_view name) {
   return std::move(setting.value);
 }
 
+Status visit_query_and_views(const ParseNode& query, const Plan& plan,
+                             absl::FunctionRef<void(const ParseNode&)> visit_node) {
+  visit_nodes(query, visit_node);
+  for (const std::shared_ptr<const View>& view : plan.views) {
+    SIDEDB_ASSIGN(const auto tree, ParseTree::parse(view->definition));
+    visit_nodes(tree->get_statement(0), visit_node);
+  }
+  return Ok{};
+}
+
+std::string_view get_called_name(const ParseNode& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return {};
+  return get_string(*SIDEDB_NODE_LIST(*node.func_call, funcname).back());
+}
+
 bool may_change_settings(const ParseNode& query, const Plan& plan) {
-  return calls_set_config(query) || std::ranges::any_of(plan.views, [](const std::shared_ptr<const View>& view) {
-           const auto tree = ParseTree::parse(view->definition);
-           return !tree || calls_set_config((*tree)->get_statement(0));
-         });
+  bool has_call = false;
+  const auto check_node = [&](const ParseNode& node) { has_call |= get_called_name(node) == "set_config"; };
+  return !visit_query_and_views(query, plan, check_node) || has_call;
 }
 
 }  // namespace sidedb

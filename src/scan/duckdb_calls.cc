@@ -6,6 +6,8 @@
 namespace sidedb {
 namespace {
 
+// In the order of DistributionMode.
+constexpr std::string_view kDistributionModes[] = {"off", "auto", "always"};
 constexpr Duration kShortCallDuration = 200ms;
 constexpr size_t kMaximumMemoryRetryCount = 3;
 
@@ -35,13 +37,14 @@ std::map<std::string_view, Value> list_session_functions(QueryContext& context, 
           {"now", transaction_time},
           {"transaction_timestamp", transaction_time},
           {"statement_timestamp", Value::make_integer(context.transaction.statement_timestamp)},
-          {"version", Value::make_string(fmt::format("PostgreSQL {} compatible, SideDB scan worker", server_version))},
+          {"version", Value::make_string(fmt::format("PostgreSQL {} compatible, SideDB {}", server_version,
+                                                     context.is_for_primary ? "primary" : "scan worker"))},
           {"current_user", Value::make_string(context.get_authorization().get_current_user_name())},
           {"session_user", Value::make_string(context.get_authorization().get_session_user_name())},
           {"current_database", Value::make_string(connection.get_startup_request().database)},
           {"current_schema", schema == path.end() ? Value() : Value::make_string(*schema)},
           {"pg_backend_pid", Value::make_integer(connection.get_process_id())},
-          {"pg_is_in_recovery", Value::make_boolean(true)}};
+          {"pg_is_in_recovery", Value::make_boolean(!context.is_for_primary)}};
 }
 
 QueryRequest create_request(QueryContext& context, const ScanStatement& statement, SnapshotPointer snapshot,
@@ -68,6 +71,14 @@ std::unique_ptr<RunningQuery> create_query(QueryContext& context, QueryRequest r
 }
 
 }  // namespace
+
+SettingDefinition define_distribution_setting(const Settings& settings) {
+  const auto validate_mode = [](std::string_view name, std::string_view value) {
+    return validate_choice_setting(name, value, kDistributionModes);
+  };
+  return {kDistributionSetting, settings.force_distribution != 0 ? "always" : "auto", validate_mode,
+          /*is_reported=*/false, "Which queries use all scan workers: large ones, all or none."};
+}
 
 bool has_schema(const Catalog& catalog, const std::string& name) {
   return name == kCatalogSchemaName || name == kInformationSchemaName || catalog.find_schema(name) != nullptr;

@@ -10,8 +10,7 @@
 namespace sidedb {
 
 constexpr std::string_view kDistributionSetting = "sidedb.distribution";
-// In the order of DistributionMode.
-constexpr std::string_view kDistributionModes[] = {"off", "auto", "always"};
+SettingDefinition define_distribution_setting(const Settings& settings);
 
 // The parameters on which the result of a query depends.
 using SettingNames = std::set<std::string>;

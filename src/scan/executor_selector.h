@@ -15,13 +15,13 @@ class ExecutorSelector {
 
   // Completes a statement that has its tree and time zone. It gets a plan if DuckDB cannot run it.
   Task<Status> prepare_query(ScanStatement& statement, SnapshotPointer snapshot);
+  Result<PlanPointer> plan_for_row_executor(ScanStatement& statement, const Catalog& catalog);
   // For a statement that was prepared for DuckDB. Null unless the row executor can produce the same columns.
   PlanPointer find_fallback_plan(ScanStatement& statement, const Catalog& catalog);
 
  private:
   // The row executor takes system relations, and whatever the translator refuses.
   Task<Result<QueryDescription>> choose_executor(ScanStatement& statement, SnapshotPointer snapshot);
-  Result<PlanPointer> plan_for_row_executor(ScanStatement& statement, const Catalog& catalog);
 
   QueryContext& context_;
 };

@@ -33,7 +33,8 @@ struct QueryContext {
   const ScanServices services;
   SessionContext& connection;
   TransactionProperties& transaction;
-  AccessPointer access;  // what the current statement is checked against
+  const bool is_for_primary = false;  // the client is connected there
+  AccessPointer access;               // what the current statement is checked against
   std::optional<Error> interruption;
   std::function<void(const Error&)> wake_waiter;  // ends the pending wait, if there is one
 };

@@ -167,11 +167,7 @@ std::vector<SettingDefinition> list_scan_settings(const Settings& settings) {
                          "Tells drivers that choose among several hosts that this is not the primary."});
   definitions.push_back({kSnapshotSetting, "0", validate_unsigned_setting, /*is_reported=*/false,
                          "The log position that statements read; 0 for the latest."});
-  const auto validate_mode = [](std::string_view name, std::string_view value) {
-    return validate_choice_setting(name, value, kDistributionModes);
-  };
-  definitions.push_back({kDistributionSetting, settings.force_distribution != 0 ? "always" : "auto", validate_mode,
-                         /*is_reported=*/false, "Which queries use all scan workers: large ones, all or none."});
+  definitions.push_back(define_distribution_setting(settings));
   return definitions;
 }
 

@@ -7,6 +7,7 @@
 #include "runtime/loop_threads.h"
 #include "runtime/rpc.h"
 #include "scan/first_row_query.h"
+#include "scan/offload/offload_handlers.h"
 #include "scan/page_releasing_pool.h"
 #include "scan/scan_session.h"
 
@@ -90,6 +91,7 @@ class ScanWorker final : public Node {
     fragment_runner_.emplace(*outputs_, *snapshots_, *engine_, fragment_pool_, fragment_metrics_,
                              config_.settings.thread_count);
     fragment_runner_->add_handlers(fragment_server_);
+    add_offload_handlers(fragment_server_, get_services());
     spawn(fragment_runner_->drop_expired_fragments());
     fragment_server_.set_stream_wrapper(gate_->make_stream_pacer(/*is_repair=*/false));
     return fragment_server_.listen(config_.get_bulk_address());

@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "scan/offload/transaction_tables.h"
+#include "sql/executor/candidate_rows.h"
+
 namespace sidedb {
 namespace {
 
@@ -12,22 +15,6 @@ constexpr uint64_t kMinimumSearchesBeforeCopy = 16;
 // Reads of this many rows belong to a sequential pass, which a copy would not speed up.
 constexpr size_t kMinimumSequentialRows = 512;
 constexpr uint64_t kRowsPerCopyRequest = 4096;
-
-RowBatch search_rows(const std::vector<KeyedRow>& rows, const KeyRange& range, Direction direction, size_t row_limit) {
-  const auto begin = std::ranges::lower_bound(rows, range.begin, {}, &KeyedRow::key);
-  const auto end =
-      std::partition_point(begin, rows.end(), [&](const auto& row) { return range.is_before_end(row.key); });
-  const ptrdiff_t row_count = std::min<size_t>(end - begin, row_limit);
-  RowBatch batch;
-  if (direction == Direction::kForward) {
-    batch.rows.assign(begin, begin + row_count);
-    if (row_count < end - begin) batch.remaining = {begin[row_count].key, range.end};
-  } else {
-    std::reverse_copy(end - row_count, end, std::back_inserter(batch.rows));
-    if (row_count < end - begin) batch.remaining = {range.begin, batch.rows.back().key};
-  }
-  return batch;
-}
 
 }  // namespace
 
@@ -44,19 +31,23 @@ Task<Result<RowBatch>> SnapshotRowReader::read_range(MapId map, KeyRange range, 
     state.has_tried_copy = true;
     SIDEDB_CO_TRY(co_await copy_map(map, state));
   }
-  if (state.rows) co_return search_rows(*state.rows, range, direction, row_limit);
+  if (state.rows) co_return search_sorted_rows(*state.rows, range, direction, row_limit);
   co_return co_await fetch_rows({map, std::move(range), snapshot_->get_lsn(), row_limit, direction});
 }
 
 Task<Result<RowBatch>> SnapshotRowReader::fetch_rows(ExportRows request) {
   co_await pacer_.pace_statement();
   if (interruption_) co_return *interruption_;
-  pending_response_ = start_task(page_client_.export_rows(std::move(request)));
+  const auto* transaction_tables = dynamic_cast<const TransactionTables*>(snapshot_.get());
+  if (transaction_tables != nullptr && !transaction_tables->is_map_stored(request.map))
+    co_return transaction_tables->complete_batch(request, {});
+  pending_response_ = start_task(page_client_.export_rows(request));
   SIDEDB_CO_ASSIGN(RangeReadResult response, co_await pending_response_);
   pacer_.end_wait();
   RowBatch batch{.remaining = std::move(response.remaining)};
   batch.rows.reserve(response.rows.size());
   for (KeyedVersion& row : response.rows) batch.rows.push_back({std::move(row.key), RowPointer(row.version.row)});
+  if (transaction_tables != nullptr) co_return transaction_tables->complete_batch(request, std::move(batch));
   co_return batch;
 }
 

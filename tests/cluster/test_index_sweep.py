@@ -52,6 +52,7 @@ def test_entries_of_deleted_rows_do_not_count_against_the_row_budget_and_are_swe
         run_load(cluster, "--table=events", *options, path)
 
     with cluster.connect_primary() as connection:
+        connection.execute("SET sidedb.offload = off")
         connection.execute("CREATE TABLE days (day int PRIMARY KEY); INSERT INTO days VALUES (0)")
         connection.execute("CREATE TABLE events (id int PRIMARY KEY, created int DEFAULT 0 REFERENCES days)")
         connection.execute("CREATE INDEX ON events (created, id)")

@@ -235,8 +235,6 @@ def test_constraints_apply_at_the_end_of_the_data(primary, reference):
 def test_pgbench_initializes_its_tables(cluster, primary):
     run_program("pgbench", "--initialize", "--scale=2", cluster.primary_url)
     query = "SELECT count(*), max(aid) FROM pgbench_accounts"
-    assert run_simple_query(primary, query).sqlstate == "54000"
-    primary.execute("SET sidedb.statement_row_budget = 300000")
     assert primary.execute(query).fetchone() == (200_000, 200_000)
 
 

@@ -117,5 +117,5 @@ def nest_with_queries(count, template):
     ids=lambda value: str(value)[:40],
 )
 def test_statement_stays_within_its_bounds(connections, statement, sqlstate):
-    outcome = run_simple_query(connections[0], statement)
+    outcome = run_simple_query(connections[0], f"SET LOCAL sidedb.offload = off; {statement}")
     assert outcome.sqlstate == sqlstate, outcome.message

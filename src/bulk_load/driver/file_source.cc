@@ -9,6 +9,7 @@
 #include "bulk_load/input/default_evaluator.h"
 #include "bulk_load/input/input_errors.h"
 #include "bulk_load/input/key_sampler.h"
+#include "catalog/materialized_view.h"
 #include "catalog/name_resolution.h"
 
 namespace sidedb {
@@ -71,6 +72,7 @@ class FileSource final : public InputSource {
     std::map<MapId, BindingOptions> binding_options;
     for (const ListedFile& listed : files_) {
       SIDEDB_ASSIGN(const std::shared_ptr<const Table> table, find_table(context, catalog, listed.table));
+      SIDEDB_TRY(check_is_changeable(*table));
       const auto [entry, is_new] =
           binding_options.try_emplace(table->id, options.read_options, options.mode, options.policy);
       entry->second.add_file(*listed.file);

@@ -1,5 +1,6 @@
 #include "duckdb_adapter/translation/query_translator.h"
 
+#include "catalog/materialized_view.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/functions/scan_functions.h"
 #include "duckdb_adapter/translation/translation_context.h"
@@ -33,6 +34,7 @@ QueryBlockPointer bind_read_only_query(BindContext& binding, const PgQuery__Sele
   const Plan& plan = binding.get_plan();
   if (!plan.writing_command.empty()) throw_error(make_read_only_error(plan.writing_command));
   if (plan.reads_system_relation) throw_unsupported_error("a system relation in a scan");
+  for (const TableReference& reference : plan.table_references) get_or_throw(check_is_populated(*reference.table));
   // So far these are only the lookups of literals.
   if (!plan.constant_checks.empty()) throw_unsupported_error("regclass or a similar type in a scan");
   return query;

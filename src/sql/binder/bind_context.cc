@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/materialized_view.h"
 #include "catalog/relation_privileges.h"
 #include "sql/binder/name_scope.h"
 #include "sql/expression/setting_usage.h"
@@ -122,6 +123,7 @@ Result<TableReference*> BindContext::add_table_reference(const PgQuery__RangeVar
   SIDEDB_ASSIGN(const CatalogRelation found, resolve_relation(name));
   if (found.view) return make_unsupported_error("INSERT, UPDATE or DELETE on a view");
   if (found.kind != RelationKind::kTable) return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);
+  SIDEDB_TRY(check_is_changeable(*found.table));
   return &add_table_reference(found.table, relation.alias == nullptr ? name.name : relation.alias->aliasname);
 }
 

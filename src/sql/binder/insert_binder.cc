@@ -8,6 +8,7 @@
 #include "sql/binder/query_binder.h"
 #include "sql/executor/modification_nodes.h"
 #include "sql/executor/prefetch_node.h"
+#include "sql/offload/offload_nodes.h"
 
 namespace sidedb {
 namespace {
@@ -158,7 +159,12 @@ class InsertBinder {
   PlanNodePointer plan_query_input(BoundQuery query) const {
     FrameLayout layout;
     for (size_t i = 0; i < query.targets.size(); ++i) layout.slots.push_back(query.first_output_slot + i);
-    PlanNodePointer input = materialize_query(std::move(query));
+    std::vector<TypeId> types;
+    types.reserve(query.targets.size());
+    for (const Target& target : query.targets) types.push_back(target.expression->type.id);
+    const size_t first_slot = query.first_output_slot;
+    PlanNodePointer input = make_insert_offload_node(materialize_query(std::move(query)), context_.get_plan(),
+                                                     first_slot, std::move(types));
     const ExpressionList& row = rows_.front();
     const auto is_supplied = [&](const KeyCodec::Part& part) {
       return !defaults_[part.column_index] && !row[part.column_index]->is_asynchronous;

@@ -9,6 +9,7 @@
 #include "sql/executor/failover_check_node.h"
 #include "sql/executor/modification_nodes.h"
 #include "sql/executor/original_rows.h"
+#include "sql/offload/offload_nodes.h"
 
 namespace sidedb {
 namespace {
@@ -137,7 +138,8 @@ class ModificationBinder {
       rows.root = make_unmodified_row_node(std::move(rows.root), *target_);
     }
     if (rows.is_single_row || may_lock_target_for_each_row()) return std::move(rows.root);
-    return make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source));
+    return make_target_offload_node(make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source)),
+                                    context_.get_plan(), *target_);
   }
 
   BoundQuery finish_statement(PlanNodePointer root, std::string_view operation) {

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "catalog/materialized_view.h"
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/name_scope.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/executor/original_rows.h"
 #include "sql/executor/plan_description.h"
 #include "sql/executor/restart_node.h"
+#include "sql/offload/offload_nodes.h"
 
 namespace sidedb {
 namespace {
@@ -80,6 +82,7 @@ Status fill_plan(BindContext& context, const ParseNode& statement) {
   for (size_t i = 0; i < query.targets.size(); ++i)
     plan.columns.push_back(describe_column(plan, query.targets[i].name, *query.projected_expressions[i]));
   SIDEDB_TRY(state.planner.plan_subqueries());
+  plan.root = make_query_offload_node(std::move(plan.root), plan);
   if (state.planner.needs_restart_node()) {
     FrameLayout output_layout;
     for (size_t i = 0; i < plan.columns.size(); ++i) output_layout.slots.push_back(plan.first_output_slot + i);
@@ -159,6 +162,7 @@ Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, c
                  ? fill_explain_plan(context, *statement.explain_stmt)
                  : fill_plan(context, statement));
   SIDEDB_TRY(context.check_parameter_types());
+  for (const TableReference& reference : plan->table_references) SIDEDB_TRY(check_is_populated(*reference.table));
   if (!plan->views.empty()) plan->locks = order_locks(plan->locks);
   return plan;
 }

@@ -1,9 +1,11 @@
 // ALTER TABLE with a list of subcommands.
 #include <algorithm>
 
+#include "catalog/materialized_view.h"
 #include "sql/access/access_statements.h"
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/materialized_views.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/row_validation.h"
 #include "sql/ddl/storage_hints.h"
@@ -205,6 +207,7 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
   if (!relation) co_return Ok{};
   if (const RelationKind kind = *find_relation_kind(statement.objtype); kind != RelationKind::kTable)
     SIDEDB_CO_TRY(check_relation_kind(relation, kind));
+  SIDEDB_CO_TRY(check_altered_object_type(relation, statement.objtype));
   if (relation.table) SIDEDB_CO_TRY(context.check_table_not_in_use(*relation.table));
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, cmds)) {
     if (const PgQuery__RoleSpec* owner = node->alter_table_cmd->newowner)
@@ -221,6 +224,7 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
     co_return make_unsupported_error("a default for a column of a view");
   }
   SIDEDB_CO_TRY(check_relation_kind(relation, RelationKind::kTable));
+  SIDEDB_CO_TRY(check_is_changeable(*relation.table));
   SIDEDB_CO_TRY(check_independent_type_changes(statement));
 
   const ObjectId table = relation.get_object_id();

@@ -5,6 +5,7 @@
 #include "sql/binder/select_binder.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/view_definition.h"
 #include "sql/functions/function.h"
 #include "sql/parser/tokens.h"
 #include "sql/system/object_literals.h"
@@ -61,14 +62,13 @@ Status add_regclass_relations(const DdlContext& context, const Plan& plan, View&
 }
 
 // Sets the columns and relations of view.
-Status bind_definition(const DdlContext& context, const PgQuery__ViewStmt& statement, View& view) {
+Status bind_definition(const DdlContext& context, const ParseNode& query_node, ParseNodeList column_names, View& view) {
   const CatalogPointer catalog = context.get_catalog();
   Plan plan;
   BindContext binding(*catalog, context.get_bind_options(DefinitionKind::kNew), plan);
   SIDEDB_TRY(binding.add_explicit_collation("C"));  // the view's columns cannot have another one
   std::vector<RelationUse> uses;
-  SIDEDB_ASSIGN(const QueryBlockPointer query,
-                bind_query(binding, {.relation_uses = &uses}, *statement.query->select_stmt));
+  SIDEDB_ASSIGN(const QueryBlockPointer query, bind_query(binding, {.relation_uses = &uses}, *query_node.select_stmt));
   if (!plan.sequences.empty()) return make_unsupported_error("a sequence function in a view");
   if (binding.has_local_time_literal()) {
     return make_unsupported_error("a timestamptz literal without an offset in a view, unless TimeZone is UTC,");
@@ -79,7 +79,7 @@ Status bind_definition(const DdlContext& context, const PgQuery__ViewStmt& state
   for (const RelationUse& use : uses) add_relation(view, use);
   SIDEDB_TRY(add_regclass_relations(context, plan, view));
   std::vector<ResultColumn> columns = list_result_columns(*query);
-  if (!rename_columns(columns, SIDEDB_NODE_LIST(statement, aliases), view.name)) {
+  if (!rename_columns(columns, column_names, view.name)) {
     return Error{ErrorCode::kSyntaxError, "CREATE VIEW specifies more column names than columns"};
   }
   for (const ResultColumn& column : columns) {
@@ -109,6 +109,19 @@ Status keep_old_columns(const View& old_view, View& view) {
 
 }  // namespace
 
+Status define_view(const DdlContext& context, std::string_view statement_text, const ParseNode& query,
+                   ParseNodeList column_names, View& view) {
+  SIDEDB_ASSIGN(view.definition, extract_query_text(statement_text));
+  SIDEDB_TRY(bind_definition(context, query, column_names, view));
+  SIDEDB_ASSIGN(view.definition, replace_names_by_oids(context.get_session(), view));
+  // Its relations are later found by id, so this is the only check of USAGE on their schemas.
+  for (const ViewRelation& relation : view.relations) {
+    const CatalogPointer catalog = context.get_catalog();
+    SIDEDB_TRY(check_relation_privileges(context.get_session(), find_relation(*catalog, relation.object_id), 0));
+  }
+  return Ok{};
+}
+
 Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement, std::string_view statement_text) {
   SIDEDB_CO_TRY(check_supported_fields(statement.base, {"view", "aliases", "query", "replace"}));
   SIDEDB_CO_TRY(co_await context.lock_schema());
@@ -121,14 +134,7 @@ Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement
     SIDEDB_CO_TRY(check_relation_owner(context.get_session(), existing));
   }
   View view{existing ? existing.view->id : ObjectId(context.get_next_id()), name.schema_name, name.name};
-  SIDEDB_CO_ASSIGN(view.definition, extract_query_text(statement_text));
-  SIDEDB_CO_TRY(bind_definition(context, statement, view));
-  SIDEDB_CO_ASSIGN(view.definition, replace_names_by_oids(context.get_session(), view));
-  // Its relations are later found by id, so this is the only check of USAGE on their schemas.
-  for (const ViewRelation& relation : view.relations) {
-    const CatalogPointer catalog = context.get_catalog();
-    SIDEDB_CO_TRY(check_relation_privileges(context.get_session(), find_relation(*catalog, relation.object_id), 0));
-  }
+  SIDEDB_CO_TRY(define_view(context, statement_text, *statement.query, SIDEDB_NODE_LIST(statement, aliases), view));
   if (existing) {
     SIDEDB_CO_TRY(keep_old_columns(*existing.view, view));
     view.comment = existing.view->comment;

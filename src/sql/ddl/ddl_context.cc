@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "catalog/materialized_view.h"
 #include "pgwire/portal_store.h"
 #include "sql/access/access_statements.h"
 #include "sql/constraints/foreign_key_queue.h"
@@ -110,6 +111,7 @@ Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, Tabl
     CatalogRelation relation = find_relation(*relation_catalog_, name, get_search_path());
     if (!relation) return relation;
     if (privileges != 0) SIDEDB_TRY(check_relation_kind(relation, RelationKind::kTable));
+    if (privileges != 0) SIDEDB_TRY(check_is_changeable(*relation.table));
     SIDEDB_TRY(privileges == 0 ? check_relation_owner(session_, relation)
                                : check_relation_privileges(session_, relation, privileges));
     return relation;
@@ -264,7 +266,8 @@ bool does_index_fit(const Index& index, const Table& previous, const Table& tabl
 }
 
 std::optional<RelationKind> find_relation_kind(PgQuery__ObjectType type) {
-  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return RelationKind::kTable;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE || type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW)
+    return RelationKind::kTable;
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW) return RelationKind::kView;
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return RelationKind::kSequence;
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return RelationKind::kIndex;

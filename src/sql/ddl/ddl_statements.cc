@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include "sql/access/access_statements.h"
+#include "sql/ddl/materialized_views.h"
 
 namespace sidedb {
 namespace {
@@ -18,6 +19,7 @@ constexpr ObjectTags kObjectTags[] = {
     {PG_QUERY__OBJECT_TYPE__OBJECT_INDEX, "ALTER INDEX", "DROP INDEX"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE, "ALTER SEQUENCE", "DROP SEQUENCE"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_VIEW, "ALTER VIEW", "DROP VIEW"},
+    {PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "ALTER MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA, "ALTER SCHEMA", "DROP SCHEMA"},
 };
 
@@ -71,6 +73,8 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node, std::st
       return Command{"CREATE SEQUENCE", create_sequence(context, *node.create_seq_stmt)};
     case PG_QUERY__NODE__NODE_VIEW_STMT:
       return Command{"CREATE VIEW", create_view(context, *node.view_stmt, text)};
+    case PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT:
+      return Command{"REFRESH MATERIALIZED VIEW", refresh_materialized_view(context, *node.refresh_mat_view_stmt)};
     case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
       return Command{"CREATE SCHEMA", create_schema(context, *node.create_schema_stmt)};
     case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
@@ -115,7 +119,7 @@ Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const
   // Any role can run a statement that changes nothing, which must not block the others.
   const absl::Cleanup unlock_schema = [&] { session.engine.unlock_unchanged_schema(); };
   if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
-    co_return co_await create_table_as(context, *statement.create_table_as_stmt);
+    co_return co_await create_table_as(context, *statement.create_table_as_stmt, tree.get_statement_text(0));
   }
   SIDEDB_CO_ASSIGN(Command command, make_command(context, statement, tree.get_statement_text(0)));
   if (command.is_write) SIDEDB_CO_TRY(session.check_writable(command.tag));

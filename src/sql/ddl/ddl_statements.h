@@ -13,7 +13,8 @@ class DdlContext;
 Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block);
 
 Task<Status> create_table(DdlContext& context, const PgQuery__CreateStmt& statement);
-Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery__CreateTableAsStmt& statement);
+Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery__CreateTableAsStmt& statement,
+                                              std::string_view statement_text);
 Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement);
 Task<Status> create_sequence(DdlContext& context, const PgQuery__CreateSeqStmt& statement);
 Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement, std::string_view statement_text);

@@ -4,6 +4,7 @@
 #include "sql/access/access_checks.h"
 #include "sql/bulk_ddl.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/materialized_views.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/schema_statements.h"
 #include "sql/ddl/sequence_definition.h"
@@ -74,6 +75,7 @@ Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statemen
       continue;
     }
     SIDEDB_CO_TRY(check_relation_kind(relation, *kind));
+    SIDEDB_CO_TRY(check_materialized_view_type(relation, statement.remove_type));
     if (*kind != RelationKind::kIndex) {
       relations.insert(relation.get_object_id());
     } else if (relation.index != nullptr && !relation.index->is_constraint) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/materialized_view.h"
 #include "sql/binder/from_binder.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/sequence_definition.h"
@@ -117,8 +118,10 @@ Task<Status> ObjectDropper::drop_dependent_expressions(uint32_t oid, std::string
       SIDEDB_CO_TRY(co_await drop_constraint(id, check.name));
     }
   }
-  for (const auto& [id, view] : catalog->views) {
-    if (targets_.contains(id) || !context_.get_catalog()->find_view(id) || !has_object_literal(*catalog, *view, oid))
+  for (const std::shared_ptr<const View>& view : list_view_definitions(*catalog)) {
+    const ObjectId id = view->id;
+    if (targets_.contains(id) || !find_relation(*context_.get_catalog(), id) ||
+        !has_object_literal(*catalog, *view, oid))
       continue;
     SIDEDB_CO_TRY(require_cascade(description, "view " + view->name));
     SIDEDB_CO_TRY(co_await drop_relation(id));
@@ -250,7 +253,7 @@ std::vector<std::shared_ptr<const View>> list_dependent_views(const Catalog& cat
     return read.object_id == relation && (!column || std::ranges::any_of(read.columns, is_column_read));
   };
   std::vector<std::shared_ptr<const View>> views;
-  for (const auto& [id, view] : catalog.views) {
+  for (const std::shared_ptr<const View>& view : list_view_definitions(catalog)) {
     if (std::ranges::any_of(view->relations, is_read)) views.push_back(view);
   }
   return views;

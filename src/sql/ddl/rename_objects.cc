@@ -4,6 +4,7 @@
 #include "sql/access/access_checks.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/materialized_views.h"
 #include "sql/ddl/schema_statements.h"
 #include "sql/parser/expression_text.h"
 
@@ -120,6 +121,7 @@ Task<Status> rename_object(DdlContext& context, const PgQuery__RenameStmt& state
     co_return rename_column(context, relation, statement.subname, statement.newname);
   const std::optional<RelationKind> kind = find_relation_kind(statement.rename_type);
   if (!kind) co_return rename_constraint(context, relation, statement.subname, statement.newname);
+  SIDEDB_CO_TRY(check_altered_object_type(relation, statement.rename_type));
   // ALTER TABLE and ALTER INDEX rename any relation.
   if (kind == RelationKind::kView || kind == RelationKind::kSequence)
     SIDEDB_CO_TRY(check_relation_kind(relation, *kind));
@@ -156,6 +158,7 @@ Task<Status> set_comment(DdlContext& context, const PgQuery__CommentStmt& statem
   if (is_column)
     co_return edit_relation_column(context, relation, member_name, [&](Column& column) { column.comment = comment; });
   SIDEDB_CO_TRY(check_relation_kind(relation, kind.value_or(RelationKind::kTable)));
+  SIDEDB_CO_TRY(check_materialized_view_type(relation, statement.objtype));
   if (kind) co_return set_relation_comment(context, relation, comment);
   if (!has_constraint(*relation.table, member_name))
     co_return make_missing_constraint_error(*relation.table, member_name);

@@ -3,6 +3,7 @@
 #include "sql/access/access_statements.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/materialized_views.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/parser/expression_text.h"
@@ -154,6 +155,7 @@ Task<Status> move_relation(DdlContext& context, const PgQuery__AlterObjectSchema
   SIDEDB_CO_ASSIGN(const auto relation,
                    co_await context.lock_existing_relation(*statement.relation, statement.missing_ok != 0));
   if (!relation) co_return Ok{};
+  SIDEDB_CO_TRY(check_altered_object_type(relation, statement.object_type));
   const RelationKind kind = *find_relation_kind(statement.object_type);
   if (kind != RelationKind::kTable || relation.table) SIDEDB_CO_TRY(check_relation_kind(relation, kind));
   if (relation.sequence != nullptr && relation.sequence->owner_table) {

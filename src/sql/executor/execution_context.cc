@@ -53,8 +53,7 @@ Status ExecutionContext::check_row_budget(uint64_t row_count) const {
   const uint64_t budget = get_row_budget();
   if (row_count <= budget) return Ok{};
   Error error =
-      make_error(ErrorCode::kProgramLimitExceeded,
-                 "statement exceeds the primary's row budget of {} rows; run it on the scan endpoint", budget);
+      make_error(ErrorCode::kProgramLimitExceeded, "statement exceeds the primary's row budget of {} rows", budget);
   error.hint = kRowBudgetHint;
   return add_reason(std::move(error), kRowBudgetExceeded);
 }

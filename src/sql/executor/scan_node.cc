@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/executor/candidate_rows.h"
 #include "sql/executor/original_rows.h"
 #include "sql/executor/row_buffer.h"
 
@@ -162,8 +163,10 @@ class RangeScanNode : public PrefetchableScan {
     return read_batch_with_state(context, std::move(range), row_limit);
   }
 
-  // Uses the prefetched batches and the original rows.
+  // Uses the candidate rows, the prefetched batches and the original rows.
   Task<Result<RowBatch>> read_batch_with_state(ExecutionContext& context, KeyRange range, uint64_t row_limit) const {
+    if (const CandidateRows* candidates = find_candidate_rows(context, reference_))
+      co_return search_sorted_rows(candidates->at(map_), range, search_.direction, row_limit);
     const auto& prefetched_batches = context.get_node_state<PrefetchedBatches>(this);
     const auto prefetched = std::ranges::find(prefetched_batches, range, &PrefetchedBatch::first);
     RowBatch batch;

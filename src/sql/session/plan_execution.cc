@@ -7,6 +7,7 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/executor/plan_iterator.h"
 #include "sql/expression/constant_folding.h"
+#include "sql/offload/large_write.h"
 #include "sql/system/system_catalog.h"
 
 namespace sidedb {
@@ -199,6 +200,9 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
   SessionState& session = *context.session;
   const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
   context.parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
+  context.statement_text =
+      statement.literal_values.empty() ? statement.tree->get_statement_text(0) : statement.text_with_literals;
+  context.literal_time_zone = statement.time_zone;
   for (const ExpressionPointer& expression : plan->constant_checks) {
     const Computation computation(session.control);
     SIDEDB_TRY(check_constant_subexpressions(*expression, context));
@@ -265,7 +269,9 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
     co_return Flow::kContinue;
   };
-  SIDEDB_CO_TRY(co_await plan->root->produce_rows(context, kAllRows, write_row));
+  const Status status = co_await plan->root->produce_rows(context, kAllRows, write_row);
+  if (!status)
+    co_return co_await retry_as_load(get_parsed_statement(portal).get_node(), *plan, context, status.get_error());
   if (!plan->returns_rows && row_count > 0 && !context.depends_on_undurable_row)
     session.engine.set_result_dependency(plan->result_dependency);
   co_return ExecutionResult{plan->command_tag, plan->description ? std::nullopt : std::optional(row_count)};

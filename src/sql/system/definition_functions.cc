@@ -61,7 +61,7 @@ Result<Value> get_expression_text(const FunctionCall& call) {
 
 Result<Value> get_view_definition(const FunctionCall& call) {
   SIDEDB_ASSIGN(const RelationEntry* relation, find_relation_argument(call));
-  if (relation == nullptr || relation->kind != ClassKind::kView) return Value();
+  if (relation == nullptr || (relation->kind != ClassKind::kView && relation->view == nullptr)) return Value();
   return make_checked_string(print_view_query(get_system_catalog(call.context), *relation));
 }
 

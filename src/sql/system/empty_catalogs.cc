@@ -19,9 +19,6 @@ std::vector<SystemRelation> define_empty_catalogs() {
        "srvoptions _text"},
       {3118, "pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions _text"},
       {2611, "pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
-      {0, "pg_matviews",
-       "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, "
-       "definition text"},
       {3350, "pg_partitioned_table",
        "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, partclass oidvector, "
        "partcollation oidvector, partexprs pg_node_tree"},

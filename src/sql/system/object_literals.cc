@@ -5,6 +5,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
+#include "catalog/materialized_view.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/constraints/stored_expressions.h"
@@ -180,7 +181,7 @@ std::set<uint32_t> list_possible_oids(const Catalog& catalog) {
     for (const Column& column : table->columns) add_quoted_numbers(column.default_value.expression, oids);
     for (const CheckConstraint& check : table->checks) add_quoted_numbers(check.expression, oids);
   }
-  for (const auto& [id, view] : catalog.views) add_quoted_numbers(view->definition, oids);
+  for (const auto& view : list_view_definitions(catalog)) add_quoted_numbers(view->definition, oids);
   return oids;
 }
 

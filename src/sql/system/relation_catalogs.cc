@@ -15,7 +15,7 @@ constexpr std::string_view kClassColumns = R"(
     relfilenode oid 0, reltablespace oid 0, relpages int4 0, reltuples float4 -1, relallvisible int4 0,
     reltoastrelid oid 0, relhasindex bool, relisshared bool f, relpersistence char p, relkind char, relnatts int2,
     relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool f, relrowsecurity bool f,
-    relforcerowsecurity bool f, relispopulated bool t, relreplident char, relispartition bool f, relrewrite oid 0,
+    relforcerowsecurity bool f, relispopulated bool, relreplident char, relispartition bool f, relrewrite oid 0,
     relfrozenxid xid 0, relminmxid xid 0, relacl _aclitem, reloptions _text, relpartbound pg_node_tree NULL)";
 
 Value make_option_array(std::span<const std::string> options) {
@@ -36,8 +36,9 @@ void generate_class(const SystemCatalog& catalog, const RelationEntry& relation,
   const std::optional<NamedObject> object = find_secured_object(relation);
   add_row({relation.oid, relation.name, catalog.find_schema(relation.schema_name)->oid, relation.get_row_type_oid(),
            get_owner_oid(catalog, object), access_method, !table.primary_key.empty() || !table.indexes.empty(),
-           static_cast<char>(relation.kind), is_table ? table.last_column_id.value : relation.list_columns().size(),
-           table.checks.size(), relation.kind == ClassKind::kView, has_triggers,
+           table.is_materialized_view() ? 'm' : static_cast<char>(relation.kind),
+           is_table ? table.last_column_id.value : relation.list_columns().size(), table.checks.size(),
+           relation.kind == ClassKind::kView || table.is_materialized_view(), has_triggers, table.is_populated,
            is_table ? table.replica_identity : 'n',
            make_access_list(catalog, relation.kind == ClassKind::kIndex ? std::nullopt : object),
            make_option_array(relation.kind == ClassKind::kIndex ? relation.get_index_hints().storage_options

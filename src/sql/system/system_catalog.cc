@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/materialized_view.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/quoting.h"
 #include "types/array.h"
@@ -135,6 +136,8 @@ void SystemCatalog::add_user_relations() {
     if (table->is_staging) continue;
     const ObjectId id = table->get_object_id();
     relations_.push_back({compute_oid(id), kTable, table->schema_name, table->name, table->comment, table.get()});
+    if (table->is_materialized_view())
+      relations_.back().view = defining_views_.emplace_back(make_defining_view(*table)).get();
     if (!table->primary_key.empty()) {
       relations_.push_back({compute_oid(id, OidKind::kPrimaryKeyIndex), kIndex, table->schema_name,
                             table->primary_key_name, table->primary_key_index_comment, table.get()});

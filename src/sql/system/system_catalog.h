@@ -46,7 +46,7 @@ struct RelationEntry {
   std::string_view comment;
   const Table* table = nullptr;  // also of an index
   const Index* index = nullptr;  // null for the index of a primary key
-  const View* view = nullptr;
+  const View* view = nullptr;    // also of a materialized view, which is a kTable
   const Sequence* sequence = nullptr;
   const SystemRelation* system = nullptr;
 
@@ -124,6 +124,7 @@ class SystemCatalog {
 
   const SessionState& session_;
   CatalogPointer catalog_;
+  std::vector<std::shared_ptr<const View>> defining_views_;  // of the materialized views
   std::vector<SchemaEntry> schemas_;
   absl::flat_hash_map<std::string_view, const SchemaEntry*> schemas_by_name_;
   std::vector<RelationEntry> relations_;  // in OID order

@@ -14,6 +14,11 @@ FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind = 
 SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
        pg_get_viewdef(pg_class.oid) AS definition
 FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind = 'v')"},
+    {"pg_matviews", R"(
+SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner,
+       NULL::name AS tablespace, relhasindex AS hasindexes, relispopulated AS ispopulated,
+       pg_get_viewdef(pg_class.oid) AS definition
+FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind = 'm')"},
     {"pg_indexes", R"(
 SELECT nspname AS schemaname, tables.relname AS tablename, indexes.relname AS indexname, NULL::name AS tablespace,
        pg_get_indexdef(indexrelid) AS indexdef

@@ -1,0 +1,53 @@
+# Offloading large statements
+
+**Problem.** A statement that examined more than 100,000 rows failed on the primary, and the scan endpoint refused writes. So an ORM's
+`count(*)` failed, no query's result could be stored, and each endpoint's error named the other.
+
+## When to offload
+
+The primary runs the statement until it exceeds the budget, and only then offloads it. That wastes up to 100,000 row reads, but needs no
+estimate, and nothing that worked before comes to depend on a worker. Statistics could later skip the attempt.
+
+A query may have produced rows by then. Hashing the sent rows and subtracting them from the worker's result would need no buffer, but it fails for
+`LIMIT` without an order. The primary instead withholds the first 8 MiB (`DeferredOutput`). Plans with only point lookups get no such node.
+
+## What a worker gets
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| The query of an `INSERT` or `UPDATE` | The whole text; the worker moves parse nodes into a template (`source_query.cc`) | libpg_query's printer changes some queries |
+| Definitions | The catalog at the newest position, plus the transaction's changes | Only the plan's relations: `regclass` output and privilege functions would be wrong |
+| Own writes | Sent with the request; scans ask for the ranges between the written keys | Refusing them: dbt fills a small table and joins it to a large one in one transaction |
+| The result | One response, bounded by the budget, so any worker can repeat the request | A stream needs state on the worker, and the primary's work would grow with the result |
+| Cancellation | Each request has a connection, whose end stops the work | A cancel message can be lost, and a dead primary sends none |
+
+A query on a table with uncommitted changes stays on one worker, because fragments read the log's catalog.
+
+## Writes
+
+**Few rows.** For `UPDATE` and `DELETE`, workers return only the matching keys. The primary runs the same plan again with the target's scans restricted to
+those rows, so locks, rechecks, foreign keys and `RETURNING` need no second implementation. The predicate is evaluated twice, so one with `LIMIT` or
+`random()` is refused. Scan batches have no keys; for a table without a primary key the worker's row executor supplies them, on one thread.
+
+**Many rows.** The worker pipes the result, as `COPY` text, into the existing load driver. That spools it first, so repeated tasks read the same rows.
+The load stops before its publish and waits for the commit. Publishing at the end of the statement would have been simpler, but most drivers open
+a transaction, and a later error in a pipeline must undo the write. The primary appends both the publish and the abort, so it always
+knows the outcome, even if the worker's response is lost.
+
+A large `UPDATE` has `BeginLoad::snapshot_lsn`. The driver's check at the seal and the primary's check of later commits, both built for
+`--on-conflict fail`, now also find a key that was written after the snapshot. One trap: a publish does not wait for a lock on a row that the load leaves
+as it is. For these loads it must, or a commit between the last check and the publish would be overwritten by the old value.
+
+## Materialized views
+
+A materialized view is a table with a view's definition, so indexes, grants and both executors needed no change. The alternative, a view with a
+hidden table, would have needed a mapping in each of them. A refresh creates an ordinary view within its transaction, reads it as the owner, and drops it.
+
+## Not done
+
+- **A large `UPDATE` of rows that are being booked fails with `40001`.** The plan: publish with the snapshot as precedence, so that changed rows keep their
+  version; evaluate those keys again on the primary in shrinking rounds; and append the results as mutations of the publish record, inside its hold. The open
+  problem is that the row cache learns of writes through row locks, which these writes must not take.
+- One worker encodes and spools the whole result as text. Loaders should read the typed outputs of the fragments instead.
+- `MERGE`, `ON CONFLICT` and a second write in the transaction do not run as loads. The scan endpoint still refuses DDL and writes.
+- `CREATE TABLE AS` holds the one schema lock while it runs, so such statements run one at a time.

@@ -1,0 +1,173 @@
+#include "primary/offload/session_offload.h"
+
+#include "bulk_load/load_driver.h"
+#include "primary/ddl/bulk_ddl_client.h"
+#include "primary/session.h"
+#include "runtime/detachable_section.h"
+#include "runtime/node.h"
+
+namespace sidedb {
+namespace {
+
+// A statement runs until it is canceled. Status requests find a worker that has failed.
+constexpr Duration kRequestTimeout = 24h * 365;
+constexpr Duration kHealthCheckInterval = 1s;
+constexpr Duration kHealthCheckTimeout = 5s;
+// A transaction that waits for one of the session's row locks is delayed by up to this.
+constexpr Duration kLockWaiterCheckInterval = 2ms;
+constexpr Duration kInterruptCheckInterval = 20ms;
+constexpr uint64_t kMaximumExportedWriteBytes = uint64_t{64} << 20;
+
+bool is_worker_failure(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
+         error.code == ErrorCode::kOutcomeUnknown;
+}
+
+Error make_prepared_load_error() {
+  return {ErrorCode::kFeatureNotSupported, "after a large write, its transaction can only read other tables and end",
+          "The write runs as a load, whose rows become visible at the commit.", "Commit the transaction first."};
+}
+
+}  // namespace
+
+Task<Result<TransactionView>> SessionOffload::export_view(std::vector<MapId> tables) {
+  const Lsn latest_lsn = session_.owner_.retain_history_from(session_.shared_.sequencer.get_visible_lsn());
+  TransactionView view{session_.snapshot_, latest_lsn, session_.catalog_.list_changes()};
+  uint64_t write_bytes = 0;
+  for (const MapId table : tables) {
+    const auto [entry, is_new] = view.writes.try_emplace(table);
+    if (!is_new) continue;
+    SIDEDB_CO_ASSIGN(MapState* const map, session_.find_map_for_read(table, view.snapshot_lsn));
+    if (session_.reads_) session_.reads_->add_range(*map, {});
+    if (!session_.has_written(table)) continue;
+    const DetachableSection section;
+    for (const auto& [key, version] : *session_.transaction_.writes->find_map_writes(table)) {
+      entry->second.push_back({key, version.row ? std::optional<std::string>(*version.row) : std::nullopt});
+      write_bytes += key.size() + (*version.row).size();
+      if (write_bytes <= kMaximumExportedWriteBytes) continue;
+      co_return make_error(ErrorCode::kFeatureNotSupported,
+                           "its tables have more than {} bytes of uncommitted writes; commit them first",
+                           kMaximumExportedWriteBytes);
+    }
+  }
+  SIDEDB_CO_TRY(co_await await_interruptibly(session_.transaction_.owner,
+                                             session_.loop_.durability.wait_until_durable(latest_lsn)));
+  co_return view;
+}
+
+Task<Result<OffloadedRows>> SessionOffload::run_query(RunOffloadedQuery request) {
+  WorkerConnection connection;
+  co_return co_await call_any_worker(request, connection);
+}
+
+Task<Result<uint64_t>> SessionOffload::fill_staging_table(PrepareQueryLoad request) {
+  SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await prepare_load(std::move(request)));
+  SIDEDB_CO_TRY(co_await publish_load());
+  co_return row_count;
+}
+
+bool SessionOffload::has_other_changes() const {
+  return session_.transaction_.writes || session_.catalog_.has_changes() || session_.get_row_lock_count() > 0;
+}
+
+Status SessionOffload::check_may_prepare_load() const {
+  // The publish would wait for these locks, and it does not validate reads.
+  if (!has_other_changes() && !session_.locks_.has_strong_table_lock() && !session_.reads_) return Ok{};
+  return Error{ErrorCode::kFeatureNotSupported,
+               "a large write needs a transaction without other writes, DDL, LOCK or row locks, below SERIALIZABLE"};
+}
+
+Task<Result<uint64_t>> SessionOffload::prepare_load(PrepareQueryLoad request) {
+  load_.emplace("", request.table.id);
+  const Result<uint64_t> row_count = co_await call_any_worker(request, load_->connection);
+  if (!row_count) discard_prepared_load();
+  co_return row_count;
+}
+
+Status SessionOffload::check_may_lock_table(MapId table, TableLockMode mode) const {
+  if (!load_ || (table != load_->table && mode == TableLockMode::kAccessShare)) return Ok{};
+  return make_prepared_load_error();
+}
+
+Task<Status> SessionOffload::commit_prepared_load() {
+  if (has_other_changes()) co_return make_prepared_load_error();
+  // DDL that waits for these locks would block the publish. Now it goes first, and aborts the load.
+  session_.shared_.table_locks.release_weak_locks(session_.owner_);
+  session_.shared_.wait_graph.remove_edges_to(session_.owner_.get_transaction());
+  co_return co_await publish_load();
+}
+
+Task<Status> SessionOffload::publish_load() {
+  WorkerConnection& connection = load_->connection;
+  const auto response = start_task(connection.channel->call(PublishQueryLoad{load_->label}, kRequestTimeout));
+  const Status status = co_await wait_for_worker(*connection.worker, response);
+  if (close_load() || status) {
+    session_.observe_latest_commit();
+    co_return Ok{};
+  }
+  if (!is_worker_failure(status.get_error())) co_return status;
+  co_return Error{ErrorCode::kSerializationFailure, "the scan worker of a large write has failed",
+                  status.get_error().message, "Nothing was written. Retry the transaction."};
+}
+
+// The worker's response may be lost, but this node appends both the publish and the abort, which exclude each other.
+bool SessionOffload::close_load() {
+  if (!load_) return false;
+  const std::string label = std::move(load_->label);
+  load_.reset();
+  Sequencer& sequencer = session_.shared_.sequencer;
+  const CatalogPointer catalog = sequencer.get_catalog().catalog;
+  if (const OpenLoad* load = catalog->find_open_load(label))
+    std::ignore = sequencer.append_changes({AbortLoad{load->id}});
+  return sequencer.get_catalog().catalog->find_published_load(label) != nullptr;
+}
+
+Status SessionOffload::check_may_wait() const {
+  SIDEDB_TRY(session_.owner_.check_interrupt());
+  if (session_.get_row_lock_count() == 0 ||
+      !session_.shared_.wait_graph.has_row_lock_waiter(session_.owner_.get_transaction()))
+    return Ok{};
+  return Error{ErrorCode::kSerializationFailure,
+               "canceling a large statement because another transaction waits for a row lock of its transaction", "",
+               "Retry the transaction, and run its large statements before it writes or locks rows."};
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request& request,
+                                                                         WorkerConnection& connection) {
+  const auto workers = session_.shared_.bulk_ddl_client->get_cluster().list_active_nodes(Role::kScanWorker);
+  std::string failure = "the cluster has none";
+  const uint64_t first_index = get_environment().draw_random() >> 1;
+  for (size_t i = 0; i < workers.size(); ++i) {
+    const NodeConfig& worker = *workers[(first_index + i) % workers.size()];
+    connection.worker = &worker;
+    connection.channel.emplace(worker.get_bulk_address());
+    // A failed worker may still have its label open. Without a PublishQueryLoad, that load can only abort.
+    if constexpr (std::is_same_v<Request, PrepareQueryLoad>) load_->label = request.label = generate_load_label();
+    auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kRequestTimeout)));
+    if (result || !is_worker_failure(result.get_error())) co_return result;
+    failure = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);
+  }
+  co_return Error{ErrorCode::kUnavailable, std::move(failure)};
+}
+
+template <typename Response>
+Task<Result<Response>> SessionOffload::wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response) {
+  // The time must not count as the latency of a transaction, which would throttle the workers further.
+  const TracedWait wait(session_.owner_.get_trace(), DelayCause::kClient);
+  const Duration interval = session_.get_row_lock_count() > 0 ? kLockWaiterCheckInterval : kInterruptCheckInterval;
+  RpcChannel status_channel(worker.get_rpc_address());
+  std::optional<Future<Result<NodeStatus>>> health_check;
+  for (TimePoint health_check_time = get_monotonic_time() + kHealthCheckInterval;;) {
+    if (std::optional<Result<Response>> result = co_await response.wait_for(interval)) co_return *std::move(result);
+    SIDEDB_CO_TRY(check_may_wait());
+    if (get_monotonic_time() < health_check_time) continue;
+    if (!health_check) health_check = start_task(status_channel.call(GetNodeStatus{}, kHealthCheckTimeout));
+    if (!health_check->is_ready()) continue;
+    SIDEDB_CO_TRY(co_await *health_check);
+    health_check.reset();
+    health_check_time = get_monotonic_time() + kHealthCheckInterval;
+  }
+}
+
+}  // namespace sidedb

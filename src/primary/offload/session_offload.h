@@ -1,0 +1,58 @@
+// The implementation of OffloadService.
+#pragma once
+
+#include "primary/engine_state.h"
+#include "runtime/rpc.h"
+#include "sql/offload/offload_service.h"
+
+namespace sidedb {
+
+class Session;
+
+// The session destroys it when its transaction ends.
+class SessionOffload final : public OffloadService {
+ public:
+  explicit SessionOffload(Session& session) : session_(session) {}
+  ~SessionOffload() override { discard_prepared_load(); }
+
+  Task<Result<TransactionView>> export_view(std::vector<MapId> tables) override;
+  Task<Result<OffloadedRows>> run_query(RunOffloadedQuery request) override;
+  Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) override;
+  Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) override;
+  Status check_may_prepare_load() const override;
+
+  bool has_prepared_load() const { return load_.has_value(); }
+  // kFeatureNotSupported if a statement with this lock could miss the prepared load, or not commit together with it.
+  Status check_may_lock_table(MapId table, TableLockMode mode) const;
+  // After an error, the load is not published and never will be.
+  Task<Status> commit_prepared_load();
+  void discard_prepared_load() { std::ignore = close_load(); }
+
+ private:
+  struct WorkerConnection {
+    const NodeConfig* worker = nullptr;
+    std::optional<RpcChannel> channel;
+  };
+  struct QueryLoad {
+    std::string label;
+    MapId table;
+    WorkerConnection connection;
+  };
+
+  bool has_other_changes() const;
+  Task<Status> publish_load();
+  // Aborts the load if it is open. Returns whether it has been published.
+  bool close_load();
+  Status check_may_wait() const;
+  // Tries each worker until one is available. connection is then that of the last call.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_any_worker(Request& request, WorkerConnection& connection);
+  // Waits for response as long as the worker answers status requests.
+  template <typename Response>
+  Task<Result<Response>> wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response);
+
+  Session& session_;
+  std::optional<QueryLoad> load_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,21 @@
+// Restricts the range scans of one table reference to the rows that can match.
+#pragma once
+
+#include "sql/executor/table_reference.h"
+
+namespace sidedb {
+
+// For the table's map and for that of each index, in key order. It is the node state of the table reference.
+using CandidateRows = std::map<MapId, std::vector<KeyedRow>>;
+
+// Null if the scans read all rows.
+const CandidateRows* find_candidate_rows(const ExecutionContext& context, const TableReference& reference);
+// Reads the rows of keys, and makes them the candidates.
+Task<Status> set_candidate_rows(ExecutionContext& context, const TableReference& reference,
+                                std::vector<std::string> keys);
+
+// As EngineSession::read_range(), for rows that are in key order.
+RowBatch search_sorted_rows(const std::vector<KeyedRow>& rows, const KeyRange& range, Direction direction,
+                            size_t row_limit);
+
+}  // namespace sidedb

@@ -1,0 +1,135 @@
+#include "sql/offload/large_write.h"
+
+#include "sql/offload/query_offloader.h"
+#include "sql/parser/parse_nodes.h"
+#include "sql/parser/quoting.h"
+
+namespace sidedb {
+namespace {
+
+// The input of a load, as the select list of parse_source_query().
+struct LoadColumns {
+  // The cast has no modifier, because an explicit one would truncate a string. The loader applies the column's.
+  void add_column(const Column& column, std::string_view value) {
+    const TypeId type = column.type.id;
+    const bool is_char = type == TypeId::kChar || get_element_type(type) == TypeId::kChar;
+    const std::string char_type_name = is_array_type(type) ? "bpchar[]" : "bpchar";
+    select_list.push_back(fmt::format("CAST({} AS {})", value, is_char ? char_type_name : format_type_name(type)));
+    names.push_back(column.name);
+    types.push_back(type);
+  }
+
+  // Returns false if the load has the column already.
+  bool add_unchanged_column(const TableReference& target, ColumnId id) {
+    const Column& column = target.table->get_column(id);
+    if (has_column(column)) return false;
+    select_list.push_back(quote_identifier(target.name) + "." + quote_identifier(column.name));
+    names.push_back(column.name);
+    types.push_back(column.type.id);
+    return true;
+  }
+
+  bool has_column(const Column& column) const { return std::ranges::count(names, column.name) > 0; }
+
+  LoadMode mode = LoadMode::kUpsert;
+  std::vector<std::string> select_list;
+  std::vector<std::string> names;
+  std::vector<TypeId> types;
+};
+
+Result<LoadColumns> list_inserted_columns(const PgQuery__InsertStmt& statement, const TableReference& target) {
+  if (statement.on_conflict_clause != nullptr || statement.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
+    return make_offload_refusal("a large INSERT can have neither ON CONFLICT nor OVERRIDING USER VALUE");
+  LoadColumns columns;
+  for (size_t i = 0; const size_t column_index : target.assigned_columns) {
+    const Column& column = statement.n_cols == 0 ? target.table->columns[column_index]
+                                                 : *target.table->find_column(statement.cols[i]->res_target->name);
+    columns.add_column(column, fmt::format("c{}", i++));
+  }
+  return columns;
+}
+
+Result<LoadColumns> list_updated_columns(const PgQuery__UpdateStmt& statement, const TableReference& target) {
+  const Table& table = *target.table;
+  LoadColumns columns{.mode = LoadMode::kUpdate};
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, target_list)) {
+    const PgQuery__ResTarget& assignment = *node->res_target;
+    if (assignment.n_indirection > 0 || assignment.val->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF ||
+        assignment.val->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT)
+      return make_offload_refusal("a large UPDATE must have the form SET column = expression");
+    columns.add_column(*table.find_column(assignment.name), "NULL");
+  }
+  for (const KeyColumn& part : table.primary_key) {
+    if (!columns.add_unchanged_column(target, part.column))
+      return make_offload_refusal("a large UPDATE cannot change the primary key");
+  }
+  // Loaders build an index entry from all of its columns, and a further column may be part of a further index.
+  const auto is_written = [&](const KeyColumn& part) {
+    return columns.has_column(table.get_column(part.column)) &&
+           std::ranges::count(table.primary_key, part.column, &KeyColumn::column) == 0;
+  };
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    for (const Index& index : table.indexes) {
+      if (std::ranges::none_of(index.columns, is_written)) continue;
+      for (const KeyColumn& part : index.columns) has_grown |= columns.add_unchanged_column(target, part.column);
+    }
+  }
+  return columns;
+}
+
+Result<LoadColumns> list_load_columns(const ParseNode& statement, const TableReference& target) {
+  if (statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT)
+    return list_inserted_columns(*statement.insert_stmt, target);
+  if (target.table->primary_key.empty()) return make_offload_refusal("a large UPDATE or DELETE needs a primary key");
+  if (statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT)
+    return list_updated_columns(*statement.update_stmt, target);
+  LoadColumns columns{.mode = LoadMode::kDelete};
+  for (const KeyColumn& part : target.table->primary_key) columns.add_unchanged_column(target, part.column);
+  return columns;
+}
+
+// A load checks foreign keys, but changes no referencing row.
+Status check_has_no_referential_action(const Catalog& catalog, const Table& table, const LoadColumns& columns) {
+  if (columns.mode == LoadMode::kUpsert) return Ok{};
+  for (const ObjectId child : table.referencing_tables) {
+    for (const ForeignKey& key : catalog.find_table(child)->foreign_keys) {
+      const ReferentialAction action = columns.mode == LoadMode::kDelete ? key.on_delete : key.on_update;
+      const bool keeps_values = columns.mode == LoadMode::kUpdate && !key.referenced_index;
+      if (key.referenced_table == table.get_object_id() && !keeps_values && action != ReferentialAction::kNoAction &&
+          action != ReferentialAction::kRestrict)
+        return make_offload_refusal(fmt::format("a large write cannot run the action of foreign key \"{}\"", key.name));
+    }
+  }
+  return Ok{};
+}
+
+Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan, ExecutionContext& context) {
+  QueryOffloader offloader(plan, context);
+  SIDEDB_CO_TRY(offloader.check_is_possible(plan.command_tag));
+  if (plan.returns_rows) co_return make_offload_refusal("a large write cannot have RETURNING");
+  SIDEDB_CO_TRY(offloader.get_service().check_may_prepare_load());
+  const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
+  // The load would wait for the index, and the index for this transaction.
+  if (!target.table->pending_indexes.empty()) co_return make_offload_refusal("an index of its table is being built");
+  SIDEDB_CO_ASSIGN(LoadColumns columns, list_load_columns(statement, target));
+  SIDEDB_CO_TRY(check_has_no_referential_action(*context.get_engine().get_catalog(), *target.table, columns));
+  SIDEDB_CO_TRY(offloader.check_can_load(columns.names.size()));
+  PrepareQueryLoad request{.table = *target.table, .column_names = std::move(columns.names), .mode = columns.mode};
+  SIDEDB_CO_ASSIGN(request.query,
+                   co_await offloader.describe_query(std::move(columns.select_list), std::move(columns.types)));
+  co_return co_await offloader.get_service().prepare_load(std::move(request));
+}
+
+}  // namespace
+
+Task<Result<ExecutionResult>> retry_as_load(const ParseNode& statement, const Plan& plan, ExecutionContext& context,
+                                            Error error) {
+  constexpr std::array kLoadableTypes = {PG_QUERY__NODE__NODE_INSERT_STMT, PG_QUERY__NODE__NODE_UPDATE_STMT,
+                                         PG_QUERY__NODE__NODE_DELETE_STMT};
+  if (!is_too_large_for_primary(error) || std::ranges::count(kLoadableTypes, statement.node_case) == 0) co_return error;
+  const Result<uint64_t> row_count = co_await prepare_load(statement, plan, context);
+  if (!row_count) co_return combine_offload_errors(std::move(error), row_count.get_error());
+  co_return ExecutionResult{plan.command_tag, *row_count};
+}
+
+}  // namespace sidedb

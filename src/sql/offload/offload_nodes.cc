@@ -1,0 +1,88 @@
+#include "sql/offload/offload_nodes.h"
+
+#include "sql/executor/deferred_output.h"
+#include "sql/offload/query_offloader.h"
+
+namespace sidedb {
+namespace {
+
+// A query that has this much output within the row budget will hardly have a result that is within it.
+constexpr uint64_t kMaximumBufferedBytes = uint64_t{8} << 20;
+
+struct QueryShape {
+  std::string_view command_tag;
+  std::vector<std::string> select_list;
+  size_t first_slot = 0;
+  std::vector<TypeId> types;
+};
+
+class OffloadNode final : public PlanNode {
+ public:
+  OffloadNode(PlanNodePointer input, const Plan& plan, QueryShape shape, uint64_t maximum_buffered_bytes)
+      : input_(std::move(input)),
+        plan_(plan),
+        shape_(std::move(shape)),
+        maximum_buffered_bytes_(maximum_buffered_bytes) {
+    for (size_t i = 0; i < shape_.types.size(); ++i) layout_.slots.push_back(shape_.first_slot + i);
+  }
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    if (context.get_row_budget() == UINT64_MAX) return input_->produce_rows(context, expected_row_count, consume_row);
+    return try_input_first(context, expected_row_count, consume_row);
+  }
+
+ private:
+  Task<Status> try_input_first(ExecutionContext& context, uint64_t expected_row_count, RowConsumer consume_row) const {
+    DeferredOutput output(layout_, context, consume_row, expected_row_count, maximum_buffered_bytes_);
+    const auto add_row = [&] { return output.add_current_row(); };
+    const Status status = co_await input_->produce_rows(context, expected_row_count, add_row);
+    if (!output.is_buffering()) co_return status;
+    if (status || !has_reason(status.get_error(), kRowBudgetExceeded)) {
+      SIDEDB_CO_TRY(co_await output.end_buffering());  // also the rows before an error
+      co_return status;
+    }
+    const Result<OffloadedRows> rows = co_await run_on_workers(context);
+    if (!rows) co_return combine_offload_errors(status.get_error(), rows.get_error());
+    context.examined_row_count = context.memory_row_count = 0;
+    QueryOffloader offloader(plan_, context);
+    co_return co_await offloader.produce_rows(*rows, shape_.types,
+                                              std::span(context.frame.slots).subspan(shape_.first_slot), consume_row);
+  }
+
+  Task<Result<OffloadedRows>> run_on_workers(ExecutionContext& context) const {
+    QueryOffloader offloader(plan_, context);
+    SIDEDB_CO_TRY(offloader.check_is_possible(shape_.command_tag));
+    SIDEDB_CO_ASSIGN(OffloadedQuery query, co_await offloader.describe_query(shape_.select_list, shape_.types));
+    co_return co_await offloader.run_query(std::move(query));
+  }
+
+  PlanNodePointer input_;
+  const Plan& plan_;
+  QueryShape shape_;
+  uint64_t maximum_buffered_bytes_;
+  FrameLayout layout_;
+};
+
+}  // namespace
+
+PlanNodePointer make_query_offload_node(PlanNodePointer input, const Plan& plan) {
+  const bool has_only_point_lookups = plan.key_prefetches.size() >= plan.table_references.size();
+  if (has_only_point_lookups || !plan.writing_command.empty()) return input;
+  QueryShape shape{"SELECT", {}, plan.first_output_slot};
+  for (const ResultColumn& column : plan.columns) shape.types.push_back(column.type.id);
+  return std::make_unique<OffloadNode>(std::move(input), plan, std::move(shape), kMaximumBufferedBytes);
+}
+
+PlanNodePointer make_insert_offload_node(PlanNodePointer input, const Plan& plan, size_t first_slot,
+                                         std::vector<TypeId> types) {
+  QueryShape shape{"INSERT 0", {}, first_slot, std::move(types)};
+  for (TypeId& type : shape.types) {
+    // The INSERT evaluates an untyped literal or parameter itself, and ignores its slot.
+    shape.select_list.push_back(type == TypeId::kUnknown ? "NULL" : fmt::format("c{}", shape.select_list.size()));
+    if (type == TypeId::kUnknown) type = TypeId::kText;
+  }
+  return std::make_unique<OffloadNode>(std::move(input), plan, std::move(shape), /*maximum_buffered_bytes=*/0);
+}
+
+}  // namespace sidedb

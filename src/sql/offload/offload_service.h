@@ -1,0 +1,28 @@
+// The part of an EngineSession that runs a statement's query on scan workers.
+#pragma once
+
+#include "protocol/offload_messages.h"
+#include "runtime/task.h"
+
+namespace sidedb {
+
+// The session's interrupts end its calls. Workers may be throttled, so a call also fails, with kSerializationFailure,
+// when another transaction waits for a row lock of this one.
+class OffloadService {
+ public:
+  virtual ~OffloadService() = default;
+
+  // What the current statement sees of tables. A kSerializable transaction has then read all of their rows.
+  virtual Task<Result<TransactionView>> export_view(std::vector<MapId> tables) = 0;
+  // kUnavailable if no worker is.
+  virtual Task<Result<OffloadedRows>> run_query(RunOffloadedQuery request) = 0;
+
+  // These two choose the request's label, and return the number of rows.
+  virtual Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) = 0;
+  // The transaction's commit publishes the load. Until then it can neither use the table nor change anything.
+  virtual Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) = 0;
+  // kFeatureNotSupported with the obstacle, unless one publish can be the whole commit of the transaction.
+  virtual Status check_may_prepare_load() const = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,81 @@
+#include "sql/parser/source_query.h"
+
+#include <fmt/ranges.h>
+
+#include "sql/parser/parse_nodes.h"
+
+namespace sidedb {
+namespace {
+
+using TreePointer = std::shared_ptr<const ParseTree>;
+
+// libpg_query's printer changes the meaning of some queries. So these functions parse a query with placeholders, and
+// exchange them for the nodes of the statement, whose tree is then discarded.
+
+Result<TreePointer> move_query(ParseNode& query) {
+  SIDEDB_ASSIGN(TreePointer tree, ParseTree::parse("SELECT"));
+  std::swap(const_cast<ParseNode&>(tree->get_statement(0)), query);
+  return tree;
+}
+
+Result<TreePointer> move_insert_source(PgQuery__InsertStmt& statement, std::span<const std::string> select_list) {
+  if (statement.select_stmt == nullptr) return make_unsupported_error("DEFAULT VALUES as a query");
+  std::string column_names;
+  for (size_t i = 0; i < select_list.size(); ++i) column_names += fmt::format("{}c{}", i == 0 ? "(" : ", ", i);
+  if (!select_list.empty()) column_names += ")";
+  SIDEDB_ASSIGN(TreePointer tree, ParseTree::parse(fmt::format("SELECT {} FROM (SELECT) AS source {}",
+                                                               fmt::join(select_list, ", "), column_names)));
+  PgQuery__SelectStmt& select = *tree->get_statement(0).select_stmt;
+  std::swap(select.from_clause[0]->range_subselect->subquery, statement.select_stmt);
+  std::swap(select.with_clause, statement.with_clause);
+  return tree;
+}
+
+Result<TreePointer> move_row_selection(auto& statement, ParseNodeList other_relations,
+                                       std::span<const std::string> select_list) {
+  const std::vector<std::string_view> placeholders(1 + other_relations.size(), "placeholder");
+  SIDEDB_ASSIGN(TreePointer tree, ParseTree::parse(fmt::format("SELECT {} FROM {}", fmt::join(select_list, ", "),
+                                                               fmt::join(placeholders, ", "))));
+  PgQuery__SelectStmt& select = *tree->get_statement(0).select_stmt;
+  std::swap(select.from_clause[0]->range_var, statement.relation);
+  for (size_t i = 0; i < other_relations.size(); ++i) std::swap(*select.from_clause[i + 1], *other_relations[i]);
+  std::swap(select.where_clause, statement.where_clause);
+  std::swap(select.with_clause, statement.with_clause);
+  return tree;
+}
+
+Result<TreePointer> move_updated_rows(PgQuery__UpdateStmt& statement, std::span<const std::string> select_list) {
+  SIDEDB_ASSIGN(TreePointer tree, move_row_selection(statement, SIDEDB_NODE_LIST(statement, from_clause), select_list));
+  const ParseNodeList targets = SIDEDB_NODE_LIST(*tree->get_statement(0).select_stmt, target_list);
+  for (size_t i = 0; i < std::min(targets.size(), statement.n_target_list); ++i) {
+    ParseNode& value = *targets[i]->res_target->val;
+    if (value.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) break;
+    std::swap(value.type_cast->arg, statement.target_list[i]->res_target->val);
+  }
+  return tree;
+}
+
+}  // namespace
+
+Result<TreePointer> parse_source_query(std::string_view statement_text, std::span<const std::string> select_list) {
+  SIDEDB_ASSIGN(TreePointer tree, ParseTree::parse(statement_text));
+  if (tree->get_statement_count() != 1) return Error{ErrorCode::kSyntaxError, "statement_text must have one statement"};
+  const ParseNode& statement = tree->get_statement(0);
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_SELECT_STMT:
+      return tree;
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return move_query(*statement.create_table_as_stmt->query);
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      return move_insert_source(*statement.insert_stmt, select_list);
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      return move_updated_rows(*statement.update_stmt, select_list);
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      return move_row_selection(*statement.delete_stmt, SIDEDB_NODE_LIST(*statement.delete_stmt, using_clause),
+                                select_list);
+    default:
+      return make_unsupported_error(statement);
+  }
+}
+
+}  // namespace sidedb
