@@ -283,6 +283,8 @@ def test_an_interrupted_concurrent_drop_finishes_in_the_background(sessions):
     reader.execute("BEGIN; TABLE parents")
     with pytest.raises(errors.QueryCanceled, match="will be dropped once"):
         migrator.execute("DROP INDEX CONCURRENTLY unique_size")
+    for retry in ("DROP INDEX CONCURRENTLY IF EXISTS", "DROP INDEX IF EXISTS", "DROP INDEX"):
+        assert run_simple_query(migrator, f"{retry} unique_size").sqlstate == "57014"
     insert = "INSERT INTO parents (size) VALUES (1)"
     assert run_simple_query(writer, insert).sqlstate == "23505"
     reader.execute("COMMIT")
