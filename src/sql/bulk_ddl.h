@@ -29,6 +29,8 @@ class BulkDdlService {
   // Drops an index that a commit has just made pending, after the transactions that use table now have ended. If the
   // wait for them fails, it returns that error and continues in the background.
   virtual Task<Status> drop_pending_index(MapId table, MapId index) = 0;
+  // Whether a pending index was passed to drop_pending_index(). Otherwise it is being built.
+  virtual bool is_being_dropped(MapId index) const = 0;
   // Fills copy.target from a position after the call. Later writes to its maps take precedence.
   virtual Task<Status> copy_table(TableCopy copy) = 0;
 

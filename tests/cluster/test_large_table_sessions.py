@@ -101,7 +101,7 @@ def test_concurrent_drop_ends_beside_overlapping_transactions(cluster, primary, 
         drop = executor.submit(primary.execute, "DROP INDEX CONCURRENTLY codes")
         wait_until(lambda: list_indexes(writer) == [], "no new query uses the index", timeout=30)
         if lock_timeout_ms:
-            drop.result()
+            assert isinstance(drop.exception(), errors.LockNotAvailable)
         assert len(reader.execute("FETCH ALL by_code").fetchall()) == ROW_COUNT - 1
         assert writer.execute("INSERT INTO events VALUES (0, 1) ON CONFLICT DO NOTHING").rowcount == 0
         transactions = [reader, writer]
@@ -113,7 +113,7 @@ def test_concurrent_drop_ends_beside_overlapping_transactions(cluster, primary, 
             return drop.done() and run_simple_query(primary, "UPDATE events SET code = 1 WHERE id = 2").sqlstate is None
 
         wait_until(replace_open_transaction, "duplicates are accepted", timeout=30)
-        drop.result()
+        assert lock_timeout_ms or drop.exception() is None
 
 
 def test_check_is_validated_with_session_settings(primary):

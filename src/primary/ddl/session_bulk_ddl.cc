@@ -63,7 +63,13 @@ Task<> drop_index_after_readers(SharedState& shared, LoopState& loop, MapId tabl
 
 }  // namespace
 
+bool SessionBulkDdl::is_being_dropped(MapId index) const {
+  const MapStatePointer map = shared_.sequencer.find_map(index);
+  return map && map->is_being_dropped();
+}
+
 Task<Status> SessionBulkDdl::drop_pending_index(MapId table, MapId index) {
+  if (const MapStatePointer map = shared_.sequencer.find_map(index)) map->mark_as_being_dropped();
   const Status status = co_await shared_.table_locks.wait_for_holders(*owner_, table, TableLockMode::kAccessExclusive);
   spawn(status ? drop_staging_table(shared_, loop_, index) : drop_index_after_readers(shared_, loop_, table, index));
   co_return status;

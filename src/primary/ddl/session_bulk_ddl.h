@@ -21,6 +21,7 @@ class SessionBulkDdl final : public BulkDdlService {
   // The session destroys this object when its transaction ends.
   void keep_until_transaction_ends(StagingTablePointer table) override { staging_tables_.push_back(std::move(table)); }
   Task<Status> drop_pending_index(MapId table, MapId index) override;
+  bool is_being_dropped(MapId index) const override;
   Task<Status> copy_table(TableCopy copy) override;
   Task<Result<std::optional<std::string>>> find_duplicate_entry(MapId index, std::vector<KeyPartFormat> parts,
                                                                 bool are_nulls_distinct,

@@ -47,6 +47,9 @@ class MapState : public std::enable_shared_from_this<MapState> {
   // For the map of a staging table: the map will be dropped, and no query reads it.
   bool is_abandoned() const { return is_abandoned_.load(); }
   void mark_abandoned() { is_abandoned_ = true; }
+  // The map of a pending index that DROP INDEX CONCURRENTLY has removed for new queries.
+  bool is_being_dropped() const { return is_being_dropped_; }
+  void mark_as_being_dropped() { is_being_dropped_ = true; }
 
   // Rarely writes, so that the cache line stays shared between cores.
   void record_row_read(Lsn snapshot) {
@@ -90,6 +93,7 @@ class MapState : public std::enable_shared_from_this<MapState> {
   std::atomic<bool> is_reading_greatest_key_ = false;
   std::atomic<bool> is_dropped_ = false;
   std::atomic<bool> is_abandoned_ = false;
+  std::atomic<bool> is_being_dropped_ = false;
   RecentVersions recent_versions_;
 
   mutable SpinningMutex mutex_;

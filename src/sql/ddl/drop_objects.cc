@@ -28,6 +28,18 @@ Task<Status> truncate_table(DdlContext& context, ObjectId table, bool restarts_s
   co_return Ok{};
 }
 
+Task<Status> drop_pending_index(DdlContext& context, MapId table_map, MapId index_map) {
+  const LockTimeoutScope timeout(context.get_session());
+  const Status status =
+      co_await context.get_session().engine.get_bulk_ddl_service()->drop_pending_index(table_map, index_map);
+  if (status) co_return status;
+  Error error = status.get_error();
+  error.detail =
+      "New queries no longer use the index, and it will be dropped once the older transactions on its table have "
+      "ended. Until then, a unique index rejects duplicates.";
+  co_return error;
+}
+
 // Open transactions may still read the index, so it stays pending, and thus maintained, until they have ended.
 Task<Status> drop_index_concurrently(DdlContext& context, ObjectDropper& dropper, ObjectId table, ObjectId index_id) {
   SIDEDB_CO_TRY(co_await dropper.drop_index_dependents(table, index_id));
@@ -40,15 +52,23 @@ Task<Status> drop_index_concurrently(DdlContext& context, ObjectDropper& dropper
   SIDEDB_CO_TRY(context.change_catalog(PutTable{std::move(definition)}));
   SIDEDB_CO_TRY(co_await context.commit_statement());
 
-  const LockTimeoutScope timeout(context.get_session());
-  const Status status =
-      co_await context.get_session().engine.get_bulk_ddl_service()->drop_pending_index(table_map, index_map);
-  if (status) co_return status;
-  Error error = status.get_error();
-  error.detail =
-      "New queries no longer use the index, and it will be dropped once the older transactions on its table have "
-      "ended. Until then, a unique index rejects duplicates.";
-  co_return error;
+  co_return co_await drop_pending_index(context, table_map, index_map);
+}
+
+// An index whose concurrent drop was interrupted no longer has a name, but still rejects duplicates. So a repeated
+// statement must wait before it reports the index as missing.
+Task<Status> finish_interrupted_drop(DdlContext& context, const QualifiedName& name) {
+  const BulkDdlService* service = context.get_session().engine.get_bulk_ddl_service();
+  const CatalogPointer catalog = context.get_catalog();
+  if (service == nullptr || find_relation(*catalog, name, context.get_search_path())) co_return Ok{};
+  for (const auto& [id, table] : catalog->tables) {
+    if (!name.schema_name.empty() && table->schema_name != name.schema_name) continue;
+    for (const Index& index : table->pending_indexes) {
+      if (index.name != name.name || !service->is_being_dropped(index.id)) continue;
+      SIDEDB_CO_TRY(co_await drop_pending_index(context, id, index.id));
+    }
+  }
+  co_return Ok{};
 }
 
 }  // namespace
@@ -68,6 +88,8 @@ Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statemen
   std::map<ObjectId, ObjectId> index_tables;
   for (const ParseNode* object : SIDEDB_NODE_LIST(statement, objects)) {
     SIDEDB_CO_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(*object->list, items)));
+    // Before the schema lock, which would block all other DDL during the wait.
+    if (*kind == RelationKind::kIndex) SIDEDB_CO_TRY(co_await finish_interrupted_drop(context, name));
     SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await context.lock_relation(name, mode));
     if (!relation) {
       SIDEDB_CO_TRY(context.fail_unless_skipped(context.make_missing_error(name, get_relation_noun(*kind)),
