@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "runtime/future.h"
+
 namespace sidedb {
 
 // The state of one open file. Its mutex is locked before the cache's, except by try_evict_descriptor().
@@ -34,6 +36,14 @@ class DescriptorCache::Entry : public std::enable_shared_from_this<Entry> {
     was_used_ = true;
     if (!descriptor_) [[unlikely]]
       SIDEDB_TRY(reopen_file());
+    return descriptor_;
+  }
+
+  // Null if acquire_descriptor() could wait for the disk.
+  Descriptor try_acquire_descriptor() {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return nullptr;
+    was_used_ = true;
     return descriptor_;
   }
 
@@ -123,7 +133,12 @@ class DescriptorCache::CachedFile final : public File {
 
   Result<size_t> read(uint64_t offset, std::span<char> buffer) override { return call(&File::read, offset, buffer); }
   Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) override {
-    SIDEDB_CO_ASSIGN(const Descriptor descriptor, entry_->acquire_descriptor());
+    Descriptor descriptor = entry_->try_acquire_descriptor();
+    if (!descriptor) {
+      // open() may read the directory and the inode from the disk, which would delay the loop's other reads.
+      thread_local Executor& pool = get_environment().create_thread_pool("file-open", 1, Priority::kInteractive);
+      SIDEDB_CO_ASSIGN(descriptor, co_await run_blocking(pool, [this] { return entry_->acquire_descriptor(); }));
+    }
     co_return co_await descriptor->read_async(offset, buffer);
   }
   Status write(uint64_t offset, std::string_view bytes) override { return call(&File::write, offset, bytes); }
