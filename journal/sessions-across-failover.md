@@ -26,6 +26,7 @@ statements, and answers them without executing anything.
 Cases that the first sketch missed:
 
 - `COMMIT` in an aborted block succeeds with the tag `ROLLBACK`, which most drivers report as success. If the client has seen no error yet, it must fail.
+- That block must also be reported as open, not as failed, until then. Otherwise an empty query and a second failover made its `COMMIT` succeed.
 - A client that has sent Flush and got all its answers is not waiting. An error sent then can be ignored, so it is kept for the next message.
 - In a pipeline, the `COMMIT` of a later request may have committed an earlier one, so both get `08007`.
 - A Sync during `COPY FROM STDIN` gets no ReadyForQuery. The primary tells the gateway, whose count would otherwise be off by one for good.

@@ -78,6 +78,36 @@ void Connection::hand_off_session() {
   terminate(error);
 }
 
+void Connection::append_activity(std::vector<SessionActivity>& sessions) const {
+  if (!processor_) return;
+  const QueryProcessor::Activity& activity = processor_->get_activity();
+  const TransactionStatus status = handler_->get_transaction_status();
+  std::string state = status == TransactionStatus::kIdle ? "idle" : "idle in transaction";
+  if (status == TransactionStatus::kFailed) state += " (aborted)";
+  const bool is_active = !processor_->is_waiting_for_input() || (state == "idle" && handler_->get_transaction_start());
+  sessions.push_back(
+      {.process_id = process_id_,
+       .role = settings_.get_authorization().get_login_role(),
+       .database = request_.database,
+       .application_name = activity.application_name,
+       .session_start = start_timestamp_,
+       .transaction_start = handler_->get_transaction_start(),
+       .query_start = activity.query_start,
+       .state_change = is_active ? activity.query_start.value_or(activity.ready_time) : activity.ready_time,
+       .state = is_active ? "active" : state,
+       .query = activity.query});
+}
+
+bool Connection::accept_signal(const SignalSession& request) {
+  if (request.session_start != start_timestamp_) return false;
+  if (request.terminates) {
+    terminate({ErrorCode::kAdminShutdown, "terminating connection due to administrator command"});
+  } else {
+    cancel_statement();
+  }
+  return true;
+}
+
 void Connection::send_notice(Severity severity, const Error& notice) {
   const std::string minimum_level = settings_.get_setting("client_min_messages")->value;
   if (minimum_level == "error" || (minimum_level == "warning" && severity == Severity::kNotice)) return;

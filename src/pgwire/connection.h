@@ -4,6 +4,7 @@
 #include "pgwire/client_startup.h"
 #include "pgwire/query_processor.h"
 #include "pgwire/wire_server.h"
+#include "protocol/session_messages.h"
 
 namespace sidedb {
 
@@ -27,6 +28,9 @@ class Connection final : public SessionContext {
   void terminate(const Error& error);
   // See WireServer::hand_off_connections().
   void hand_off_session();
+  // Appends nothing while the session starts or ends.
+  void append_activity(std::vector<SessionActivity>& sessions) const;
+  bool accept_signal(const SignalSession& request);
 
   const StartupRequest& get_startup_request() const override { return request_; }
   uint32_t get_process_id() const override { return process_id_; }
@@ -50,6 +54,7 @@ class Connection final : public SessionContext {
   TransactionGate& gate_;
   const StartupRequest request_;
   uint32_t process_id_ = 0;
+  const int64_t start_timestamp_ = convert_wall_time_to_timestamp(get_environment().get_wall_time());
   ComputationControl control_;
   MessageChannel channel_;
   SessionSettings settings_;

@@ -40,11 +40,39 @@ size_t ConnectionRegistry::get_connection_count() const {
 }
 
 Task<> ConnectionRegistry::cancel_statement(CancelKey key) {
-  const std::optional<Entry> entry = find_entry(key);
-  if (!entry) co_return;
+  const std::optional<Entry> entry = find_entry(key.process_id);
+  if (!entry || entry->secret != key.secret) co_return;
   co_await run_on_loop(*entry->loop, [&entry]() -> Task<Ok> {
     if (const std::shared_ptr<Connection> connection = entry->connection.lock()) connection->cancel_statement();
     co_return Ok{};
+  });
+}
+
+Task<std::vector<SessionActivity>> ConnectionRegistry::list_sessions() const {
+  std::map<EventLoop*, std::vector<std::weak_ptr<Connection>>> connections_by_loop;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [process_id, entry] : entries_) connections_by_loop[entry.loop].push_back(entry.connection);
+  }
+  std::vector<SessionActivity> sessions;
+  for (const auto& [loop, connections] : connections_by_loop) {
+    co_await run_on_loop(*loop, [&]() -> Task<Ok> {
+      for (const std::weak_ptr<Connection>& weak_connection : connections) {
+        if (const auto connection = weak_connection.lock()) connection->append_activity(sessions);
+      }
+      co_return Ok{};
+    });
+  }
+  std::ranges::sort(sessions, {}, &SessionActivity::session_start);
+  co_return sessions;
+}
+
+Task<Result<bool>> ConnectionRegistry::signal_session(SignalSession request) const {
+  const std::optional<Entry> entry = find_entry(request.process_id);
+  if (!entry) co_return false;
+  co_return co_await run_on_loop(*entry->loop, [&]() -> Task<bool> {
+    const std::shared_ptr<Connection> connection = entry->connection.lock();
+    co_return connection && connection->accept_signal(request);
   });
 }
 
@@ -57,10 +85,10 @@ void ConnectionRegistry::post_to_connections(const std::function<void(Connection
   }
 }
 
-std::optional<ConnectionRegistry::Entry> ConnectionRegistry::find_entry(CancelKey key) const {
+std::optional<ConnectionRegistry::Entry> ConnectionRegistry::find_entry(uint32_t process_id) const {
   const std::scoped_lock lock(mutex_);
-  const auto entry = entries_.find(key.process_id);
-  if (entry == entries_.end() || entry->second.secret != key.secret) return std::nullopt;
+  const auto entry = entries_.find(process_id);
+  if (entry == entries_.end()) return std::nullopt;
   return entry->second;
 }
 

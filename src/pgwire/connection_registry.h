@@ -25,6 +25,8 @@ class ConnectionRegistry {
   // Returns after the delivery, so the request cannot reach a statement that the client sends afterwards. An unknown
   // key is ignored.
   Task<> cancel_statement(CancelKey key);
+  Task<std::vector<SessionActivity>> list_sessions() const;
+  Task<Result<bool>> signal_session(SignalSession request) const;
   // Calls function for each connection, later and on its loop.
   void post_to_connections(const std::function<void(Connection&)>& function);
 
@@ -35,7 +37,7 @@ class ConnectionRegistry {
     std::weak_ptr<Connection> connection;  // locked only on loop
   };
 
-  std::optional<Entry> find_entry(CancelKey key) const;
+  std::optional<Entry> find_entry(uint32_t process_id) const;
 
   const uint32_t first_process_id_;
   const uint32_t process_id_count_;

@@ -65,10 +65,11 @@ Status PortalStore::reserve_statement_name(std::string_view name) {
   return Ok{};
 }
 
-Status PortalStore::add_statement(std::string_view name, WireStatementPointer statement) {
+Status PortalStore::add_statement(std::string_view name, WireStatementPointer statement, std::string_view shown_text) {
   StoredStatement stored(std::move(statement));
+  stored.shown_text = shown_text;
   SIDEDB_TRY(stored.memory.add_bytes(control_.get_memory(), std::exchange(stored.statement->uncounted_bytes, 0)));
-  SIDEDB_TRY(stored.name_memory.add_bytes(control_.get_memory(), name.size()));
+  SIDEDB_TRY(stored.name_memory.add_bytes(control_.get_memory(), name.size() + shown_text.size()));
   statements_.emplace(name, std::move(stored));
   if (records_changes_) changed_names_.emplace_back(name);
   return Ok{};

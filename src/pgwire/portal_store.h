@@ -32,7 +32,9 @@ class PortalStore {
   // Frees name for add_statement(), or fails if it is in use.
   Status reserve_statement_name(std::string_view name);
   // kOutOfMemory if the session's memory account cannot hold the statement.
-  Status add_statement(std::string_view name, WireStatementPointer statement);
+  Status add_statement(std::string_view name, WireStatementPointer statement, std::string_view shown_text = {});
+  // For pg_stat_activity. The statement exists.
+  std::string_view get_shown_text(std::string_view name) const { return statements_.at(name).shown_text; }
   Result<const WireStatementPointer*> get_statement(std::string_view name) const;
   // The portals of a closed statement stay open.
   void close_statement(std::string_view name);
@@ -81,6 +83,7 @@ class PortalStore {
     }
 
     WireStatementPointer statement;
+    std::string shown_text;
     MemoryCharge memory;
     MemoryCharge name_memory;
   };

@@ -20,6 +20,14 @@ constexpr char kReadyForQuery = 'Z';
 constexpr size_t kMaximumPrefetchCount = 64;
 constexpr size_t kTypicalPipelineLength = 8;
 
+// Ends at a character boundary.
+std::string_view truncate_shown_text(std::string_view text) {
+  constexpr size_t kMaximumShownBytes = 1023;
+  size_t size = std::min(text.size(), kMaximumShownBytes);
+  while (size < text.size() && (text[size] & 0xc0) == 0x80) --size;
+  return text.substr(0, size);
+}
+
 // The messages that ReadyForQuery answers.
 bool ends_request(FrontendType type) {
   return type == FrontendType::kSync || type == FrontendType::kQuery || type == FrontendType::kFunctionCall;
@@ -341,7 +349,7 @@ Task<Status> QueryProcessor::process_parse(std::string_view body) {
   SIDEDB_CO_ASSIGN(const ParseMessage message, decode_parse(body));
   SIDEDB_CO_TRY(portals_.reserve_statement_name(message.statement_name));
   SIDEDB_CO_ASSIGN(WireStatementPointer statement, co_await prepare_statement(message.sql, message.parameter_types));
-  SIDEDB_CO_TRY(portals_.add_statement(message.statement_name, std::move(statement)));
+  SIDEDB_CO_TRY(portals_.add_statement(message.statement_name, std::move(statement), activity_.query));
   if (reporter_ != nullptr) reporter_->report_changes();
   append_empty_message(channel_.get_output(), kParseComplete);
   co_return Ok{};
@@ -351,6 +359,7 @@ Status QueryProcessor::process_bind(std::string_view body) {
   BindMessage message;
   SIDEDB_TRY(decode_bind(body, message));
   SIDEDB_ASSIGN(const WireStatementPointer* statement, portals_.get_statement(message.statement_name));
+  record_query_start(portals_.get_shown_text(message.statement_name));
   SIDEDB_TRY(open_portal(message, *statement));
   if (reporter_ != nullptr && message.statement_name.empty()) reporter_->record_unnamed_bind();
   append_empty_message(channel_.get_output(), kBindComplete);
@@ -419,6 +428,7 @@ Result<std::vector<std::string_view>> QueryProcessor::split_query(std::string_vi
 Task<Result<WireStatementPointer>> QueryProcessor::prepare_statement(std::string_view sql,
                                                                      std::span<const TypeId> parameter_types) {
   monitor_.begin_statement(settings_.get_statement_timeout());
+  record_query_start(truncate_shown_text(sql));
   Result<WireStatementPointer> statement = co_await handler_.prepare_statement(sql, parameter_types);
   if (const Status status = monitor_.check_interrupt(); statement && !status) statement = status.get_error();
   monitor_.end_statement();
@@ -464,6 +474,11 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle)
     portals_.close_transaction_portals();
   co_return Ok{};
+}
+
+void QueryProcessor::record_query_start(std::string_view shown_text) {
+  activity_.query = shown_text;
+  activity_.query_start = convert_wall_time_to_timestamp(get_environment().get_wall_time());
 }
 
 void QueryProcessor::prefetch_state() const {
@@ -514,11 +529,15 @@ void QueryProcessor::report_error(Error error) {
 void QueryProcessor::append_ready_for_query() {
   channel_.set_receiving_copy_data(false);
   is_skipping_until_sync_ = false;
-  const TransactionStatus status = handler_.get_transaction_status();
+  // A lost block counts as failed only once the client has had an error, or the next server would not report the loss.
+  const TransactionStatus status =
+      loss_ == TransactionLoss::kUnreported ? TransactionStatus::kInTransaction : handler_.get_transaction_status();
   if (status == TransactionStatus::kIdle) portals_.close_transaction_portals();
   for (const SessionSettings::Setting& setting : settings_.take_unreported_settings()) {
     MessageBuilder(channel_.get_output(), kParameterStatus).add_string(setting.name).add_string(setting.value);
+    if (setting.name == "application_name") activity_.application_name = truncate_shown_text(setting.value);
   }
+  activity_.ready_time = convert_wall_time_to_timestamp(get_environment().get_wall_time());
   if (reporter_ != nullptr) reporter_->report_changes_and_unnamed_statement();
   MessageBuilder(channel_.get_output(), kReadyForQuery).add_integer(static_cast<char>(status));
 }

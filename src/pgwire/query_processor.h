@@ -12,6 +12,14 @@ namespace sidedb {
 // It belongs to the connection's event loop. Its constructor's arguments outlive it.
 class QueryProcessor {
  public:
+  // For pg_stat_activity. The times are timestamptz values.
+  struct Activity {
+    std::string application_name;
+    std::string query;
+    std::optional<int64_t> query_start;
+    int64_t ready_time = 0;  // of the last ReadyForQuery
+  };
+
   // reporter may be null.
   QueryProcessor(MessageChannel& channel, SessionHandler& handler, SessionSettings& settings, PortalStore& portals,
                  ComputationControl& control, TransactionGate& gate, SessionStateReporter* reporter)
@@ -34,6 +42,7 @@ class QueryProcessor {
   Task<Result<std::optional<std::string_view>>> read_copy_data();
   Task<Result<bool>> has_pipelined_request();
 
+  const Activity& get_activity() const { return activity_; }
   StatementMonitor& get_monitor() { return monitor_; }
   // It grows with every read and every message: an unchanged value means that the connection has been waiting.
   uint64_t get_progress_count() const { return progress_count_; }
@@ -66,6 +75,7 @@ class QueryProcessor {
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql, std::span<const TypeId> parameter_types);
   Result<BoundPortal*> open_portal(const BindMessage& message, const WireStatementPointer& statement);
   Task<Status> execute_portal(BoundPortal& bound, uint64_t row_limit, bool ends_implicit_transaction);
+  void record_query_start(std::string_view shown_text);
   void prefetch_state() const;
   void prefetch_pipeline();
   // These two tell the client of a TransactionLoss::kUnreported that would otherwise cause no error.
@@ -82,6 +92,7 @@ class QueryProcessor {
   TransactionGate& gate_;
   SessionStateReporter* reporter_;
   StatementMonitor monitor_;
+  Activity activity_;
   TransactionGate::Permit permit_;
   TransactionLoss loss_ = TransactionLoss::kNone;
   uint64_t progress_count_ = 0;

@@ -22,6 +22,7 @@ struct StartupRequest {
   // Run-time parameters in the order of application: those of "options", then the others.
   std::vector<std::pair<std::string, std::string>> settings;
   std::vector<std::string> protocol_options;  // the names that start with "_pq_."
+  const ClusterConfig* cluster = nullptr;     // that has received the request, if the server belongs to one
 };
 
 struct StartupPacket {

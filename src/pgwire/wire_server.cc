@@ -3,6 +3,7 @@
 #include "pgwire/authentication.h"
 #include "pgwire/connection_registry.h"
 #include "pgwire/peer_monitor.h"
+#include "runtime/rpc.h"
 
 namespace sidedb {
 
@@ -24,6 +25,7 @@ Task<> WireServer::serve_connection(std::unique_ptr<Stream> stream) {
 }
 
 Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest request) {
+  request.cluster = options_.cluster;
   SessionStart start{.gateway_request = client.take_gateway_request()};
   start.permit = co_await gate_.acquire_permit();
   if (!start.permit) co_return make_hand_off_error();
@@ -47,6 +49,15 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
   co_await connection->serve_client(std::move(admission), std::move(start));
   if (key) registry_->remove_connection(key->process_id);
   co_return Ok{};
+}
+
+void WireServer::add_handlers(RpcServer& server) {
+  server.add_handler<ListSessions>([this](ListSessions) -> Task<Result<ListSessions::Response>> {
+    std::vector<SessionActivity> sessions = co_await registry_->list_sessions();
+    if (options_.add_lock_activity && !sessions.empty()) options_.add_lock_activity(sessions);
+    co_return sessions;
+  });
+  server.add_handler<SignalSession>([this](SignalSession request) { return registry_->signal_session(request); });
 }
 
 size_t WireServer::get_connection_count() const { return registry_->get_connection_count(); }

@@ -10,6 +10,8 @@ namespace sidedb {
 
 class ClientStartup;
 class ConnectionRegistry;
+class RpcServer;
+struct SessionActivity;
 struct EndpointCredentials;
 
 struct WireServerOptions {
@@ -28,6 +30,9 @@ struct WireServerOptions {
   std::function<Task<Result<AccessPointer>>()> read_access;
   // Null: there is no TLS, and no password is asked for.
   std::shared_ptr<const EndpointCredentials> credentials;
+  const ClusterConfig* cluster = nullptr;  // whose sessions pg_stat_activity shows
+  // Completes the server's sessions. It may be empty.
+  std::function<void(std::vector<SessionActivity>&)> add_lock_activity;
 };
 
 // Thread-safe. It must outlive its connections.
@@ -43,6 +48,8 @@ class WireServer {
   MemoryPool& get_memory_pool() { return memory_; }
   // Ends every open connection with a FATAL error, interrupting its handler. New connections are still accepted.
   void terminate_connections(const Error& error);
+  // For the requests of protocol/session_messages.h.
+  void add_handlers(RpcServer& server);
   TransactionGate& get_gate() { return gate_; }
   // After the gate has closed: ends every connection such that a gateway can continue its session elsewhere.
   void hand_off_connections();

@@ -9,6 +9,8 @@
 #include "primary/ddl/bulk_ddl_client.h"
 #include "primary/failover/role_coordinator.h"
 #include "primary/hot_keys.h"
+#include "primary/locks/lock_activity.h"
+#include "primary/session.h"
 #include "primary/transaction_engine.h"
 #include "protocol/controller_heartbeat.h"
 #include "runtime/rpc.h"
@@ -20,7 +22,8 @@ namespace {
 // A session keeps its process id at a failover, so each process takes new ones from another range.
 uint32_t draw_first_process_id() {
   constexpr uint32_t kRangeCount = 200'000;
-  return 1 + get_environment().draw_random() % kRangeCount * WireServerOptions().process_id_count;
+  constexpr uint32_t kLastScanProcessId = 10'000'000;
+  return kLastScanProcessId + 1 + get_environment().draw_random() % kRangeCount * WireServerOptions().process_id_count;
 }
 
 // The loop that starts it serves the RPCs and is the engine's maintenance loop. SQL runs on loops of its own.
@@ -35,7 +38,10 @@ class Primary final : public PrimaryNode {
                       .first_process_id = draw_first_process_id(),
                       .memory_bytes = config.settings.memory_bytes,
                       .read_access = [this] { return engine_->read_access(); },
-                      .credentials = std::move(credentials)}) {}
+                      .credentials = std::move(credentials),
+                      .cluster = &cluster,
+                      .add_lock_activity =
+                          [this](auto& sessions) { add_lock_activity(engine_->get_shared_state(), sessions); }}) {}
 
   Status start() {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
@@ -49,6 +55,7 @@ class Primary final : public PrimaryNode {
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
     rpc_server_.add_handler<ListHotKeys>([this](ListHotKeys request) { return list_hot_keys(request); });
     rpc_server_.add_handler<SendControllerHeartbeat>([this](auto request) { return accept_heartbeat(request); });
+    wire_server_.add_handlers(rpc_server_);
     role_coordinator_.add_handlers(rpc_server_);
     SIDEDB_TRY(rpc_server_.listen(config_.get_rpc_address()));
     spawn(become_primary());
@@ -90,7 +97,9 @@ class Primary final : public PrimaryNode {
   }
 
   Task<Result<std::unique_ptr<SessionHandler>>> create_handler(SessionContext& connection) {
-    co_return create_sql_session(engine_->create_session(), config_.settings, statement_caches_.at(&get_current_loop()),
+    std::unique_ptr<EngineSession> session = engine_->create_session();
+    static_cast<Session&>(*session).get_lock_owner().set_process_id(connection.get_process_id());
+    co_return create_sql_session(std::move(session), config_.settings, statement_caches_.at(&get_current_loop()),
                                  connection);
   }
 

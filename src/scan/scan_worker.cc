@@ -46,6 +46,7 @@ class ScanWorker final : public Node {
   Task<Status> start_serving() {
     SIDEDB_CO_ASSIGN(std::unique_ptr<Listener> listener,
                      get_environment().get_network().listen(config_.get_sql_address()));
+    wire_server_.add_handlers(rpc_server_);
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
       NodeStatus status{.is_recovering = !is_ready_, .metrics = metrics_.list_values()};
       status.metrics.merge(fragment_metrics_.list_values());
@@ -137,7 +138,8 @@ class ScanWorker final : public Node {
               SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await load_driver_->read_latest_catalog());
               co_return catalog->access;
             },
-            .credentials = std::move(credentials)};
+            .credentials = std::move(credentials),
+            .cluster = &cluster_};
   }
 
   const ClusterConfig& cluster_;

@@ -107,6 +107,8 @@ def test_no_statement_of_a_lost_block_commits(cluster, connect):
     with pytest.raises(errors.InFailedSqlTransaction):
         continued.execute("INSERT INTO items VALUES (11)")
     assert continued.execute("COMMIT").statusmessage == "ROLLBACK"
+    committed.execute("")
+    replace_primary(cluster)
     with pytest.raises(errors.SerializationFailure):
         committed.execute("COMMIT")
     rolled_back.execute("ROLLBACK")

@@ -20,7 +20,7 @@ UNSUPPORTED_STATEMENTS = {
     "CREATE INDEX ON t (b NULLS FIRST)": "NULLS FIRST",
     "CREATE INDEX ON t USING hash (b)": "hash",
     "CREATE SEQUENCE s CYCLE": "CYCLE",
-    "SELECT * FROM pg_stat_activity": "system catalog",
+    "SELECT * FROM pg_stat_bgwriter": "system catalog",
     "SELECT 1 INTO u": "SELECT INTO",
     "SELECT b AS x, b AS y FROM t GROUP BY ROLLUP (x, y)": "grouping sets",
     "SELECT a FROM t ORDER BY a USING <": "USING",

@@ -30,6 +30,9 @@ class LockOwner {
   explicit LockOwner(uint32_t session_number) : session_number_(session_number) {}
 
   uint32_t get_session_number() const { return session_number_; }
+  // Of the SQL session; zero for internal work.
+  uint32_t get_process_id() const { return process_id_; }
+  void set_process_id(uint32_t process_id) { process_id_ = process_id; }
   TransactionId get_transaction() const {
     return TransactionId(uint64_t{session_number_} << 32 | transaction_count_.load(std::memory_order_relaxed));
   }
@@ -76,6 +79,7 @@ class LockOwner {
 
  private:
   const uint32_t session_number_;
+  std::atomic<uint32_t> process_id_ = 0;
   std::atomic<uint32_t> transaction_count_ = 1;
   std::atomic<Lsn> snapshot_;
   std::atomic<Lsn> history_begin_;

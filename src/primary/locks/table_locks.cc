@@ -104,6 +104,16 @@ bool TableLocks::blocks_old_request(const LockOwner& owner, const LockTarget& ta
          std::ranges::any_of(queue->second, is_old);
 }
 
+std::vector<LockRequestState> TableLocks::list_queued_requests() {
+  std::vector<LockRequestState> requests;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [target, queue] : queues_) {
+    for (const Request& request : queue)
+      requests.push_back({request.owner->get_process_id(), target, request.mode, request.is_granted});
+  }
+  return requests;
+}
+
 void TableLocks::release_weak_locks(LockOwner& owner, size_t kept_count) {
   for (const WeakTableLock& released : owner.take_weak_locks(kept_count)) {
     if (get_strong_count(released.table) == 0) continue;

@@ -22,6 +22,13 @@ using LockTarget = std::variant<MapId, AdvisoryKey>;
 
 constexpr bool is_weak_mode(TableLockMode mode) { return mode <= TableLockMode::kRowExclusive; }
 
+struct LockRequestState {
+  uint32_t process_id = 0;
+  LockTarget target;
+  TableLockMode mode = TableLockMode::kAccessShare;
+  bool is_granted = false;
+};
+
 // Thread-safe. Each call is made on its owner's loop.
 class TableLocks {
  public:
@@ -44,6 +51,8 @@ class TableLocks {
   // Whether owner holds a strong lock on target, for which another has waited for minimum_age. Callable on any thread.
   bool blocks_old_request(const LockOwner& owner, const LockTarget& target, Duration minimum_age);
 
+  // The waiting requests and the granted strong ones. Callable on any thread.
+  std::vector<LockRequestState> list_queued_requests();
   // Releases owner's weak locks, except for the first kept_count.
   void release_weak_locks(LockOwner& owner, size_t kept_count = 0);
   // Undoes one acquisition.

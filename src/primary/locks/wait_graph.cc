@@ -63,6 +63,11 @@ bool WaitGraph::has_row_lock_waiter(TransactionId blocker) const {
                              [&](TransactionId waiter) { return std::ranges::count(edges_.at(waiter), blocker) > 0; });
 }
 
+std::map<TransactionId, Blockers> WaitGraph::copy_edges() const {
+  const std::scoped_lock lock(mutex_);
+  return edges_;
+}
+
 bool WaitGraph::set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count, bool is_row_lock) {
   const std::scoped_lock lock(mutex_);
   if (release_count != release_count_) return true;

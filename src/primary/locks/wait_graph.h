@@ -27,6 +27,8 @@ class WaitGraph {
 
   // The transactions that any of waiters waits for, directly or not.
   std::set<TransactionId> list_transitive_blockers(std::vector<TransactionId> waiters) const;
+  // The blockers of each waiting transaction.
+  std::map<TransactionId, Blockers> copy_edges() const;
 
  private:
   // Replaces waiter's edges. If they would close a cycle, it removes them instead and returns false. It does nothing

@@ -1,6 +1,7 @@
 #include "sql/functions/function.h"
 #include "sql/functions/record_functions.h"
 #include "sql/system/catalog_functions.h"
+#include "sql/system/session_activity.h"
 #include "types/input_error.h"
 
 namespace sidedb {
@@ -28,6 +29,7 @@ void register_scalar_functions(FunctionRegistry& registry) {
 const FunctionRegistry& FunctionRegistry::get_instance() {
   static const FunctionRegistry instance = [] {
     FunctionRegistry registry;
+    register_activity_functions(registry);
     register_advisory_lock_functions(registry);
     register_aggregate_functions(registry);
     register_collecting_aggregates(registry);

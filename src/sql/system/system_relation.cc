@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "sql/system/role_catalogs.h"
+#include "sql/system/session_activity.h"
 
 namespace sidedb {
 namespace {
@@ -23,8 +24,9 @@ void parse_column_declarations(SystemRelation& relation) {
 std::span<const SystemRelation> list_system_relations() {
   static const std::vector<SystemRelation> relations = [] {
     std::vector<SystemRelation> result;
-    for (const auto define_relations : {define_builtin_catalogs, define_relation_catalogs, define_role_catalogs,
-                                        define_empty_catalogs, define_system_views, define_information_schema_views})
+    for (const auto define_relations :
+         {define_builtin_catalogs, define_relation_catalogs, define_role_catalogs, define_empty_catalogs,
+          define_system_views, define_information_schema_views, define_activity_catalogs})
       std::ranges::move(define_relations(), std::back_inserter(result));
     uint32_t next_oid = 12000;  // in the range from which PostgreSQL numbers its views
     for (SystemRelation& relation : result) {

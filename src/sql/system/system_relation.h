@@ -31,6 +31,8 @@ struct SystemRelation {
   std::string_view relation_column;  // if set, every row has the OID of the relation for which it was generated here
   std::string_view view_query;       // a SELECT of system relations
   std::string_view schema_name = kCatalogSchemaName;
+  // For rows that are not in the catalog.
+  Task<Status> (*generate_live_rows)(ExecutionContext& context, SystemRowSink add_row) = nullptr;
 
   // Parsed from column_declarations, so a view has none.
   std::vector<ResultColumn> columns;

@@ -39,6 +39,8 @@ class SystemRelationNode : public PlanNode {
       const DetachableSection section;
       definition.generate_rows(get_system_catalog(context), add_row);
     }
+    if (definition.generate_live_rows != nullptr)
+      SIDEDB_CO_TRY(co_await definition.generate_live_rows(context, add_row));
     SIDEDB_CO_ASSIGN(const std::span<const RelationEntry> relations, select_relations(context));
     for (const RelationEntry& relation : relations) {
       definition.generate_relation_rows(get_system_catalog(context), relation, add_row);
