@@ -27,6 +27,18 @@ A restarted primary needs no probe: its own name in the log nodes' answer means 
 - The first record of a term took the last heartbeat's time plus 250 ms, in case the old primary had run on. After a fast election that
   is in the future, and looks like a clock that was set back. Voters now report the heartbeat's age, which bounds the margin.
 
+## Result
+
+The longest time without a commit, in ms, for eight clients on the gateway, on 32 cores under a load average of 60 to 80. All runs of one version preceded the other's.
+
+| Event | 0.3.0 | Now |
+| --- | --- | --- |
+| `kill -9` | 1,075; 1,052; 983 | 196; 76; 65 |
+| `SIGSTOP` | 1,606; 1,209; 1,263 | 1,051; 1,050; 1,098 |
+| Switchover | | 55; 27; 38 |
+
+The second row gains from the gateway, which now follows the term instead of waiting for a probe of the old primary to time out.
+
 ## A planned change
 
 `ReleaseLease` ends the lease explicitly, after the primary has stopped using it, so it is safe without read confirmation too. For half a

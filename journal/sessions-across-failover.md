@@ -31,6 +31,11 @@ Cases that the first sketch missed:
 - In a pipeline, the `COMMIT` of a later request may have committed an earlier one, so both get `08007`.
 - A Sync during `COPY FROM STDIN` gets no ReadyForQuery. The primary tells the gateway, whose count would otherwise be off by one for good.
 
+## Cost
+
+At 3,000 pipelines/s on 200 sessions the gateway used 80 us of CPU for each, against 46 us in 0.3.0. That is one run each on a busy machine, and the new one had four loops and three
+switchovers, in which no transaction failed. How much is due to the tracking, and how much to more wakeups, is not known.
+
 ## Switchover
 
 Each transaction and login holds a permit of the `TransactionGate`, at the cost of two atomic operations. The gate closes when there is none.

@@ -16,7 +16,30 @@ Not measured since a3b7a83.
 
 ## Failures and maintenance
 
-Not measured since a3b7a83.
+Each target is for 30,000 transactions/s on the gateway, during a refresh and scans. **None was measured at that load.** The state is that of df57ace8, on a busy machine.
+
+| Event | Target | State |
+| --- | --- | --- |
+| A page server answers 100 ms late | p99 within twice idle after 1 s | 0.1% of 5,000 reads/s take over 100 ms, down from 13%; p99 not measured |
+| The primary stalls or loses shards | The standby serves within 5 s, without flapping | Met in simulation; works on real processes |
+| Its process dies; its machine is silent | Commits in 0.3 s and 1.2 s; normal p99 in 2 s | 0.07 to 0.20 s and 1.1 s with eight clients. The cache starts cold |
+| Sessions at a failover | They stay usable | Done |
+| Switchover | No short transaction fails; under 100 ms; warm cache | None of 32,185 failed; 27 to 55 ms. **The cache starts cold** |
+| Replacing a log node or standby; 3 to 5 log nodes | Online | **Not built.** A changed count is refused, and an unused log node is `disconnected` |
+| Upgrade | One node at a time | Done, but tested only with a simulated next release |
+| Settings, replica count, certificates, secret | Online | **Not built** |
+| A zone is lost | As a silent primary | Election within 1.2 s in simulation; the repair was not measured |
+| Operator's views | Sessions, locks, metrics, alerts, role defaults | Missing: `ALTER ROLE` and `ALTER DATABASE ... SET`, `CONNECTION LIMIT`, the holder's process id in lock errors, metrics of errors and scrubbing. Three of eleven alerts are never raised in a test, and the dashboard was not opened in Grafana |
+
+Next steps, in order:
+
+1. Measure each row during a night, and the gateway's CPU time for each transaction, which [has risen](sessions-across-failover.md#cost).
+2. A warm standby. It would fetch the hot keys' rows at a durable LSN and follow the log, dropping each row that a commit or a publish changes.
+3. Log membership. Every quorum indexes the sorted names of the cluster file, through `create_log_node_channels()`, and `RestartProof` assumes fixed candidates. Start with a new address for an existing name, which
+   changes no quorum. Then add stable ids, numbered configurations in the control files, learners, and one change at a time. Model-check that first, with empty and rolled-back disks.
+   Gateways and controllers have no state, and need only `check_role_is_elastic()` and their clients' lists.
+4. `sidedb settings`, role defaults and the rotation of credentials.
+5. The gateway is not in the simulator, and `SessionTracker` has no fuzz test.
 
 ## Real size
 
