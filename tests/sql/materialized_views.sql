@@ -49,7 +49,7 @@ SELECT relname, relkind, relhasrules, obj_description(oid, 'pg_class') FROM pg_c
 SELECT table_name FROM information_schema.tables WHERE table_schema = 'reports';
 SELECT tablename FROM pg_tables WHERE schemaname = 'reports';
 SELECT indexdef FROM pg_indexes WHERE tablename = 'totals';
-SELECT pg_get_viewdef('pending');
+SELECT definition LIKE '%max(total)%FROM totals;' FROM pg_matviews WHERE matviewname = 'pending';
 REFRESH MATERIALIZED VIEW pending;
 TABLE over_pending;
 REFRESH MATERIALIZED VIEW pending WITH NO DATA;
