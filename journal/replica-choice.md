@@ -15,6 +15,9 @@ responses would need minutes to outweigh the slow ones, so the weight grows with
 
 A hedge used to go to the replica after the preferred one, which may now be the one that was tried. It names that server instead.
 
+Transactions' reads are hedged after twice the mean latency instead of six times, still within 3% of the reads. That matters only where the mean exceeds 0.33 ms.
+A prototype of it lowered the p99 on many machines from 22.4 to 19.7 ms, and the maximum during a pause from 236 to 49 ms. It was not measured again by itself.
+
 Bulk reads keep their affinity: their cost varies too much, and a paced server is slow on purpose.
 
 ## Result

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kAvoidanceAfterFailure = 500ms;
 constexpr int kHedgeLatencyMultiple = 6;
+constexpr int kSimilarRequestHedgeMultiple = 2;
 constexpr int kLatencySmoothingSamples = 64;
 constexpr double kHedgesPerRequest = 0.03;
 constexpr double kMaximumHedgeBurst = 48;
@@ -34,27 +35,29 @@ std::vector<NodeName> ReplicaSelector::order_servers(std::vector<NodeName> serve
 const NodeName& ReplicaSelector::choose_server(const std::vector<NodeName>& servers, uint64_t affinity, TimePoint now) {
   for (size_t i = 0; i < servers.size(); ++i) {
     const NodeName& server = servers[(affinity + i) % servers.size()];
-    if (is_responsive(server, now)) return latency_margin_ ? choose_by_latency(servers, server, now) : server;
+    if (!is_responsive(server, now)) continue;
+    const NodeName* faster_server = latency_margin_ ? find_faster_server(servers, server, now) : nullptr;
+    return faster_server != nullptr ? *faster_server : server;
   }
   return servers[affinity % servers.size()];
 }
 
-const NodeName& ReplicaSelector::choose_by_latency(const std::vector<NodeName>& servers, const NodeName& preferred,
-                                                   TimePoint now) {
+const NodeName* ReplicaSelector::find_faster_server(const std::vector<NodeName>& servers, const NodeName& preferred,
+                                                    TimePoint now) {
   ServerState& state = servers_[preferred];
   const double seconds = std::sqrt(state.mean_squared_seconds);
   const double limit_seconds =
       std::min(seconds / kSlowLatencyMultiple, seconds - static_cast<double>(*latency_margin_ / 1.0s));
-  if (limit_seconds <= 0) return preferred;
+  if (limit_seconds <= 0) return nullptr;
   const auto faster = std::ranges::find_if(servers, [&](const NodeName& server) {
     return std::sqrt(servers_[server].mean_squared_seconds) < limit_seconds && is_responsive(server, now);
   });
-  if (faster == servers.end()) return preferred;
+  if (faster == servers.end()) return nullptr;
   const Duration interval =
       ++state.diverted_count < kDivertedRequestsPerProbe ? kMaximumProbeInterval : kMinimumProbeInterval;
-  if (now - state.request_time < interval || state.pending_count > 0) return *faster;
+  if (now - state.request_time < interval || state.pending_count > 0) return &*faster;
   state.request_time = now;
-  return preferred;
+  return nullptr;
 }
 
 bool ReplicaSelector::is_responsive(const NodeName& server, TimePoint now) {
@@ -63,7 +66,8 @@ bool ReplicaSelector::is_responsive(const NodeName& server, TimePoint now) {
 }
 
 Duration ReplicaSelector::get_hedge_delay() const {
-  return std::clamp(kHedgeLatencyMultiple * mean_latency_, minimum_hedge_delay_, maximum_hedge_delay_);
+  const int multiple = latency_margin_ ? kSimilarRequestHedgeMultiple : kHedgeLatencyMultiple;
+  return std::clamp(multiple * mean_latency_, minimum_hedge_delay_, maximum_hedge_delay_);
 }
 
 bool ReplicaSelector::try_start_hedge(size_t request_count, Duration waited_time) {

@@ -56,7 +56,8 @@ class ReplicaSelector {
   };
 
   bool is_responsive(const NodeName& server, TimePoint now);
-  const NodeName& choose_by_latency(const std::vector<NodeName>& servers, const NodeName& preferred, TimePoint now);
+  // Null if the request should go to preferred.
+  const NodeName* find_faster_server(const std::vector<NodeName>& servers, const NodeName& preferred, TimePoint now);
 
   Duration minimum_hedge_delay_;
   Duration maximum_hedge_delay_;
