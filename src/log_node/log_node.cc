@@ -248,7 +248,6 @@ Task<Result<std::unique_ptr<Node>>> start_on_current_loop(const ClusterConfig& c
 
 Task<Result<std::unique_ptr<Node>>> start_log_node(const ClusterConfig& cluster, const NodeConfig& config) {
   EventLoop& loop = get_environment().create_event_loop("log-append", Priority::kInteractive);
-  loop.enable_time_slices();  // for LogStore's writes
   co_return co_await run_on_loop(loop, [&] { return start_on_current_loop(cluster, config); });
 }
 

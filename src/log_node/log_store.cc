@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "runtime/detachable_section.h"
-
 namespace sidedb {
 namespace {
 
@@ -12,11 +10,6 @@ constexpr size_t kMaximumWriteBytes = size_t{2} << 20;
 constexpr uint64_t kMaximumUnwrittenBytes = uint64_t{64} << 20;
 constexpr Duration kMaintenanceInterval = 100ms;
 constexpr Duration kMaximumFileCheckInterval = 1s;
-// A loop with time slices makes such writes itself, which saves a commit two wake-ups. Its other requests wait
-// meanwhile, but only until the section is detached. See journal/log-protocol.md.
-constexpr Duration kMaximumLoopWriteTime = 600us;
-constexpr uint64_t kMaximumLoopWriteBytes = uint64_t{256} << 10;
-constexpr int kWriteTimeSmoothingSamples = 8;
 
 bool is_well_formed(const LogEntry& entry) {
   return !entry.bytes.empty() && entry.bytes.size() <= kMaximumLogEntryBytes && entry.previous_term <= entry.term &&
@@ -201,13 +194,8 @@ bool LogStore::append_entry(const LogEntryPointer& entry) {
 
 void LogStore::schedule_write() {
   if (unwritten_entries_.empty() || std::exchange(is_write_scheduled_, true)) return;
-  const bool is_short = mean_write_time_ < kMaximumLoopWriteTime &&
-                        appended_bytes_ - written_bytes_.get_lsn().value <= kMaximumLoopWriteBytes;
-  if (!is_short || loop_thread_state.activity == nullptr) return write_thread_.post([this] { write_batch(); });
-  get_current_loop().post([this] {
-    const DetachableSection section;
-    write_batch();
-  });
+  // A write on the loop would save two wake-ups, but delay the confirmations of reads.
+  write_thread_.post([this] { write_batch(); });
 }
 
 void LogStore::write_batch() {
@@ -218,17 +206,17 @@ void LogStore::write_batch() {
       bytes += batch_.back()->bytes.size();
     }
   }
-  const TimePoint start_time = get_monotonic_time();
   const auto location = directory_.write_entries(batch_);
-  const std::scoped_lock lock(mutex_);
-  mean_write_time_ += (get_monotonic_time() - start_time - mean_write_time_) / kWriteTimeSmoothingSamples;
+  std::unique_lock lock(mutex_);
   is_write_scheduled_ = false;
   if (!location) return;  // the disk is full; run_maintenance() schedules the batch again
-  finish_write(*location);
+  const uint64_t written_bytes = finish_write(*location);
   schedule_write();
+  lock.unlock();  // the waiters need it as soon as they wake
+  written_bytes_.advance_to(Lsn(written_bytes));
 }
 
-void LogStore::finish_write(const LogDirectory::WriteLocation& location) {
+uint64_t LogStore::finish_write(const LogDirectory::WriteLocation& location) {
   uint64_t offset = location.offset;
   uint64_t written_bytes = written_bytes_.get_lsn().value;
   for (const LogEntryPointer& entry : batch_) {
@@ -240,10 +228,10 @@ void LogStore::finish_write(const LogDirectory::WriteLocation& location) {
   last_written_sequence_ = location.file->name.sequence;
   flushed_ = batch_.back()->get_boundary();
   batch_.clear();
-  written_bytes_.advance_to(Lsn(written_bytes));
   while (cache_.get_memory_bytes() > cache_limit_bytes_ && cache_.get_entry_count() > unwritten_entries_.size()) {
     cache_.remove_first_entry();
   }
+  return written_bytes;
 }
 
 Task<bool> LogStore::wait_for_flush(Duration timeout) {

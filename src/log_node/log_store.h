@@ -1,6 +1,6 @@
 // A log node's copy of the log: the checkpoint at its start, its entries on disk, and its recent tail in memory.
 // Appends take effect in memory at once; one write at a time stores and syncs all that have accumulated since the
-// previous one. It runs on the appending loop if the disk is fast, and otherwise on a dedicated thread. Thread-safe.
+// previous one. It runs on a dedicated thread. Thread-safe.
 #pragma once
 
 #include "log_node/extent_index.h"
@@ -90,7 +90,8 @@ class LogStore {
   // These three require mutex_.
   bool append_entry(const LogEntryPointer& entry);
   void schedule_write();
-  void finish_write(const LogDirectory::WriteLocation& location);
+  // Returns the new value for written_bytes_.
+  uint64_t finish_write(const LogDirectory::WriteLocation& location);
 
   void write_batch();
   // As read_extent(), on read_pool_. It records damage.
@@ -119,7 +120,6 @@ class LogStore {
   std::deque<LogEntryPointer> unwritten_entries_;  // including those of batch_
   uint64_t appended_bytes_ = 0;
   uint64_t last_written_sequence_ = 0;  // of the file that received the last write
-  Duration mean_write_time_{};
   bool is_write_scheduled_ = false;
 };
 
