@@ -17,7 +17,7 @@ constexpr Duration kMinimumSendInterval = 600us;
 constexpr int kSendsPerRoundTrip = 3;
 constexpr Duration kIntervalPerRecord = 60us;
 constexpr Duration kMaximumSendInterval = 2ms;
-// Rounds that only confirm reads are spaced likewise while the log is busy. See journal/read-confirmation.md.
+// Rounds that only confirm reads are spaced likewise while one is unanswered. See journal/read-confirmation.md.
 constexpr int kRoundsPerSendInterval = 2;
 // Per follower. A round that a majority is not asked for is confirmed by a later one, or by a heartbeat.
 constexpr size_t kMaximumPendingRounds = 64;
@@ -116,9 +116,7 @@ Lsn Proposer::request_confirmation(Lsn round, Lsn awaited_lsn) {
 void Proposer::schedule_round() {
   if (is_stopped_ || !is_round_requested_ || round_timer_) return;
   const TimePoint start_time = last_round_time_ + send_interval_ / kRoundsPerSendInterval;
-  const bool is_log_idle = commit_watermark_.get_lsn() >= retained_end_lsn_.load() &&
-                           confirmation_watermark_.get_lsn().value >= started_round_;
-  if (is_log_idle || start_time <= get_monotonic_time()) {
+  if (!has_unconfirmed_round() || start_time <= get_monotonic_time()) {
     start_requested_round();
     return;
   }
@@ -128,7 +126,7 @@ void Proposer::schedule_round() {
 bool Proposer::start_requested_round() {
   if (round_timer_) loop_.cancel_timer(*std::exchange(round_timer_, std::nullopt));
   if (is_stopped_ || !is_round_requested_.exchange(false)) return false;
-  ++started_round_;
+  last_requested_round_ = ++started_round_;
   last_round_time_ = get_monotonic_time();
   for (size_t index = 0; index < followers_.size(); ++index) {
     if (followers_[index].pending_round_count < kMaximumPendingRounds) {
@@ -154,6 +152,7 @@ void Proposer::record_confirmation(Follower& follower, uint64_t round, const Log
   if (is_stopped_ || state.term != election_.term || state.is_recovering || round <= follower.confirmed_round) return;
   follower.confirmed_round = round;
   confirmation_watermark_.advance_to(Lsn(find_majority_value(&Follower::confirmed_round)));
+  if (!has_unconfirmed_round()) start_requested_round();
 }
 
 Lsn Proposer::get_first_retained_lsn() const {

@@ -52,7 +52,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
 
   Lsn get_first_retained_lsn() const;
   void schedule_send();
-  // Starts the requested round now or after its interval, unless an append starts it earlier.
+  bool has_unconfirmed_round() const { return confirmation_watermark_.get_lsn().value < last_requested_round_; }
+  // Starts the requested round now or after its interval, unless an append or a confirmation starts it earlier.
   void schedule_round();
   // If a round is requested, starts it with requests that log nodes answer without waiting for their disks.
   bool start_requested_round();
@@ -105,6 +106,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   const bool confirms_reads_;
   std::atomic<bool> is_round_requested_ = false;
   std::atomic<uint64_t> started_round_ = 0;
+  uint64_t last_requested_round_ = 0;
   TimePoint last_round_time_ = TimePoint::min();  // when a requested round last started
   std::optional<EventLoop::TimerId> round_timer_;
   LsnWatermark confirmation_watermark_;

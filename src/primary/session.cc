@@ -81,6 +81,8 @@ void Session::set_isolation_level(IsolationLevel level) {
 void Session::begin_statement() {
   owner_.get_trace().set_cause(DelayCause::kExecution, get_monotonic_time());
   unconfirmed_round_ = shared_.log.get_next_round();
+  // No commit will confirm this statement, so its round can overlap its execution and its cache misses.
+  if (is_interactive_) shared_.log.request_confirmation(unconfirmed_round_, Lsn());
   if (std::exchange(may_show_writes_, true)) transaction_.observe_lsn(hidden_lsn_);
   lsn_before_statement_ = transaction_.observed_lsn;
   if (snapshot_ && has_transaction_snapshot(isolation_level_)) return;
@@ -382,6 +384,7 @@ Task<Status> Session::wait_until_durable() {
   if (may_show_writes_) transaction_.observe_lsn(hidden_lsn_);
   DelayTrace& trace = owner_.get_trace();
   if (trace.is_started()) trace.set_cause(DelayCause::kLog, get_monotonic_time());
+  is_interactive_ = is_in_transaction_;
   SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(transaction_.observed_lsn, unconfirmed_round_));
   unconfirmed_round_ = Lsn();
   const TimePoint now = get_monotonic_time();

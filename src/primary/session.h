@@ -176,7 +176,8 @@ class Session final : public EngineSession {
   MemoryQuota::Reservation memory_;
   uint64_t reserved_bytes_ = 0;
   bool is_in_transaction_ = false;
-  Lsn unconfirmed_round_;  // the first round after the last statement began; zero once it is confirmed
+  bool is_interactive_ = false;  // the last reply was sent inside a transaction
+  Lsn unconfirmed_round_;        // the first round after the last statement began; zero once it is confirmed
   // The transaction's writes derive from commits up to hidden_lsn_, which its results have not shown. Waiting for those
   // would hold a hot row's lock for a log sync. See journal/hot-rows.md.
   Lsn hidden_lsn_;
