@@ -12,7 +12,28 @@ Not measured since a3b7a83.
 
 ## Transactions
 
-Not measured since a3b7a83.
+**No target is shown to be met.** The changes up to 773ee9df were not timed on a quiet machine.
+
+| With the primary on 8 cores | a3b7a83 | Required | Goal |
+| --- | --- | --- | --- |
+| Idle commit p99 at 30,000/s, ms | 2.4 | 1.8 | 1.4 |
+| Idle interactive p99 at 30,000/s, ms | 8-12 | 6 | 4 |
+| Pipelined rate within a p99 of 5 ms | under 70,000/s | 100,000 | 150,000 |
+| Maximum: pipelined; interactive | 97,000; 51,000 | 120,000; 70,000 | 180,000; 100,000 |
+| sysbench over PostgreSQL: 16; 64; 256 threads | 0.44; 0.89; 1.5 | 1; 1.5; 2 | 2 at each |
+| Bookings' p99 beside unlimited inserts | They fail | Twice idle | 1.25 times |
+
+Under [flow control](write-flow-control.md), updates beside unlimited inserts no longer fail; their p99 at 30,000/s was not measured.
+`bench/compare_transactions.py` times other workloads beside PostgreSQL. One run of 2 s with 16 clients on a busy machine, before the changes of the
+[log path](log-path-latency.md), gave ratios of 0.31 for sysbench, 0.74-0.77 for pgbench's three protocols, and 0.51 for an order-entry mix like TPC-C's.
+
+Next steps:
+
+1. Run the log path's sweep on a quiet machine, and build the best variant.
+2. Cache key ranges on the primary, or return rows with their index entries. sysbench and listings both wait for those round trips.
+3. Decode only the columns in use, and cut the coroutine frames of a statement.
+4. Let a pipeline continue after a Sync whose reply waits for the log.
+5. Repeat the comparison through the gateway, and build with link-time optimization.
 
 ## Failures and maintenance
 
