@@ -11,6 +11,9 @@
 
 namespace sidedb {
 
+// How text spells a bytea value. kStandard is that of the input function.
+enum class BinaryFormat : uint8_t { kStandard, kHex, kBase64 };
+
 // The spellings that are accepted beside those of each type's input function.
 struct ValueFormat {
   std::vector<std::string> date_formats;  // of strptime()
@@ -18,6 +21,7 @@ struct ValueFormat {
   bool has_decimal_comma = false;         // instead of a decimal point
   bool trims_fields = false;              // spaces around a field are not data
   bool has_quoted_nulls = false;          // as FORCE_NULL of COPY
+  BinaryFormat binary_format = BinaryFormat::kStandard;
 };
 
 // Which records are skipped if all their fields are empty and they are not valid rows.
@@ -45,6 +49,7 @@ struct ReadOptions {
   bool has_only_records = false;
   // The files that are named without a wildcard come from the metadata of a table format such as Delta Lake.
   bool names_current_table_files = false;
+  bool allows_missing_header = false;  // see InputFile::lacks_header; the driver sets it
 };
 
 constexpr bool is_valid_delimiter(char delimiter) {

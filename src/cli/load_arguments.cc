@@ -45,6 +45,14 @@ void add_input_options(CLI::App& command, LoadArguments& arguments) {
   command
       .add_option("--time-zone", options.value_format.time_zone, "Of a timestamptz without an offset; by default UTC")
       ->type_name("ZONE");
+  command
+      .add_option_function<std::string>(
+          "--binary-format",
+          [&options](const std::string& name) {
+            options.value_format.binary_format = name == "hex" ? BinaryFormat::kHex : BinaryFormat::kBase64;
+          },
+          "How bytea values are written; by default as in PostgreSQL")
+      ->check(CLI::IsMember({"hex", "base64"}));
   command.add_flag("--decimal-comma", options.value_format.has_decimal_comma, "Numbers are written as 1234,5");
   command.add_flag("--trim", options.value_format.trims_fields, "Remove the spaces around each field");
   command.add_flag("--force-null", options.value_format.has_quoted_nulls, "The null text means NULL in quotes too");

@@ -190,6 +190,32 @@ CASES = {
     "header_like_parquet": Case("parent text", {"a.csv": "PARENT\nSPARE"}, [], ["(SPARE)"]),
     "table_without_columns": Case("", {"a.csv": "\n\n"}, [], ["()"]),
     "header_without_names": Case("a int, b int", {"a.csv": ",\n1,2\n3,4\n"}, ["--columns=a,b"], "--skip-lines 1"),
+    "empty_part": Case("id int", {"a.csv": "", "b.csv": "id\n1\n"}, [], ["(1)"]),
+    "only_empty_parts": Case("id int", {"a.csv": "", "b.csv": ""}, [], "a.csv, line 1: no header line"),
+    "empty_part_of_replacement": Case(
+        "id int", {"a.csv": "", "b.csv": "id\n1\n"}, ["--mode=replace-table"], "no header"
+    ),
+    "allowed_empty_part": Case(
+        "id int", {"a.csv": "", "b.csv": "id\n1\n"}, ["--mode=replace-table", "--allow-empty"], ["(1)"]
+    ),
+    "whole_decimals": Case(
+        "a bigint, b int, c int[], d numeric",
+        {"a.parquet": "SELECT -9007199254740993::decimal(38, 10) a, 0::decimal(4, 2) b, [10.0] c, 10.0 d"},
+        [],
+        ["(-9007199254740993,0,{10},10.0)"],
+    ),
+    "fractional_decimal": Case("a int", {"a.parquet": "SELECT 1.01 a"}, [], 'value "1.01"'),
+    "base64_values": Case(
+        "a bytea, b bytea[]",
+        {"a.jsonl": '{"a": "APoRgA==", "b": ["_w", null]}'},
+        ["--binary-format=base64"],
+        [r"""("\\x00fa1180","{""\\\\xff"",NULL}")"""],
+    ),
+    "invalid_base64": Case(
+        "a bytea", {"a.csv": "a\n$$\n"}, ["--binary-format=base64"], "does not match --binary-format"
+    ),
+    "hex_values": Case("a bytea", {"a.csv": "a\n00fA\n0x00FA\n\\x00fa\n"}, ["--binary-format=hex"], [r'("\\x00fa")']),
+    "invalid_hex": Case("a bytea", {"a.csv": "a\n0g\n"}, ["--binary-format=hex"], 'line 2: column "a"'),
     "only_blank_lines": Case("a text", {"a.csv": "\n\n"}, [], "no header line"),
 }
 

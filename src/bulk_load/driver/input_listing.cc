@@ -190,6 +190,21 @@ Task<Status> add_stream(LoadContext& context, const LoadInput& input, std::share
   co_return Ok{};
 }
 
+// Some exporters write a file without even a header for each empty partition.
+Status remove_empty_parts(std::vector<ListedFile>& files) {
+  std::set<std::string_view> tables_with_header;
+  for (const ListedFile& listed : files) {
+    if (!listed.file->lacks_header) tables_with_header.insert(listed.table);
+  }
+  for (const ListedFile& listed : files) {
+    if (tables_with_header.contains(listed.table)) continue;
+    return make_error(ErrorCode::kBadCopyFileFormat, "{}, line 1: no header line: the input is empty",
+                      listed.file->path);
+  }
+  std::erase_if(files, [](const ListedFile& listed) { return listed.file->lacks_header; });
+  return Ok{};
+}
+
 }  // namespace
 
 Result<std::shared_ptr<File>> ListedFile::open_on_driver() const {
@@ -213,7 +228,9 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
       continue;
     }
     for (const std::string& pattern : input.patterns) {
-      const ListImportFiles request{pattern, options.read_options};
+      ListImportFiles request{pattern, options.read_options};
+      // An empty file may be a failed extract, whose rows replace-table would delete.
+      request.options.allows_missing_header = options.mode != LoadMode::kReplaceTable || options.allows_empty_input;
       Task<Status> listing = options.is_on_workers
                                  ? add_imported_files(cluster, groups, input.table, request, files)
                                  : add_local_files(context.resources.file_pool, input.table, request, files);
@@ -221,6 +238,7 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
     }
   }
   if (files.empty()) co_return make_error(ErrorCode::kInvalidParameterValue, "the load has no input files");
+  SIDEDB_CO_TRY(remove_empty_parts(files));
   co_return files;
 }
 

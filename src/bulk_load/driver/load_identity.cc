@@ -32,11 +32,13 @@ uint64_t hash_options(const LoadOptions& options, std::span<const ListedFile> fi
   }
   const std::set ignored_columns(read_options.ignored_columns.begin(), read_options.ignored_columns.end());
   const ValueFormat& format = read_options.value_format;
-  return hash_fields(options.mode, options.policy, options.keeps_last_duplicate, options.since_lsn,
-                     options.since_unix_microseconds, syntax_hashes, read_options.skipped_line_count,
-                     read_options.has_header, read_options.columns, ignored_columns, format.date_formats,
-                     format.time_zone.empty() ? "UTC" : format.time_zone, format.has_decimal_comma, format.trims_fields,
-                     format.has_quoted_nulls);
+  const uint64_t hash = hash_fields(options.mode, options.policy, options.keeps_last_duplicate, options.since_lsn,
+                                    options.since_unix_microseconds, syntax_hashes, read_options.skipped_line_count,
+                                    read_options.has_header, read_options.columns, ignored_columns, format.date_formats,
+                                    format.time_zone.empty() ? "UTC" : format.time_zone, format.has_decimal_comma,
+                                    format.trims_fields, format.has_quoted_nulls);
+  // Labels store this hash, so the default of a newer option must not change it.
+  return format.binary_format == BinaryFormat::kStandard ? hash : hash_fields(hash, format.binary_format);
 }
 
 uint64_t hash_input(const LoadOptions& options, std::span<const ListedFile> files, const FileTables& tables,

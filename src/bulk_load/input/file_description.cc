@@ -155,6 +155,8 @@ Status read_header(std::string& head, InputFile& input, const ReadOptions& optio
   input.header_line = input.first_line;
   if (input.data_begin == head.size()) {
     if (!options.columns.empty()) return Ok{};
+    input.lacks_header = head.empty() && options.allows_missing_header;
+    if (input.lacks_header) return Ok{};
     return make_error(ErrorCode::kBadCopyFileFormat, "no header line: the input is empty");
   }
   const std::string_view rest = std::string_view(head).substr(input.data_begin);

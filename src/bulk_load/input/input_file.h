@@ -48,6 +48,7 @@ struct InputFile {
   uint64_t estimated_record_bytes = 0;
   std::vector<std::string> header;  // the names of the fields, if the file has them
   uint64_t header_line = 0;         // zero if no line holds them
+  bool lacks_header = false;        // it needs one, but its text is empty
 
   bool needs_decoding() const { return compression != Compression::kNone || !encoding.empty() || parquet_rows; }
   // The digest of a plain text leaves out a final marker, which content_hash covers.

@@ -1,6 +1,7 @@
 #include "bulk_load/input/value_spelling.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
@@ -330,8 +331,22 @@ Status rewrite_signed_duration(std::string& text) {
   return Ok{};
 }
 
+Status rewrite_binary(BinaryFormat format, std::string& text) {
+  if (format == BinaryFormat::kHex) {
+    const bool has_prefix = absl::StartsWithIgnoreCase(text, "0x") || text.starts_with("\\x");
+    text.replace(0, has_prefix ? 2 : 0, "\\x");
+    return Ok{};
+  }
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes) && !absl::WebSafeBase64Unescape(text, &bytes))
+    return make_error(ErrorCode::kInvalidTextRepresentation, "it does not match --binary-format base64");
+  text = "\\x" + absl::BytesToHexString(bytes);
+  return Ok{};
+}
+
 Status rewrite_scalar(const ValueFormat& value_format, TypeId type, std::string& text) {
   if (is_datetime_type(type)) return rewrite_datetime(value_format, type, text);
+  if (type == TypeId::kBytea) return rewrite_binary(value_format.binary_format, text);
   if (type == TypeId::kInterval) return rewrite_signed_duration(text);
   if (absl::StrContains(text, '.')) {
     return make_error(ErrorCode::kInvalidTextRepresentation, "with --decimal-comma, a number cannot have a point");
@@ -401,6 +416,7 @@ Status check_value_format(const ValueFormat& format) {
 bool has_declared_spelling(const ValueFormat& format, TypeId type) {
   if (is_array_type(type)) type = get_element_type(type);
   if (is_datetime_type(type)) return !format.date_formats.empty();
+  if (type == TypeId::kBytea) return format.binary_format != BinaryFormat::kStandard;
   return format.has_decimal_comma && is_number_type(type) && !is_integer_type(type);
 }
 

@@ -84,14 +84,19 @@ void append_uuid(std::string& output, std::string_view bytes) {
 }
 
 // unscaled_text is an integer.
-void append_decimal(std::string& output, std::string_view unscaled_text, size_t scale) {
+void append_decimal(std::string& output, std::string_view unscaled_text, size_t scale, TypeId target) {
   if (unscaled_text.starts_with('-')) {
     output += '-';
     unscaled_text.remove_prefix(1);
   }
   if (unscaled_text.size() <= scale) output.append(scale + 1 - unscaled_text.size(), '0');
   output += unscaled_text;
-  if (scale > 0) output.insert(output.size() - scale, 1, '.');
+  const size_t point_offset = output.size() - scale;
+  if (is_integer_type(target) && output.find_first_not_of('0', point_offset) == std::string::npos) {
+    output.resize(point_offset);
+  } else if (scale > 0) {
+    output.insert(point_offset, 1, '.');
+  }
 }
 
 template <typename Integer>
@@ -101,7 +106,7 @@ Integer load_big_endian_integer(std::string_view bytes) {
   return value;
 }
 
-Status append_binary_decimal(std::string& output, std::string_view bytes, size_t scale) {
+Status append_binary_decimal(std::string& output, std::string_view bytes, size_t scale, TypeId target) {
   if (bytes.empty() || bytes.size() > kMaximumDecimalBytes) {
     return make_error(ErrorCode::kBadCopyFileFormat, "a DECIMAL has {} bytes; 1 to {} are supported", bytes.size(),
                       kMaximumDecimalBytes);
@@ -109,7 +114,7 @@ Status append_binary_decimal(std::string& output, std::string_view bytes, size_t
   append_decimal(output,
                  bytes.size() <= sizeof(Int128) ? fmt::to_string(load_big_endian_integer<Int128>(bytes))
                                                 : load_big_endian_integer<boost::multiprecision::cpp_int>(bytes).str(),
-                 scale);
+                 scale, target);
   return Ok{};
 }
 
@@ -195,10 +200,10 @@ Status append_scalar_text(std::string& output, const ParquetField& field, std::s
       append_float(output, bytes, target);
       break;
     case ParquetKind::kIntegerDecimal:
-      append_decimal(output, view_digits(fmt::format_int(load_integer(bytes))), field.scale);
+      append_decimal(output, view_digits(fmt::format_int(load_integer(bytes))), field.scale, target);
       break;
     case ParquetKind::kBinaryDecimal:
-      return append_binary_decimal(output, bytes, field.scale);
+      return append_binary_decimal(output, bytes, field.scale, target);
     case ParquetKind::kBinary:
       // Old writers store text without an annotation.
       output += target == TypeId::kBytea ? std::string_view("\\x" + absl::BytesToHexString(bytes)) : bytes;
