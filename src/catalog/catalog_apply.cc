@@ -470,6 +470,7 @@ class ChangeApplier {
   void record_object_id(ObjectId id) { catalog_.last_object_id = std::max(catalog_.last_object_id, id.value); }
 
   void record_object_ids(const Table& table) {
+    record_object_id(table.object_id);  // a new table may take over a staging map
     for (const Index& index : table.indexes) record_object_id(index.object_id);
     for (const CheckConstraint& check : table.checks) record_object_id(check.id);
     for (const ForeignKey& foreign_key : table.foreign_keys) record_object_id(foreign_key.id);

@@ -106,6 +106,13 @@ SCRIPTS = [
     r"""CREATE TABLE copied AS SELECT *, price / 7 AS share, id / 7::float8 AS ratio, E'a\t\\N\r\n' AS escapes,
        ARRAY[note, ''] AS notes, note::char(5) AS code, '' AS empty, created - '1970-01-05' AS age FROM bookings;
        SELECT * FROM copied WHERE id % 50 = 7; INSERT INTO copied VALUES (0); SELECT count(*) FROM copied""",
+    """CREATE TABLE copied AS TABLE bookings; CREATE TABLE later (); BEGIN; CREATE TABLE first AS TABLE events;
+       CREATE TABLE second AS TABLE first; CREATE VIEW third AS TABLE second; COMMIT;
+       SELECT (SELECT count(*) FROM copied), (SELECT count(*) FROM first), (SELECT count(*) FROM third)""",
+    """CREATE MATERIALIZED VIEW prices AS SELECT id, price FROM bookings; CREATE UNIQUE INDEX ON prices (price);
+       UPDATE bookings SET price = 0 WHERE id = 9; REFRESH MATERIALIZED VIEW CONCURRENTLY prices; CREATE TABLE later ();
+       UPDATE bookings SET price = 0 WHERE id = 8; REFRESH MATERIALIZED VIEW prices;
+       SELECT id FROM prices WHERE price = 0; SELECT count(*), sum(price) FROM prices""",
     "CREATE TABLE totals (total) AS SELECT count(*) FROM bookings; TABLE totals",
     "CREATE TABLE copied AS SELECT id FROM bookings WHERE note = 'none'; TABLE copied",
     "CREATE TABLE copied AS SELECT 1 / (id - 2999) FROM bookings; TABLE copied",
