@@ -157,7 +157,8 @@ class StorageBenchmark {
     for (const auto& [name, options] : kLayouts) {
       const ShardView view{{}, {}, {build_load(name, rows_, options, Lsn(100))}};
       measure_point_reads("  miss", view, rows_.size());
-      if (options.copies.maximum_bytes_per_row == UINT32_MAX) measure_columnar_misses(*view.runs[0]->segments[0]);
+      if (options.copies.maximum_bytes_per_row == UINT32_MAX)
+        measure_columnar_misses(**view.runs[0]->segments[0]->load_segment());
       measure_queries(" ", view);
     }
   }
@@ -240,7 +241,7 @@ class StorageBenchmark {
     const Stopwatch verifying;
     SortedRun run{{}, load_stamp};
     for (const std::string& path : sink.get_paths()) {
-      *run.segments.emplace_back(*Segment::open_file(file_system, path, cache_))->verify_contents();
+      *run.segments.emplace_back(*SegmentFile::open_file(file_system, path, cache_))->verify_contents();
       *file_system.remove_path(path);
     }
     fmt::print("{}: {:.2f} bytes/row, built in {:.0f} ns/row, verified in {:.0f} ns/row\n", name,
@@ -269,7 +270,8 @@ class StorageBenchmark {
 
   void print_column_sizes(const SortedRun& run) const {
     std::map<ColumnId, double> column_bytes;
-    for (const SegmentPointer& segment : run.segments) {
+    for (const SegmentPointer& file : run.segments) {
+      const LoadedSegment segment = *file->load_segment();
       for (const StripeMetadata& stripe : segment->get_metadata().stripes) {
         for (const ColumnStatistics& column : stripe.columns) column_bytes[column.column] += column.size_bytes;
       }

@@ -20,6 +20,7 @@
 #include "page_server/indexes/index_warmer.h"
 #include "page_server/loads/load_confirmation.h"
 #include "page_server/loads/load_staging.h"
+#include "page_server/persistence/outline_file.h"
 #include "page_server/reads/row_service.h"
 #include "page_server/reads/scan_service.h"
 #include "page_server/repair/replica_copier.h"
@@ -291,6 +292,7 @@ class PageServer : public Node {
     for (size_t i = 0; i < executors_.compaction_thread_count; ++i) {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
     }
+    spawn(maintain_segment_metadata(store_, *directory_, executors_.urgent_compaction_pool));
     spawn(warm_sealed_loads(store_, prepared_loads_, executors_.merge_output_pool));
     spawn(scrub_segments(store_, *directory_, checkpointer_, executors_.compaction_pool, [this] {
       return run_on_loop(executors_.bulk_loop,
@@ -302,7 +304,9 @@ class PageServer : public Node {
     PageCache& cache = directory_->get_page_cache();
     for (uint64_t count = 1;; ++count) {
       if (count % (kCacheCollectionInterval / kCacheResizeInterval) == 0) cache.stripe_columns.collect_entries();
-      cache.set_capacity(compute_cache_capacity(config_.settings, get_environment().get_resident_bytes()));
+      const uint64_t cache_bytes = config_.settings.cache_bytes;
+      cache.set_capacity(std::min(compute_cache_capacity(config_.settings, get_environment().get_resident_bytes()),
+                                  cache_bytes - std::min(cache_bytes / 2, directory_->count_borrowed_cache_bytes())));
       co_await sleep_for(kCacheResizeInterval);
     }
   }
@@ -368,6 +372,8 @@ class PageServer : public Node {
         {"cache_capacity_bytes", config_.settings.cache_bytes},
         {"index_cache_bytes", cache.pages.get_high_priority_bytes()},
         {"scan_cache_bytes", cache.stripe_columns.get_size_bytes()},
+        {"metadata_cache_bytes", cache.metadata.get_size_bytes()},
+        {"metadata_reads", cache.metadata.get_miss_count()},
         {"cache_hits", cache.pages.get_hit_count() + cache.stripe_columns.get_hit_count()},
         {"cache_misses", cache.pages.get_miss_count() + cache.stripe_columns.get_miss_count()},
         {"disk_read_bytes", file_system.get_read_bytes()},

@@ -30,12 +30,12 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
       versions.push_back({key, {VersionKind::kRow, make_stamp(1 + i % 5), row}});
     }
     file = build_segments(versions).files.at(0);
-    intact_segment = *open_segment(file);
+    intact_segment = load_segment(file);
     SegmentOptions plain_options = options;
     plain_options.has_only_plain_pages = true;
     std::swap(options, plain_options);
     plain_file = build_segments(versions).files.at(0);
-    plain_segment = *open_segment(plain_file);
+    plain_segment = load_segment(plain_file);
     options = plain_options;
   }
 
@@ -189,9 +189,9 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
   const std::vector<ColumnId> columns{ColumnId(1), ColumnId(2), ColumnId(3)};
   std::vector<KeyedVersion> versions;
   std::string file;
-  SegmentPointer intact_segment;
+  LoadedSegment intact_segment;
   std::string plain_file;
-  SegmentPointer plain_segment;
+  LoadedSegment plain_segment;
 };
 
 // A page server verifies each segment that it receives before it reads from it.
@@ -210,7 +210,7 @@ TEST_P(StorageFuzzTest, VerifiedSegmentIsSafeToRead) {
 }
 
 TEST_P(StorageFuzzTest, ParsedScanBatchIsSafeToDecode) {
-  const ShardView view{{}, {}, {std::make_shared<SortedRun>(std::vector{intact_segment})}};
+  const ShardView view{{}, {}, {std::make_shared<SortedRun>(std::vector{*open_segment(file)})}};
   const std::string intact_batch = scan_range(view, {{}, Lsn(3 + mutator.draw_integer(6)), columns})->batch;
   size_t decoded_count = 0;
   for (size_t i = 0; i < 4 * kInputCount; ++i) {

@@ -84,7 +84,7 @@ uint64_t estimate_unused_bytes(const ServerView& view, const Replica& replica, c
       used_bytes += estimate_bytes(*other);
     }
   }
-  const uint64_t data_bytes = segment->get_metadata().pages.back().end_offset;
+  const uint64_t data_bytes = segment->get_outline().get_data_bytes();
   if (used_bytes == 0 || used_bytes >= data_bytes) return 0;
   return __uint128_t{data_bytes - used_bytes} * estimate_bytes(replica) / used_bytes;
 }
@@ -108,7 +108,7 @@ std::optional<uint64_t> estimate_shrunken_bytes(const ShardView& inputs, const R
   uint64_t output_bytes = 0;
   for (const RunPointer& run : inputs.runs) {
     for (const SegmentPointer& segment : run->find_segments(inputs.range)) {
-      const SegmentMetadata& metadata = segment->get_metadata();
+      const SegmentOutline& metadata = segment->get_outline();
       const uint64_t size_bytes = segment->get_summary().size_bytes;
       const bool is_collected = !run->load_stamp && metadata.maximum_visibility <= horizons.history;
       output_bytes += size_bytes - (is_collected ? std::min(metadata.superseded_bytes, size_bytes) : 0);

@@ -13,7 +13,8 @@ std::vector<size_t> select_warm_blocks(const SortedRun& model, const Segment& se
   std::vector<size_t> blocks;
   for (size_t block = begin; block < end; ++block) {
     const std::string_view key = get_block_key(segment.get_metadata(), block);
-    const Segment* other = model.find_segment(key);
+    const SegmentFile* file = model.find_segment(key);
+    const LoadedSegment other = file != nullptr ? file->peek_loaded_segment() : nullptr;
     if (other != nullptr && other->has_cached_block(other->find_block(key))) blocks.push_back(block);
   }
   return blocks;
@@ -45,8 +46,14 @@ Task<> warm_index_run(ShardView current, const SortedRun& new_run, Executor& poo
   if (current.runs.empty()) co_return;
   const RunPointer model = std::ranges::max(
       current.runs, {}, [&](const RunPointer& run) { return estimate_run_size(*run, current.range).row_count; });
-  if (std::ranges::none_of(model->segments, &Segment::has_had_cached_index_block)) co_return;
-  for (const SegmentPointer& segment : new_run.find_segments(current.range)) {
+  const auto is_warm = [](const SegmentPointer& file) {
+    const LoadedSegment segment = file->peek_loaded_segment();
+    return segment && segment->has_had_cached_index_block();
+  };
+  if (std::ranges::none_of(model->segments, is_warm)) co_return;
+  for (const SegmentPointer& file : new_run.find_segments(current.range)) {
+    const LoadedSegment segment = file->find_loaded_segment();
+    if (!segment) continue;
     const size_t block_count = segment->get_metadata().blocks.size();
     for (size_t begin = 0; begin < block_count; begin += kBlocksPerStep) {
       const std::vector<size_t> blocks =

@@ -293,13 +293,16 @@ Task<Result<GetLoadKeyFilters::Response>> LoadStaging::get_key_filters(GetLoadKe
   const CatalogPointer catalog = store_.get_view()->catalog;
   SIDEDB_CO_ASSIGN(const RunPointer run,
                    prepared_loads_.make_staged_run(*catalog, request.load, request.map, request.range));
-  GetLoadKeyFilters::Response filters;
-  for (const SegmentPointer& segment : run->segments) {
-    const SegmentSummary& summary = segment->get_summary();
-    if (!request.range.contains(summary.range.begin)) continue;
-    filters.push_back({summary.range, summary.row_count, segment->get_metadata().key_filter});
-  }
-  co_return filters;
+  co_return co_await run_blocking(pool_, [&]() -> Result<GetLoadKeyFilters::Response> {
+    GetLoadKeyFilters::Response filters;
+    for (const SegmentPointer& file : run->segments) {
+      const SegmentSummary& summary = file->get_summary();
+      if (!request.range.contains(summary.range.begin)) continue;
+      SIDEDB_ASSIGN(const LoadedSegment segment, file->load_segment());
+      filters.push_back({summary.range, summary.row_count, segment->get_metadata().key_filter});
+    }
+    return filters;
+  });
 }
 
 Result<std::vector<const LoadObject*>> LoadStaging::list_required_objects(const LoadManifest& manifest) const {

@@ -15,17 +15,20 @@ constexpr uint64_t kMaximumCompressionRatio = 11;
 // The sizes of a row's byte strings.
 using ValueSizes = std::map<ColumnId, size_t>;
 
-void add_keys_of_large_rows(const SortedRun& run, uint64_t minimum_bytes, std::set<std::string_view>& keys) {
-  for (const SegmentPointer& segment : run.segments) {
+Status add_keys_of_large_rows(const SortedRun& run, uint64_t minimum_bytes, std::set<std::string>& keys) {
+  for (const SegmentPointer& file : run.segments) {
+    if (file->get_outline().largest_page_bytes < minimum_bytes) continue;
+    SIDEDB_ASSIGN(const LoadedSegment segment, file->load_segment());
     for (uint64_t offset = 0; const PageMetadata& page : segment->get_metadata().pages) {
       if (page.end_offset - std::exchange(offset, page.end_offset) >= minimum_bytes) keys.insert(page.last_key);
     }
   }
+  return Ok{};
 }
 
-void add_keys_of_large_rows(const Memtable& memtable, uint64_t minimum_bytes, std::set<std::string_view>& keys) {
+void add_keys_of_large_rows(const Memtable& memtable, uint64_t minimum_bytes, std::set<std::string>& keys) {
   for (const Memtable::Node* node = memtable.find_at_or_after({}); node != nullptr; node = node->get_next()) {
-    if (node->find_version(Lsn::get_maximum())->row.size() >= minimum_bytes) keys.insert(node->key);
+    if (node->find_version(Lsn::get_maximum())->row.size() >= minimum_bytes) keys.emplace(node->key);
   }
 }
 
@@ -51,10 +54,10 @@ Status check_row_growth(const ShardView& contents, std::span<const RunPointer> p
   const uint64_t part_count =
       2 + pending_updates.size() + std::ranges::count_if(contents.runs, &SortedRun::is_deferred);
   const uint64_t minimum_bytes = std::max(kMinimumLargePageBytes, limit_bytes / part_count / kMaximumCompressionRatio);
-  std::set<std::string_view> keys;
-  add_keys_of_large_rows(*updates, minimum_bytes, keys);
-  for (const RunPointer& run : pending_updates) add_keys_of_large_rows(*run, minimum_bytes, keys);
-  for (const RunPointer& run : contents.runs) add_keys_of_large_rows(*run, minimum_bytes, keys);
+  std::set<std::string> keys;
+  SIDEDB_TRY(add_keys_of_large_rows(*updates, minimum_bytes, keys));
+  for (const RunPointer& run : pending_updates) SIDEDB_TRY(add_keys_of_large_rows(*run, minimum_bytes, keys));
+  for (const RunPointer& run : contents.runs) SIDEDB_TRY(add_keys_of_large_rows(*run, minimum_bytes, keys));
   for (const MemtablePointer& memtable : contents.memtables) add_keys_of_large_rows(*memtable, minimum_bytes, keys);
 
   for (const std::string_view key : keys) {

@@ -35,6 +35,12 @@ DataDirectory::DataDirectory(Environment& environment, const NodeConfig& config)
       page_cache_(config.settings.cache_bytes) {
   // Scan workers cache chunks by segment id, across servers and restarts.
   page_cache_.next_segment_id = get_environment().draw_random();
+  page_cache_.metadata.set_capacity(get_reserved_metadata_bytes() + config.settings.cache_bytes / 2);
+}
+
+uint64_t DataDirectory::count_borrowed_cache_bytes() const {
+  const uint64_t size_bytes = page_cache_.metadata.get_size_bytes();
+  return size_bytes - std::min(size_bytes, get_reserved_metadata_bytes());
 }
 
 Result<std::vector<std::string>> DataDirectory::open_directory() {
@@ -70,7 +76,7 @@ Status DataDirectory::check_owner(const NodeName& owner) const {
 }
 
 Result<SegmentPointer> DataDirectory::open_segment(std::string_view file_name) {
-  return Segment::open_file(file_system_, get_path(file_name), page_cache_);
+  return SegmentFile::open_file(file_system_, get_path(file_name), page_cache_);
 }
 
 Result<SegmentPointer> DataDirectory::open_stored_segment(const StoredSegment& stored) {
@@ -79,9 +85,9 @@ Result<SegmentPointer> DataDirectory::open_stored_segment(const StoredSegment& s
   return segment;
 }
 
-Status DataDirectory::verify_segment(const Segment& segment) {
-  SIDEDB_ASSIGN(const SegmentPointer reopened, Segment::open_file(file_system_, segment.get_path(), page_cache_));
-  SIDEDB_TRY(reopened->check_identity(segment.get_summary().size_bytes, segment.get_summary().footer_hash));
+Status DataDirectory::verify_segment(const SegmentFile& segment) {
+  SIDEDB_ASSIGN(const SegmentPointer reopened,
+                SegmentFile::open_with_outline(file_system_, segment.get_path(), page_cache_, segment.get_outline()));
   return reopened->verify_contents();
 }
 

@@ -2,6 +2,8 @@
 //
 //   identity                                   the node's name and the directory's format version
 //   checkpoint                                 see server_checkpoint.h
+//   scrub-position                             the last segment that an unfinished pass of the scrubber has verified
+//   outlines                                   see outline_file.h
 //   segments/run-RANDOM.segment                written by a flush, a compaction or a shard copy
 //   segments/load-LOAD-TASK-ATTEMPT-SEQUENCE.segment
 //   segments/load-LOAD-HASH.manifest
@@ -47,7 +49,11 @@ class DataDirectory {
 
   MonitoredFileSystem& get_file_system() { return file_system_; }
   PageCache& get_page_cache() { return page_cache_; }
+  // What the footers take of cache_bytes, beyond their share of memory_bytes.
+  uint64_t count_borrowed_cache_bytes() const;
   std::string get_checkpoint_path() const { return config_.data_directory + "/checkpoint"; }
+  std::string get_scrub_position_path() const { return config_.data_directory + "/scrub-position"; }
+  std::string get_outline_path() const { return config_.data_directory + "/outlines"; }
   std::string get_path(std::string_view file_name) const { return fmt::format("{}/{}", segment_directory_, file_name); }
   std::string make_run_file_name() { return fmt::format("run-{:016x}.segment", environment_.draw_random()); }
   std::string make_temporary_file_name() { return fmt::format("{:016x}.tmp", environment_.draw_random()); }
@@ -56,7 +62,7 @@ class DataDirectory {
   // As open_segment(), but kDataCorrupted unless the file is the segment that stored describes.
   Result<SegmentPointer> open_stored_segment(const StoredSegment& stored);
   // Verifies all of an open segment, and that a restart would find it under its name.
-  Status verify_segment(const Segment& segment);
+  Status verify_segment(const SegmentFile& segment);
   // Writes what append_versions appends to the builder, which it must finish. The files are synced, but their directory
   // is not. A failure leaves no file.
   Result<SortedRun> write_segments(absl::FunctionRef<Status(SegmentBuilder&)> append_versions);
@@ -76,6 +82,7 @@ class DataDirectory {
 
  private:
   Status check_identity();
+  uint64_t get_reserved_metadata_bytes() const { return config_.settings.memory_bytes / 8; }
 
   Environment& environment_;
   const NodeConfig& config_;

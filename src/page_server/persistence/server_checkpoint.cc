@@ -2,18 +2,29 @@
 
 #include <spdlog/spdlog.h>
 
+#include "page_server/persistence/outline_file.h"
+
 namespace sidedb {
 namespace {
 
+Result<SegmentPointer> recover_segment(DataDirectory& directory, const StoredSegment& stored,
+                                       const StoredOutlines& outlines) {
+  const auto outline = outlines.find(stored.footer_hash);
+  if (outline == outlines.end()) return directory.open_stored_segment(stored);
+  return SegmentFile::open_with_outline(directory.get_file_system(), directory.get_path(stored.file_name),
+                                        directory.get_page_cache(), outline->second);
+}
+
 // open_segments holds the segments of earlier replicas, which the children of a split share.
 Result<ReplicaPointer> recover_replica(DataDirectory& directory, const StoredReplica& stored,
+                                       const StoredOutlines& outlines,
                                        std::map<std::string, Result<SegmentPointer>>& open_segments) {
   Replica replica = make_replica(stored.metadata, stored.range);
   for (auto stored_run = stored.runs.rbegin(); stored_run != stored.runs.rend(); ++stored_run) {
     SortedRun run{.load_stamp = stored_run->load_stamp, .kind = stored_run->kind};
     for (const StoredSegment& file : stored_run->segments) {
       if (!open_segments.contains(file.file_name)) {
-        open_segments.emplace(file.file_name, directory.open_stored_segment(file));
+        open_segments.emplace(file.file_name, recover_segment(directory, file, outlines));
       }
       const Result<SegmentPointer>& segment = open_segments.at(file.file_name);
       if (segment.has_error(ErrorCode::kDataCorrupted) || segment.has_error(ErrorCode::kUndefinedFile)) {
@@ -97,8 +108,9 @@ Result<RecoveredState> recover_state(DataDirectory& directory) {
   state.cluster_id = checkpoint.cluster_id;
   SIDEDB_ASSIGN(state.catalog_history, CatalogHistory::restore(checkpoint.catalog_history));
   std::map<std::string, Result<SegmentPointer>> open_segments;
+  const StoredOutlines outlines = read_outline_file(directory);
   for (const StoredReplica& stored : checkpoint.replicas) {
-    SIDEDB_ASSIGN(state.replicas.emplace_back(), recover_replica(directory, stored, open_segments));
+    SIDEDB_ASSIGN(state.replicas.emplace_back(), recover_replica(directory, stored, outlines, open_segments));
   }
   return state;
 }

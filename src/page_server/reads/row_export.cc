@@ -18,10 +18,11 @@ constexpr uint64_t kResponseBytes = uint64_t{4} << 20;
 constexpr uint64_t kMaximumPageWiseRows = 256;
 
 // One point per page, and per kRowsPerMemtablePoint keys of a memtable.
-std::vector<MapSamplePoint> list_all_points(const ShardView& view, const KeyRange& range) {
+Result<std::vector<MapSamplePoint>> list_all_points(const ShardView& view, const KeyRange& range) {
   std::vector<MapSamplePoint> points;
   for (const RunPointer& run : view.runs) {
-    for (const SegmentPointer& segment : run->find_segments(range)) {
+    for (const SegmentPointer& file : run->find_segments(range)) {
+      SIDEDB_ASSIGN(const LoadedSegment segment, file->load_segment());
       const auto& pages = segment->get_metadata().pages;
       for (size_t page = segment->find_page(range.begin); page < pages.size() && range.contains(pages[page].last_key);
            ++page) {
@@ -56,8 +57,12 @@ Result<RangeReadResult> answer_request(const ShardView& view, const ExportRows& 
 Result<MapSample> answer_request(const ShardView& view, const SampleMap& request) {
   const KeyRange range = intersect_ranges(request.range, view.range);
   std::vector<MapSamplePoint> points;
-  if (request.items == SampledItems::kRows) points = list_row_points(view, range);
-  if (points.size() < kMinimumStripePointCount) points = list_all_points(view, range);
+  if (request.items == SampledItems::kRows) {
+    SIDEDB_ASSIGN(points, list_row_points(view, range));
+  }
+  if (points.size() < kMinimumStripePointCount) {
+    SIDEDB_ASSIGN(points, list_all_points(view, range));
+  }
   const size_t stride = points.size() / std::max<size_t>(request.point_count, 1) + 1;
   MapSample sample;
   for (size_t i = 0; i < points.size(); ++i) {

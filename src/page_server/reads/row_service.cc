@@ -88,7 +88,10 @@ Task<Result<RowReadResult>> RowService::read_version(const ReadSnapshot& snapsho
                      prepared_loads_.make_staged_run(snapshot.get_catalog(), read.staged_load, read.map, key_range));
     const ShardView staged_view{key_range, {}, {std::move(run)}};
     const auto read_staged = [&](PageLoader load_page) { return read_staged_row(staged_view, read.key, load_page); };
-    SIDEDB_CO_ASSIGN(result.staged_version, co_await page_fetcher_.run_read(read_staged, is_batched));
+    Result<std::optional<RowVersion>> staged_version = co_await page_fetcher_.run_read(read_staged, is_batched);
+    if (staged_version.has_error(ErrorCode::kProgramLimitExceeded))
+      staged_version = co_await run_long_read(read_staged);
+    SIDEDB_CO_ASSIGN(result.staged_version, std::move(staged_version));
     if (read.is_staged_only) co_return result;
   }
   const auto read_stored = [&](PageLoader load_page) {

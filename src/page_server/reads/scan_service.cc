@@ -129,8 +129,10 @@ Task<Result<ProbeLoad::Response>> ScanService::probe_load(ProbeLoad request) {
   if (!request.reads_pages) {
     ProbeLoad::Response results(request.keys.size());
     std::ranges::transform(request.keys, results.begin(), [&](const std::string& key) {
-      const Segment* segment = run->find_segment(key);
-      return ProbeResult{.is_known = segment == nullptr || !segment->get_metadata().key_filter.may_contain(key)};
+      const SegmentFile* file = run->find_segment(key);
+      if (file == nullptr) return ProbeResult{.is_known = true};
+      const LoadedSegment segment = file->find_loaded_segment();
+      return ProbeResult{.is_known = segment != nullptr && !segment->get_metadata().key_filter.may_contain(key)};
     });
     co_return results;
   }

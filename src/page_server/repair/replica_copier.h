@@ -42,7 +42,7 @@ class ReplicaCopier {
   // The children of a split share files, and so do their copies.
   struct SharedCopy {
     Semaphore mutex{1};
-    std::weak_ptr<const Segment> segment;
+    std::weak_ptr<const SegmentFile> segment;
   };
 
   // A replica of a dropped map is copied only while a read lease needs it.

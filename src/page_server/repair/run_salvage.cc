@@ -10,7 +10,11 @@ ReplicaDamage find_damage(DataDirectory& directory, const ShardView& view) {
     for (const SegmentPointer& segment : run->segments) {
       if (directory.verify_segment(*segment) && segment->verify_contents()) continue;
       damage.corrupt_segments.push_back(segment);
-      std::ranges::move(find_corrupt_ranges(*segment, view.range), std::back_inserter(damage.corrupt_ranges));
+      if (const Result<LoadedSegment> loaded = segment->load_segment()) {
+        std::ranges::move(find_corrupt_ranges(**loaded, view.range), std::back_inserter(damage.corrupt_ranges));
+      } else {
+        damage.corrupt_ranges.push_back(intersect_ranges(segment->get_summary().range, view.range));
+      }
     }
   }
   return damage;
@@ -30,7 +34,10 @@ Result<std::vector<SortedRun>> rewrite_runs(DataDirectory& directory, const std:
       }
       const Result<SortedRun> rewritten = directory.write_segments([&](SegmentBuilder& builder) -> Status {
         SIDEDB_TRY(directory.check_space_for_rewrite(segment->get_summary().size_bytes));
-        SIDEDB_TRY(copy_versions(*segment, kept_ranges, builder));
+        // Nothing is kept of a segment whose footer is unreadable.
+        if (!overlaps_any_range(segment->get_summary().range, kept_ranges)) return Ok{};
+        SIDEDB_ASSIGN(const LoadedSegment loaded, segment->load_segment());
+        SIDEDB_TRY(copy_versions(*loaded, kept_ranges, builder));
         return builder.finish();
       });
       if (!rewritten) {

@@ -6,12 +6,12 @@
 namespace sidedb {
 
 // Verifies segment on pool. If it is corrupt, marks the replicas that use it as damaged and returns false.
-Task<bool> scrub_segment(ReplicaStore& store, DataDirectory& directory, Executor& pool, const Segment& segment);
+Task<bool> scrub_segment(ReplicaStore& store, DataDirectory& directory, Executor& pool, const SegmentFile& segment);
 
 using StagedSegmentLister = std::function<Task<std::vector<SegmentPointer>>()>;
 
 // Verifies the checkpoint and all segments, staged ones too, on pool, slowly, with a pause of scrub_interval_ms before
-// each pass. Never returns.
+// each pass. After a restart it continues the interrupted pass, which may take a day. Never returns.
 Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool,
                       StagedSegmentLister list_staged_segments);
 

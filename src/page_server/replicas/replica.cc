@@ -123,7 +123,7 @@ size_t ServerView::count_incomplete_replicas() const {
   });
 }
 
-std::string get_file_name(const Segment& segment) {
+std::string get_file_name(const SegmentFile& segment) {
   return segment.get_path().substr(segment.get_path().rfind('/') + 1);
 }
 

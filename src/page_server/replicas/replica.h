@@ -94,6 +94,6 @@ struct ServerView {
 using ServerViewPointer = std::shared_ptr<const ServerView>;
 
 // The name of segment's file in the segment directory.
-std::string get_file_name(const Segment& segment);
+std::string get_file_name(const SegmentFile& segment);
 
 }  // namespace sidedb

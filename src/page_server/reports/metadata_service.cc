@@ -94,12 +94,13 @@ Task<Result<IncompleteReplicas>> MetadataService::list_incomplete_replicas(ListI
 
 Task<Result<GetSharedSymbols::Response>> MetadataService::get_shared_symbols(GetSharedSymbols request) {
   const ServerViewPointer view = store_.get_view();
-  const Segment* largest = nullptr;
+  LoadedSegment largest;
   for (const ReplicaPointer& replica : view->replicas) {
     if (replica->map != request.map) continue;
     for (const RunPointer& run : replica->contents.runs) {
-      for (const SegmentPointer& segment : run->segments) {
-        if (!largest || segment->get_summary().row_count > largest->get_summary().row_count) largest = segment.get();
+      for (const SegmentPointer& file : run->segments) {
+        if (largest && file->get_summary().row_count <= largest->get_summary().row_count) continue;
+        if (LoadedSegment segment = file->peek_loaded_segment()) largest = std::move(segment);
       }
     }
   }

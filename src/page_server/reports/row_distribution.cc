@@ -4,13 +4,14 @@
 
 namespace sidedb {
 
-std::vector<MapSamplePoint> list_row_points(const ShardView& view, const KeyRange& range) {
+Result<std::vector<MapSamplePoint>> list_row_points(const ShardView& view, const KeyRange& range) {
   std::vector<RunPointer> runs = view.runs;
   std::ranges::stable_sort(runs, std::greater(),
                            [&](const RunPointer& run) { return estimate_run_size(*run, range).row_count; });
   std::vector<MapSamplePoint> points;
   for (auto run = runs.begin(); run != runs.end(); ++run) {
-    for (const SegmentPointer& segment : (*run)->find_segments(range)) {
+    for (const SegmentPointer& file : (*run)->find_segments(range)) {
+      SIDEDB_ASSIGN(const LoadedSegment segment, file->load_segment());
       const std::vector<StripeMetadata>& stripes = segment->get_metadata().stripes;
       for (size_t stripe = 0; stripe < stripes.size(); ++stripe) {
         const std::string& key = stripes[stripe].first_key;

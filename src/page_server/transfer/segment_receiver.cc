@@ -70,7 +70,8 @@ Status SegmentReceiver::verify_file(const StoredSegment& stored, const LoadObjec
       return make_error(ErrorCode::kDataCorrupted, "its checksum is {:x} instead of {:x}", checksum_, object->checksum);
     }
     SIDEDB_TRY(check_object_summary(*segment, *object));
-    if (page_verifier_.has_verified_pages(segment->get_metadata())) return Ok{};
+    SIDEDB_ASSIGN(const LoadedSegment loaded, segment->load_segment());
+    if (page_verifier_.has_verified_pages(loaded->get_metadata())) return Ok{};
   }
   return segment->verify_contents();
 }
@@ -83,7 +84,7 @@ Status SegmentReceiver::discard_parts() {
   return directory_.remove_files({temporary_name_});
 }
 
-Status check_object_summary(const Segment& segment, const LoadObject& object) {
+Status check_object_summary(const SegmentFile& segment, const LoadObject& object) {
   const SegmentSummary& summary = segment.get_summary();
   if (summary.size_bytes == object.size_bytes && summary.range == object.range &&
       summary.row_count == object.row_count) {

@@ -41,7 +41,7 @@ class SegmentReceiver {
 };
 
 // kDataCorrupted unless segment has the size, footer hash, key range and row count that object states.
-Status check_object_summary(const Segment& segment, const LoadObject& object);
+Status check_object_summary(const SegmentFile& segment, const LoadObject& object);
 
 // Reads part part_index of file, which is open for direct I/O. The result is shorter than a part at the file's end.
 Result<std::string> read_file_part(File& file, uint32_t part_index);

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "storage/cache/column_cache.h"
+#include "storage/cache/metadata_cache.h"
 #include "storage/encoding/dictionary_pool.h"
 
 namespace sidedb {
@@ -74,6 +75,7 @@ struct PageCache {
   LruCache<Page> pages;
   ColumnCache stripe_columns;
   DictionaryPool dictionaries;
+  MetadataCache metadata;  // has a capacity of its own
   std::atomic<uint64_t> total_bytes;
   std::array<std::mutex, 256> stripe_mutexes;
   std::mutex index_segment_mutex;

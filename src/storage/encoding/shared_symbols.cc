@@ -58,10 +58,10 @@ Result<double> measure_size_ratio(const Segment& segment, const CodedColumn& can
 }
 
 // segments is in descending order of row count. Returns nullopt if the column needs new symbols or none.
-Result<std::optional<CodedColumn>> choose_column_symbols(std::span<const Segment* const> segments, ColumnId column) {
+Result<std::optional<CodedColumn>> choose_column_symbols(std::span<const LoadedSegment> segments, ColumnId column) {
   uint64_t total_row_count = 0;
   std::map<uint64_t, std::pair<uint64_t, const Dictionary*>> row_counts;  // by dictionary id
-  for (const Segment* segment : segments) {
+  for (const LoadedSegment& segment : segments) {
     total_row_count += segment->get_summary().row_count;
     if (const Dictionary* dictionary = segment->find_dictionary(column); has_only_symbols(dictionary)) {
       row_counts.try_emplace(dictionary->get_id(), 0, dictionary).first->second.first +=
@@ -73,7 +73,7 @@ Result<std::optional<CodedColumn>> choose_column_symbols(std::span<const Segment
   const auto [row_count, dictionary] = use;
   CodedColumn candidate = make_coded_column(column, Dictionary::parse_bytes(std::string(dictionary->get_bytes())));
 
-  const auto other = std::ranges::find_if(segments, [&](const Segment* segment) {
+  const auto other = std::ranges::find_if(segments, [&](const LoadedSegment& segment) {
     return segment->find_dictionary(column) == nullptr || segment->find_dictionary(column)->get_id() != id;
   });
   if (other != segments.end()) {
@@ -126,10 +126,11 @@ std::vector<StoredDictionary> list_shared_symbols(const Segment& segment) {
 }
 
 CodedColumns find_current_symbols(const ShardView& view) {
-  SegmentPointer largest;
+  LoadedSegment largest;
   for (const RunPointer& run : view.runs) {
-    for (const SegmentPointer& segment : run->find_segments(view.range)) {
-      if (!largest || segment->get_summary().row_count > largest->get_summary().row_count) largest = segment;
+    for (const SegmentPointer& file : run->find_segments(view.range)) {
+      if (largest && file->get_summary().row_count <= largest->get_summary().row_count) continue;
+      if (LoadedSegment segment = file->peek_loaded_segment()) largest = std::move(segment);
     }
   }
   CodedColumns columns;
@@ -155,18 +156,19 @@ Result<CodedColumns> parse_shared_dictionaries(std::span<const StoredDictionary>
 }
 
 Result<CodedColumns> choose_shared_symbols(const ShardView& view) {
-  std::vector<const Segment*> segments;
+  std::vector<LoadedSegment> segments;
   std::set<ColumnId> compressed_columns;
   for (const RunPointer& run : view.runs) {
-    for (const SegmentPointer& segment : run->find_segments(view.range)) {
-      segments.push_back(segment.get());
+    for (const SegmentPointer& file : run->find_segments(view.range)) {
+      SIDEDB_ASSIGN(const LoadedSegment segment, file->load_segment());
+      segments.push_back(segment);
       for (const StoredDictionary& stored : segment->get_metadata().dictionaries) {
         if (has_only_symbols(segment->find_dictionary(stored.column))) compressed_columns.insert(stored.column);
       }
     }
   }
   std::ranges::stable_sort(segments, std::greater(),
-                           [](const Segment* segment) { return segment->get_summary().row_count; });
+                           [](const LoadedSegment& segment) { return segment->get_summary().row_count; });
   CodedColumns columns;
   for (const ColumnId column : compressed_columns) {
     SIDEDB_ASSIGN(std::optional<CodedColumn> chosen, choose_column_symbols(segments, column));

@@ -13,11 +13,21 @@ constexpr uint64_t kMaximumReadBytes = 4 << 20;
 
 BatchExtent find_batch_extent(const ShardView& view, const ScanRequest& request) {
   BatchExtent extent{intersect_ranges(request.range, view.range)};
-  std::vector<std::pair<std::string_view, uint64_t>> reads;  // the first key of a stripe, and its bytes
+  std::vector<std::pair<std::string, uint64_t>> reads;  // the first key of a stripe, and its bytes
   for (const RunPointer& run : view.runs) {
     uint64_t run_bytes = 0;
     size_t stripe_cost = 0;
-    visit_stripes(*run, KeyRange(extent.range), request.lsn, [&](const Segment& segment, size_t index) {
+    const auto find_segment = [&](const SegmentFile& file) {
+      LoadedSegment segment = file.find_loaded_segment();
+      if (segment) return segment;
+      // The batch reads the footer, and ends at the next page of the outline.
+      const SegmentOutline& outline = file.get_outline();
+      reads.emplace_back(outline.summary.range.begin, outline.get_footer_bytes());
+      const auto page = std::ranges::lower_bound(outline.pages, extent.range.begin, {}, &PageBoundary::last_key);
+      extent.range = intersect_ranges(extent.range, {{}, make_next_key(page->last_key)});
+      return segment;
+    };
+    visit_stripes(*run, KeyRange(extent.range), request.lsn, find_segment, [&](const Segment& segment, size_t index) {
       const StripeMetadata& stripe = segment.get_metadata().stripes[index];
       if ((run_bytes >= kMaximumReadBytes || stripe_cost >= kMaximumStripeCount * kSkippedStripeDiscount) &&
           stripe.first_key > extent.range.begin) {

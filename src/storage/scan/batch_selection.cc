@@ -27,7 +27,7 @@ bool is_key_less(std::string_view left, std::string_view right) { return compare
 bool is_run_settled(const SortedRun& run, Lsn lsn) {
   if (run.load_stamp) return run.load_stamp->visibility <= lsn;
   return std::ranges::all_of(
-      run.segments, [&](const SegmentPointer& segment) { return segment->get_metadata().maximum_visibility <= lsn; });
+      run.segments, [&](const SegmentPointer& segment) { return segment->get_outline().maximum_visibility <= lsn; });
 }
 
 // Calls visit for each of the ascending pages whose bounds contain one of the ascending keys get_key(begin) to
@@ -123,12 +123,12 @@ Result<MergeSource> BatchSelection::make_source(size_t run_index, KeyLoader load
   for (const PageState& page : runs_[run_index].pages) {
     if (!page.needs_merge) continue;
     const PlannedStripe& stripe = plan_.stripes[page.stripe_index];
-    source.minimum_stamp = std::min(source.minimum_stamp, run.get_minimum_stamp(*stripe.segment));
-    source.maximum_stamp = std::max(source.maximum_stamp, run.get_maximum_stamp(*stripe.segment));
+    const SegmentMetadata& metadata = stripe.segment->get_metadata();
+    source.minimum_stamp = std::min(source.minimum_stamp, run.load_stamp.value_or(metadata.minimum_stamp));
+    source.maximum_stamp = std::max(source.maximum_stamp, run.load_stamp.value_or(metadata.maximum_stamp));
     SIDEDB_ASSIGN(KeyChunk keys, parse_keys(page, load_keys));
     source.pages.emplace_back(std::move(keys), page.begin_row, page.end_row,
-                              are_all_rows_visible(run, stripe.segment->get_metadata().stripes[stripe.stripe], lsn_),
-                              position);
+                              are_all_rows_visible(run, metadata.stripes[stripe.stripe], lsn_), position);
     position += page.row_count;
   }
   source.selection.resize(position);

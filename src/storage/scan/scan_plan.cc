@@ -71,9 +71,16 @@ PlannedStripe describe_stripe(size_t run_index, const Segment& segment, size_t s
 }
 
 // Adds the stripes of a run in the plan's range, and shortens the range if they alone exhaust a budget.
-void add_run_stripes(const SortedRun& run, size_t run_index, const ScanRequest& request, ScanPlan& plan) {
+Status add_run_stripes(const SortedRun& run, size_t run_index, const ScanRequest& request, ScanPlan& plan) {
   BatchBudget budget(request);
-  visit_stripes(run, plan.range, request.lsn, [&](const Segment& segment, size_t index) {
+  Status status = Ok{};
+  const auto load_segment = [&](const SegmentFile& file) -> LoadedSegment {
+    Result<LoadedSegment> segment = file.load_segment();
+    if (segment) return plan.segments.emplace_back(*std::move(segment));
+    status = segment.get_error();
+    return nullptr;
+  };
+  visit_stripes(run, plan.range, request.lsn, load_segment, [&](const Segment& segment, size_t index) {
     const PlannedStripe stripe = describe_stripe(run_index, segment, index, request);
     if (budget.is_exhausted() && stripe.first_key > plan.range.begin) {
       plan.range.end = stripe.first_key;
@@ -83,6 +90,7 @@ void add_run_stripes(const SortedRun& run, size_t run_index, const ScanRequest& 
     plan.stripes.push_back(stripe);
     return true;
   });
+  return status;
 }
 
 // Shortens the range to where the stripes of all runs, which are sorted by first key, exhaust the budget.
@@ -147,9 +155,12 @@ bool is_stripe_skipped(const StripeMetadata& stripe, std::span<const ColumnBound
   return std::ranges::any_of(bounds, [&](const ColumnBounds& element) { return is_outside_bounds(stripe, element); });
 }
 
-void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn, StripeVisitor visit) {
-  for (const SegmentPointer& segment : run.find_segments(range)) {
-    if (!run.has_visible_version(*segment, lsn)) continue;
+void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn,
+                   absl::FunctionRef<LoadedSegment(const SegmentFile&)> get_segment, StripeVisitor visit) {
+  for (const SegmentPointer& file : run.find_segments(range)) {
+    if (!run.has_visible_version(*file, lsn)) continue;
+    const LoadedSegment segment = get_segment(*file);
+    if (!segment) return;
     const std::vector<StripeMetadata>& stripes = segment->get_metadata().stripes;
     for (size_t index = segment->find_stripe_of_page(segment->find_page(range.begin)); index < stripes.size();
          ++index) {
@@ -158,9 +169,9 @@ void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn, StripeV
   }
 }
 
-ScanPlan plan_scan(const ShardView& view, const ScanRequest& request) {
+Result<ScanPlan> plan_scan(const ShardView& view, const ScanRequest& request) {
   ScanPlan plan{intersect_ranges(view.range, request.range)};
-  for (size_t i = 0; i < view.runs.size(); ++i) add_run_stripes(*view.runs[i], i, request, plan);
+  for (size_t i = 0; i < view.runs.size(); ++i) SIDEDB_TRY(add_run_stripes(*view.runs[i], i, request, plan));
   std::ranges::stable_sort(plan.stripes, {}, &PlannedStripe::first_key);
   limit_total_size(request, plan);
   for (const MemtablePointer& memtable : view.memtables) add_memtable_entries(*memtable, request, plan);

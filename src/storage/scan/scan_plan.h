@@ -29,6 +29,7 @@ struct MemtableEntry {
 
 struct ScanPlan {
   KeyRange range;
+  std::vector<LoadedSegment> segments;                // those of the stripes
   std::vector<PlannedStripe> stripes;                 // by run, then by key
   std::vector<std::vector<MemtableEntry>> memtables;  // each by key
 };
@@ -43,10 +44,12 @@ bool is_stripe_skipped(const StripeMetadata& stripe, std::span<const ColumnBound
 
 // Takes a segment and the index of one of its stripes. Returns false to stop.
 using StripeVisitor = absl::FunctionRef<bool(const Segment&, size_t)>;
-// Visits in key order the stripes that overlap range, in the segments that have a version visible at lsn.
-void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn, StripeVisitor visit);
+// Visits in key order the stripes that overlap range, in the segments that have a version visible at lsn. It stops
+// at a segment for which get_segment returns null.
+void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn,
+                   absl::FunctionRef<LoadedSegment(const SegmentFile&)> get_segment, StripeVisitor visit);
 
 // The plan points into view. Its range starts at the request's, and is not empty unless the request's is.
-ScanPlan plan_scan(const ShardView& view, const ScanRequest& request);
+Result<ScanPlan> plan_scan(const ShardView& view, const ScanRequest& request);
 
 }  // namespace sidedb

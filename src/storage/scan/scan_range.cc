@@ -137,7 +137,7 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
     return make_error(ErrorCode::kInvalidParameterValue, "scan request names the reserved column id {}", column);
   }
   if (has_deferred_versions(view, request)) return scan_resolved_rows(view, request);
-  const ScanPlan plan = plan_scan(view, request);
+  SIDEDB_ASSIGN(const ScanPlan plan, plan_scan(view, request));
   std::vector<LoadedStripe> stripes(plan.stripes.size());
   StripeFilter filter(request);
   StripeReader reader(request, prefetched_columns);

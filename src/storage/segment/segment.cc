@@ -8,19 +8,58 @@
 #include "storage/segment/row_blocks.h"
 
 namespace sidedb {
+namespace {
 
-Segment::Segment(std::string path, std::unique_ptr<File> file, PageCache& cache)
-    : path_(std::move(path)), file_(std::move(file)), cache_(cache), id_(cache.next_segment_id++) {}
+uint64_t count_heap_bytes(const std::string& text) {
+  return text.capacity() > std::string().capacity() ? text.capacity() : 0;
+}
 
-Result<SegmentPointer> Segment::open_file(FileSystem& file_system, const std::string& path, PageCache& cache) {
-  SIDEDB_ASSIGN(std::unique_ptr<File> file, file_system.open_file(path, OpenMode::kRead, Caching::kDirect));
-  std::shared_ptr<Segment> segment(new Segment(path, std::move(file), cache));
+// Frees the spare capacity of elements, and returns their size.
+template <typename Element>
+uint64_t shrink_vector(std::vector<Element>& elements) {
+  elements.shrink_to_fit();
+  return elements.size() * sizeof(Element);
+}
+
+// Returns the heap memory of metadata, without its dictionaries.
+uint64_t shrink_metadata(SegmentMetadata& metadata) {
+  uint64_t size_bytes = shrink_vector(metadata.pages) + shrink_vector(metadata.stripes) +
+                        shrink_vector(metadata.blocks) + shrink_vector(metadata.sampled_keys) +
+                        count_heap_bytes(metadata.block_keys) + count_heap_bytes(metadata.key_filter.bits);
+  for (const PageMetadata& page : metadata.pages)
+    size_bytes += count_heap_bytes(page.last_key) + count_heap_bytes(page.layout);
+  for (StripeMetadata& stripe : metadata.stripes)
+    size_bytes += count_heap_bytes(stripe.first_key) + shrink_vector(stripe.columns) + shrink_vector(stripe.copies);
+  for (const std::string& key : metadata.sampled_keys) size_bytes += count_heap_bytes(key);
+  return size_bytes;
+}
+
+uint64_t estimate_dictionary_bytes(const Dictionary& dictionary) {
+  // A symbol is padded to 16 bytes in its table.
+  constexpr uint64_t kTableBytesPerSymbolByte = 3;
+  const uint64_t stored_bytes = dictionary.get_bytes().size();
+  return stored_bytes + dictionary.get_values().size_bytes() +
+         (dictionary.get_symbol_table() != nullptr ? stored_bytes * kTableBytesPerSymbolByte : 0);
+}
+
+}  // namespace
+
+Error make_corrupt_segment_error(const std::string& path, std::string_view description) {
+  return {ErrorCode::kDataCorrupted, fmt::format("segment {} is corrupt: {}", path, description), path};
+}
+
+Segment::Segment(std::string path, std::shared_ptr<File> file, uint64_t file_id, PageCache& cache)
+    : path_(std::move(path)), file_(std::move(file)), file_id_(file_id), cache_(cache), id_(cache.next_segment_id++) {}
+
+Result<LoadedSegment> Segment::read_footer(std::string path, std::shared_ptr<File> file, uint64_t file_id,
+                                           PageCache& cache) {
+  std::shared_ptr<Segment> segment(new Segment(std::move(path), std::move(file), file_id, cache));
   SIDEDB_TRY(segment->read_metadata());
   return segment;
 }
 
 Error Segment::make_corruption_error(std::string_view description) const {
-  return {ErrorCode::kDataCorrupted, fmt::format("segment {} is corrupt: {}", path_, description), path_};
+  return make_corrupt_segment_error(path_, description);
 }
 
 Result<FileBytes> Segment::read_bytes(uint64_t begin, uint64_t end) const {
@@ -65,21 +104,17 @@ Status Segment::read_metadata() {
     return make_corruption_error("the page index is invalid");
   }
   metadata_ = *std::move(metadata);
-  metadata_.pages.shrink_to_fit();
-  metadata_.blocks.shrink_to_fit();
+  memory_bytes_ = sizeof(Segment) + shrink_metadata(metadata_);
   for (StoredDictionary& stored : metadata_.dictionaries) {
     dictionaries_.push_back(cache_.dictionaries.parse_bytes(std::exchange(stored.bytes, {})));
     if (dictionaries_.back() == nullptr) {
       return make_corruption_error(fmt::format("the dictionary of column {} is invalid", stored.column));
     }
+    // A shared dictionary is charged to the segment that loads it.
+    if (dictionaries_.back().use_count() == 1) memory_bytes_ += estimate_dictionary_bytes(*dictionaries_.back());
   }
   summary_ = {get_key_range(metadata_), metadata_.pages.back().end_row, size, compute_checksum(footer)};
   return Ok{};
-}
-
-Status Segment::check_identity(uint64_t size_bytes, uint64_t footer_hash) const {
-  if (summary_.size_bytes == size_bytes && (footer_hash == 0 || summary_.footer_hash == footer_hash)) return Ok{};
-  return make_corruption_error("the file has the contents of another segment");
 }
 
 const Dictionary* Segment::find_dictionary(ColumnId column) const {

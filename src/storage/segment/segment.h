@@ -17,11 +17,7 @@ namespace sidedb {
 
 class ChunkAssembler;
 class ColumnChunk;
-class Segment;
-using SegmentPointer = std::shared_ptr<const Segment>;
 using PagePointer = std::shared_ptr<const Page>;
-// Returns a block of a segment, which is a row block or a plain page, by its index.
-using PageLoader = absl::FunctionRef<Result<PagePointer>(const Segment&, size_t)>;
 
 // Long operations call it after at most about 1 MiB of input, and stop with its error. It may block, to pace them.
 using ProgressCallback = std::function<Status()>;
@@ -56,30 +52,37 @@ struct FileBytes {
   }
 };
 
-// Thread-safe. It keeps the file open and its footer in memory, so it stays readable after the file is removed.
-// Damage is kDataCorrupted, with the file's path in Error::detail.
-class Segment {
+// kDataCorrupted, with path in Error::detail.
+Error make_corrupt_segment_error(const std::string& path, std::string_view description);
+
+// The footers of format 1 do not depend on all bytes of their files, so their hashes identify nothing.
+inline uint64_t choose_content_id(uint32_t format_version, uint64_t file_id, const SegmentSummary& summary) {
+  return format_version == 1 ? file_id : summary.footer_hash;
+}
+
+// A SegmentFile with its footer in memory. Thread-safe. Damage is reported as by make_corrupt_segment_error().
+class Segment : public std::enable_shared_from_this<Segment> {
  public:
-  // cache must outlive the segment. An unknown format version is kFeatureNotSupported.
-  static Result<SegmentPointer> open_file(FileSystem& file_system, const std::string& path, PageCache& cache);
+  // Blocks. cache must outlive the segment. An unknown format version is kFeatureNotSupported.
+  static Result<LoadedSegment> read_footer(std::string path, std::shared_ptr<File> file, uint64_t file_id,
+                                           PageCache& cache);
 
   const std::string& get_path() const { return path_; }
   const SegmentSummary& get_summary() const { return summary_; }
   uint32_t get_format_version() const { return format_version_; }
-  // For copying the segment. Reads must be aligned for direct I/O.
-  File& get_file() const { return *file_; }
+  // An estimate, for MetadataCache.
+  uint64_t get_memory_bytes() const { return memory_bytes_; }
 
   // Reads the whole file, bypassing the cache, and checks every checksum, the key order and the page index.
   Status verify_contents(const ProgressCallback& on_progress = {}) const;
-  // kDataCorrupted if this is another segment than the one described. A footer_hash of zero is unknown.
-  Status check_identity(uint64_t size_bytes, uint64_t footer_hash) const;
 
   // ---- For the other parts of this library ----
 
-  // Distinct among all segments that have used its PageCache.
+  // Distinct among all segments that have used its PageCache, even those of one file: a cached page points into its
+  // segment.
   uint64_t get_id() const { return id_; }
-  // Equal for the copies of a file on all servers, and distinct otherwise. For format 1 it is get_id().
-  uint64_t get_content_id() const { return format_version_ == 1 ? id_ : summary_.footer_hash; }
+  // Equal for the copies of a file on all servers, and distinct otherwise.
+  uint64_t get_content_id() const { return choose_content_id(format_version_, file_id_, summary_); }
   const SegmentMetadata& get_metadata() const { return metadata_; }
   PageCache& get_cache() const { return cache_; }
   // Null if the column has none.
@@ -140,7 +143,7 @@ class Segment {
   }
 
  private:
-  Segment(std::string path, std::unique_ptr<File> file, PageCache& cache);
+  Segment(std::string path, std::shared_ptr<File> file, uint64_t file_id, PageCache& cache);
   Status read_metadata();
   bool has_checksums_in_footer() const { return format_version_ >= 3; }
   Status check_read_size(const FileBytes& bytes, size_t size, uint64_t end) const;
@@ -151,12 +154,14 @@ class Segment {
   Status verify_copies(const ProgressCallback& on_progress) const;
 
   std::string path_;
-  std::unique_ptr<File> file_;
+  std::shared_ptr<File> file_;
+  uint64_t file_id_;
   PageCache& cache_;
   uint64_t id_;
   ColumnCache::SegmentLifetime lifetime_ = std::make_shared<bool>();
   mutable std::atomic<bool> has_cached_index_page_ = false;
   uint32_t format_version_ = 0;
+  uint64_t memory_bytes_ = 0;
   SegmentSummary summary_;
   SegmentMetadata metadata_;
   std::vector<DictionaryPointer> dictionaries_;  // parallel to metadata_.dictionaries, whose bytes they take

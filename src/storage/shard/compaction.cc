@@ -5,15 +5,17 @@
 namespace sidedb {
 namespace {
 
-bool may_hold_older_version(const ShardView& view, std::string_view key, VersionStamp stamp) {
+Result<bool> may_hold_older_version(const ShardView& view, std::string_view key, VersionStamp stamp) {
   for (const MemtablePointer& memtable : view.memtables) {
     if (!memtable->is_empty() && memtable->get_first_lsn() <= stamp.precedence) return true;
   }
-  return std::ranges::any_of(view.runs, [&](const RunPointer& run) {
-    const Segment* segment = run->find_segment(key);
-    return segment != nullptr && run->get_minimum_stamp(*segment) < stamp &&
-           segment->get_metadata().key_filter.may_contain(key);
-  });
+  for (const RunPointer& run : view.runs) {
+    const SegmentFile* file = run->find_segment(key);
+    if (file == nullptr || run->get_minimum_stamp(*file) >= stamp) continue;
+    SIDEDB_ASSIGN(const LoadedSegment segment, file->load_segment());
+    if (segment->get_metadata().key_filter.may_contain(key)) return true;
+  }
+  return false;
 }
 
 Status append_version(std::string_view key, const VersionReference& version, SegmentBuilder& output) {
@@ -78,7 +80,8 @@ Status VersionMerger::append_winners(std::vector<const VersionReference*>& winne
   for (; !winners.empty(); winners.pop_back()) {
     const auto& [kind, stamp] = winners.back()->header;
     if (kind != VersionKind::kTombstone || stamp.visibility > tombstone_limit) break;
-    if (may_hold_older_version(others_, key, stamp)) break;
+    SIDEDB_ASSIGN(const bool may_hide_version, may_hold_older_version(others_, key, stamp));
+    if (may_hide_version) break;
   }
   for (const VersionReference* version : winners) SIDEDB_TRY(append_version(key, *version, output_));
   return Ok{};

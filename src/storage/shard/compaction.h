@@ -69,7 +69,8 @@ struct OverlapEstimate {
 // Never blocks.
 OverlapEstimate estimate_overlap(const ShardView& view, const RetentionHorizons& horizons);
 // The bytes of the versions that another run supersedes, from the segments' sampled keys. Unlike a count
-// of rows, it reflects their sizes. Never blocks, but probes the key filters for each sampled key.
+// of rows, it reflects their sizes. Never blocks, but probes the key filters for each sampled key. It ignores the
+// segments whose footers are not cached.
 uint64_t estimate_replaced_bytes(const ShardView& view);
 
 // Returns the ascending indexes of the runs in view.runs to merge next; none if no compaction is due. Repeating it

@@ -77,7 +77,7 @@ std::vector<size_t> pick_smallest_runs(std::vector<RunProfile> runs, const Compa
 }
 
 // The number of retained positions at which a version of the segment that another one supersedes may win.
-uint64_t count_earlier_positions(const SegmentMetadata& metadata, const RetentionHorizons& horizons) {
+uint64_t count_earlier_positions(const SegmentOutline& metadata, const RetentionHorizons& horizons) {
   LsnSet positions;
   positions.add_range({std::max(metadata.minimum_visibility, horizons.history), metadata.maximum_visibility});
   positions.remove_set(horizons.gaps);
@@ -99,7 +99,7 @@ bool has_expired_versions(const ShardView& view, const RunProfile& run, const Re
   uint64_t total_bytes = 0;
   uint64_t expired_bytes = 0;
   for (const SegmentPointer& segment : run.segments) {
-    const SegmentMetadata& metadata = segment->get_metadata();
+    const SegmentOutline& metadata = segment->get_outline();
     const uint64_t row_count = segment->get_summary().row_count;
     total_count += row_count;
     const uint64_t position_count = count_earlier_positions(metadata, horizons);
@@ -137,7 +137,7 @@ OverlapEstimate estimate_overlap(const ShardView& view, const RetentionHorizons&
     uint64_t tombstone_count = 0;
     uint64_t superseded_count = 0;
     for (const SegmentPointer& segment : run.segments) {
-      const SegmentMetadata& metadata = segment->get_metadata();
+      const SegmentOutline& metadata = segment->get_outline();
       version_count += segment->get_summary().row_count;
       tombstone_count += metadata.tombstone_count;
       if (metadata.maximum_visibility > horizons.history) continue;
@@ -166,12 +166,16 @@ uint64_t estimate_replaced_bytes(const ShardView& view) {
     for (const SegmentPointer& segment : run->find_segments(view.range)) {
       const auto is_replaced = [&](const std::string& key) {
         return view.range.contains(key) && std::ranges::any_of(view.runs, [&](const RunPointer& other_run) {
-                 const Segment* other = other_run->find_segment(key);
-                 return other != nullptr && other_run->get_maximum_stamp(*other) > run->get_maximum_stamp(*segment) &&
-                        other->get_metadata().key_filter.may_contain(key);
+                 const SegmentFile* file = other_run->find_segment(key);
+                 if (file == nullptr || other_run->get_maximum_stamp(*file) <= run->get_maximum_stamp(*segment))
+                   return false;
+                 const LoadedSegment other = file->peek_loaded_segment();
+                 return other != nullptr && other->get_metadata().key_filter.may_contain(key);
                });
       };
-      const std::vector<std::string>& keys = segment->get_metadata().sampled_keys;
+      const LoadedSegment loaded = segment->peek_loaded_segment();
+      if (!loaded) continue;
+      const std::vector<std::string>& keys = loaded->get_metadata().sampled_keys;
       if (keys.empty()) continue;
       replaced_bytes += segment->get_summary().size_bytes * std::ranges::count_if(keys, is_replaced) / keys.size();
     }
@@ -186,7 +190,7 @@ std::pair<uint64_t, uint64_t> estimate_existing_row_bounds(const ShardView& view
   for (const RunProfile& run : profile_runs(view)) {
     minimum -= static_cast<double>(run.overlapping_row_count);
     for (const SegmentPointer& segment : run.segments) {
-      const SegmentMetadata& metadata = segment->get_metadata();
+      const SegmentOutline& metadata = segment->get_outline();
       const double fraction_in_range = static_cast<double>(estimate_run_size({{segment}}, view.range).row_count) /
                                        static_cast<double>(segment->get_summary().row_count);
       const auto tombstone_count = static_cast<double>(metadata.tombstone_count);

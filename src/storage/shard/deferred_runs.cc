@@ -16,7 +16,7 @@ constexpr uint64_t kStreamedKeysPerLookup = 1024;
 constexpr uint64_t kEstimateMargin = 4;
 
 bool is_deletion(const SortedRun& run) {
-  return !run.segments.empty() && run.segments.front()->get_metadata().tombstone_count > 0;
+  return !run.segments.empty() && run.segments.front()->get_outline().tombstone_count > 0;
 }
 
 uint64_t estimate_tombstone_bytes(const SortedRun& run, const KeyRange& range) {

@@ -4,7 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "runtime/synchronization.h"
-#include "storage/segment/segment.h"
+#include "storage/segment/segment_file.h"
 
 namespace sidedb {
 
@@ -16,25 +16,26 @@ class PageFetcher {
   // not in memory; that page is then read asynchronously and kept for the later calls, even if the cache evicts it.
   // The pages that one call lacks are read concurrently. Each repeats the read, so this suits reads of a few pages.
   //
-  // kProgramLimitExceeded if the read needs too many pages; the caller then repeats it with a blocking PageLoader.
-  // kInsufficientResources if the read needs a large page, and either is_batched or their queue is full.
+  // kProgramLimitExceeded if the read needs too many pages or an uncached footer; the caller then repeats it with a
+  // blocking PageLoader. kInsufficientResources if the read needs a large page, and either is_batched or their queue is
+  // full.
   template <typename Read>
   Task<std::invoke_result_t<Read, PageLoader>> run_read(Read read, bool is_batched = false) {
     Semaphore::Permit permit;
     absl::InlinedVector<FetchedPage, 2> fetched_pages;
     const auto load_page = [&](const Segment& segment, size_t index) -> Result<PagePointer> {
       for (const FetchedPage& fetched : fetched_pages) {
-        if (fetched.segment != &segment || fetched.index != index) continue;
+        if (fetched.segment.get() != &segment || fetched.index != index) continue;
         return fetched.page ? Result<PagePointer>(fetched.page) : Error{ErrorCode::kUnavailable};
       }
       if (PagePointer page = segment.find_cached_block(index)) return page;
-      fetched_pages.push_back({&segment, index});
+      fetched_pages.push_back({segment.shared_from_this(), index});
       return Error{ErrorCode::kUnavailable};
     };
     uint64_t fetched_bytes = 0;
     for (size_t round = 0;; ++round) {
       const size_t first_missing_index = fetched_pages.size();
-      auto result = read(load_page);
+      auto result = read(PageLoader(load_page, /*may_block=*/false));
       if (fetched_pages.size() == first_missing_index) co_return result;
       if (round == kMaximumRounds || (round >= kMinimumRounds && fetched_bytes > kMaximumFetchedBytes)) {
         co_return make_error(ErrorCode::kProgramLimitExceeded, "the read needs over {} pages", first_missing_index);
@@ -68,7 +69,7 @@ class PageFetcher {
 
  private:
   struct FetchedPage {
-    const Segment* segment;
+    LoadedSegment segment;
     size_t index;
     PagePointer page;  // null until it is read
 

@@ -38,7 +38,8 @@ Status ReadaheadPageLoader::read_around_block(const Segment& segment, size_t blo
 }
 
 Result<PagePointer> ReadaheadPageLoader::operator()(const Segment& segment, size_t block) const {
-  SegmentState& state = states_[&segment];
+  SegmentState& state = states_[segment.get_content_id()];
+  if (state.segment.get() != &segment) state = {segment.shared_from_this()};
   if (state.last_page != nullptr && state.last_block == block) return state.last_page;
   PagePointer page = cache_use_ == CacheUse::kBypass ? nullptr : segment.find_cached_block(block);
   if (page == nullptr) {

@@ -20,6 +20,7 @@ class ReadaheadPageLoader {
 
  private:
   struct SegmentState {
+    LoadedSegment segment;  // last_page points into it
     size_t last_block = 0;
     PagePointer last_page;  // null before the first read
     FileBytes bytes;
@@ -30,7 +31,7 @@ class ReadaheadPageLoader {
                                   SegmentState& state);
 
   CacheUse cache_use_ = CacheUse::kBypass;
-  mutable absl::flat_hash_map<const Segment*, SegmentState> states_;
+  mutable absl::flat_hash_map<uint64_t, SegmentState> states_;  // by content id, which a reloaded segment keeps
 };
 
 }  // namespace sidedb

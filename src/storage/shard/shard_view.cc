@@ -1,5 +1,7 @@
 #include "storage/shard/shard_view.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "storage/shard/readahead_page_loader.h"
 #include "storage/shard/version_cursor.h"
 
@@ -26,14 +28,16 @@ class KeyLookup {
       }
     }
     for (const RunPointer& run : view.runs) {
-      if (run->is_deferred() && may_win(*run)) [[unlikely]]
-        return resolve_versions(view);
-      const Segment* segment = run->find_segment(key_);
-      if (segment == nullptr || !run->has_visible_version(*segment, lsn_) ||
-          !is_better(run->get_maximum_stamp(*segment)) || !segment->get_metadata().key_filter.may_contain(key_)) {
-        continue;
+      if (run->is_deferred() && may_win(*run)) [[unlikely]] {
+        SIDEDB_ASSIGN(const bool may_have_key, may_hold_key(*run));
+        if (may_have_key) return resolve_versions(view);
       }
-      SIDEDB_TRY(search_segment(*run, *segment));
+      const SegmentFile* file = run->find_segment(key_);
+      if (file == nullptr || !run->has_visible_version(*file, lsn_) || !is_better(run->get_maximum_stamp(*file)))
+        continue;
+      SIDEDB_ASSIGN(LoadedSegment segment, load_page_.load_segment(*file));
+      if (!segment->get_metadata().key_filter.may_contain(key_)) continue;
+      SIDEDB_TRY(search_segment(*run, *searched_segments_.emplace_back(std::move(segment))));
     }
     return Ok{};
   }
@@ -43,20 +47,23 @@ class KeyLookup {
  private:
   bool is_better(VersionStamp stamp) const { return !winner_ || stamp > winner_->header.stamp; }
 
-  bool may_hold_key(const SortedRun& run) const {
-    const Segment* segment = run.find_segment(key_);
-    return run.kind == RunKind::kDeleteAll ||
-           (segment != nullptr && segment->get_metadata().key_filter.may_contain(key_));
+  Result<bool> may_hold_key(const SortedRun& run) const {
+    const SegmentFile* file = run.find_segment(key_);
+    if (file == nullptr) return run.kind == RunKind::kDeleteAll;
+    SIDEDB_ASSIGN(const LoadedSegment segment, load_page_.load_segment(*file));
+    return segment->get_metadata().key_filter.may_contain(key_);
   }
 
   bool may_win(const SortedRun& deferred_run) const {
-    return deferred_run.load_stamp->is_visible_at(lsn_) && is_better(*deferred_run.load_stamp) &&
-           may_hold_key(deferred_run);
+    return deferred_run.load_stamp->is_visible_at(lsn_) && is_better(*deferred_run.load_stamp);
   }
 
   // Finds the winner among all versions of the key.
   Status resolve_versions(ShardView view) {
-    std::erase_if(view.runs, [&](const RunPointer& run) { return !may_hold_key(*run); });
+    for (RunPointer& run : std::exchange(view.runs, {})) {
+      SIDEDB_ASSIGN(const bool may_have_key, may_hold_key(*run));
+      if (may_have_key) view.runs.push_back(std::move(run));
+    }
     const CursorOptions options{.range = {std::string(key_), make_next_key(key_)},
                                 .minimum_lsn = lsn_,
                                 .maximum_lsn = lsn_,
@@ -95,6 +102,7 @@ class KeyLookup {
   Lsn lsn_;
   PageLoader load_page_;
   std::optional<VersionReference> winner_;
+  absl::InlinedVector<LoadedSegment, 2> searched_segments_;  // winner_page_ points into one of them
   PagePointer winner_page_;
   std::string resolved_row_;
 };
@@ -180,7 +188,7 @@ std::span<const SegmentPointer> SortedRun::find_segments(const KeyRange& range) 
           })};
 }
 
-const Segment* SortedRun::find_segment(std::string_view key) const {
+const SegmentFile* SortedRun::find_segment(std::string_view key) const {
   const auto found = std::ranges::partition_point(
       segments, [&](const SegmentPointer& segment) { return segment->get_summary().range.end <= key; });
   return found != segments.end() && (*found)->get_summary().range.begin <= key ? found->get() : nullptr;
@@ -188,7 +196,7 @@ const Segment* SortedRun::find_segment(std::string_view key) const {
 
 Lsn SortedRun::compute_maximum_visibility() const {
   Lsn lsn = load_stamp ? load_stamp->visibility : Lsn();
-  for (const SegmentPointer& segment : segments) lsn = std::max(lsn, segment->get_metadata().maximum_visibility);
+  for (const SegmentPointer& segment : segments) lsn = std::max(lsn, segment->get_outline().maximum_visibility);
   return lsn;
 }
 
@@ -212,7 +220,8 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
     return page;
   };
   SIDEDB_ASSIGN(const auto cursor,
-                VersionCursor::open_cursor(view, {range, direction, access, lsn, lsn, {}, load_counted_page}));
+                VersionCursor::open_cursor(
+                    view, {range, direction, access, lsn, lsn, {}, {load_counted_page, load_page.may_block()}}));
   const bool is_forward = direction == Direction::kForward;
   RangeRows result;
   uint64_t size_bytes = 0;

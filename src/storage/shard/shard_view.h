@@ -11,7 +11,7 @@
 
 #include "storage/scan/scan_request.h"
 #include "storage/scan/stripe_reader.h"
-#include "storage/segment/segment.h"
+#include "storage/segment/segment_file.h"
 #include "storage/shard/memtable.h"
 
 namespace sidedb {
@@ -43,18 +43,18 @@ struct SortedRun {
   // The segments whose key ranges overlap range.
   std::span<const SegmentPointer> find_segments(const KeyRange& range) const;
   // Null if key is outside the key ranges of all segments.
-  const Segment* find_segment(std::string_view key) const;
+  const SegmentFile* find_segment(std::string_view key) const;
 
   Lsn compute_maximum_visibility() const;
   // Bounds on the stamps of one of the segments.
-  VersionStamp get_minimum_stamp(const Segment& segment) const {
-    return load_stamp.value_or(segment.get_metadata().minimum_stamp);
+  VersionStamp get_minimum_stamp(const SegmentFile& segment) const {
+    return load_stamp.value_or(segment.get_outline().minimum_stamp);
   }
-  VersionStamp get_maximum_stamp(const Segment& segment) const {
-    return load_stamp.value_or(segment.get_metadata().maximum_stamp);
+  VersionStamp get_maximum_stamp(const SegmentFile& segment) const {
+    return load_stamp.value_or(segment.get_outline().maximum_stamp);
   }
-  bool has_visible_version(const Segment& segment, Lsn lsn) const {
-    return (load_stamp ? load_stamp->visibility : segment.get_metadata().minimum_visibility) <= lsn;
+  bool has_visible_version(const SegmentFile& segment, Lsn lsn) const {
+    return (load_stamp ? load_stamp->visibility : segment.get_outline().minimum_visibility) <= lsn;
   }
 };
 using RunPointer = std::shared_ptr<const SortedRun>;

@@ -1,5 +1,7 @@
 #include "storage/shard/version_cursor.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -81,11 +83,14 @@ class RunSource : public VersionCursor::Source {
   Status enter_next_segment() {
     set_key({});
     stripe_pages_.clear();
+    const SegmentFile* file = nullptr;
     do {
       if (segments_.empty()) return Ok{};
-      segment_ = (is_forward() ? segments_.front() : segments_.back()).get();
+      file = (is_forward() ? segments_.front() : segments_.back()).get();
       segments_ = segments_.subspan(is_forward() ? 1 : 0, segments_.size() - 1);
-    } while (!run_.has_visible_version(*segment_, get_options().maximum_lsn));
+    } while (!run_.has_visible_version(*file, get_options().maximum_lsn));
+    SIDEDB_ASSIGN(LoadedSegment segment, get_options().load_page.load_segment(*file));
+    segment_ = entered_segments_.emplace_back(std::move(segment)).get();
 
     const KeyRange& range = get_options().range;
     const SegmentMetadata& metadata = segment_->get_metadata();
@@ -215,6 +220,8 @@ class RunSource : public VersionCursor::Source {
   const SortedRun& run_;
   std::span<const SegmentPointer> segments_;  // not entered yet
   std::vector<PagePointer>& passed_pages_;
+  // A SegmentBuilder may use their pages until it finishes.
+  absl::InlinedVector<LoadedSegment, 1> entered_segments_;
   const Segment* segment_ = nullptr;
   size_t page_index_ = 0;
   PagePointer page_;  // null if the current row is the page's first in the cursor's direction and is not loaded yet

@@ -33,8 +33,8 @@ std::vector<StoredPage> list_stored_pages(SimulatedMachine& server) {
     if (replica.metadata.drop_lsn) continue;
     for (const StoredRun& run : std::views::reverse(replica.runs)) {
       for (const StoredSegment& stored : run.segments) {
-        const auto segment = Segment::open_file(*file_system, "/data/segments/" + stored.file_name, cache);
-        if (segment) append_pages(replica, **segment, pages);
+        const auto segment = SegmentFile::open_file(*file_system, "/data/segments/" + stored.file_name, cache);
+        if (segment) append_pages(replica, **(*segment)->load_segment(), pages);
       }
     }
   }

@@ -1,7 +1,7 @@
 // Detection and repair of corrupt pages.
 #include <gmock/gmock.h>
 
-#include "storage/segment/segment.h"
+#include "page_server/persistence/data_directory.h"
 #include "unit/page_server/recovery_fixture.h"
 
 namespace sidedb {
@@ -18,9 +18,9 @@ class PageServerCorruptionTest : public PageServerRecoveryTest {
     get_machine(server).get_disk().corrupt_byte(paths[0], offset);
   }
 
-  SegmentPointer open_segment(const NodeName& server, const std::string& path) {
+  LoadedSegment open_segment(const NodeName& server, const std::string& path) {
     const auto file_system = get_machine(server).get_disk().create_file_system([] { return false; });
-    return *Segment::open_file(*file_system, path, cache_);
+    return *(*SegmentFile::open_file(*file_system, path, cache_))->load_segment();
   }
 
   void corrupt_page(const NodeName& server, const std::string& path, size_t block) {
@@ -94,7 +94,7 @@ TEST_F(PageServerCorruptionTest, ColumnCopiesThatAreCorruptOnBothReplicasAreRebu
   fill_table_and_truncate_log();
   for (const NodeName& server : {kServerA, kServerB}) {
     const std::string path = list_files(server, "-0-0-0.segment").at(0);
-    const SegmentPointer segment = open_segment(server, path);
+    const LoadedSegment segment = open_segment(server, path);
     for (const ColumnCopy& copy : segment->get_metadata().stripes.at(0).copies) {
       get_machine(server).get_disk().corrupt_byte(path, copy.file_offset + copy.size_bytes / 2);
     }
@@ -289,6 +289,29 @@ TEST_F(PageServerScrubTest, RestoresEachFileThatIsDeletedWhileItIsOpen) {
   }
 }
 
+TEST_F(PageServerCorruptionTest, FooterThatTheStartHasSkippedIsFoundDamagedAndRepaired) {
+  value_bytes = 4096;
+  const TestLoad load = begin_load(0, 8000);
+  stage_load(load);
+  publish_load(load);
+  const auto has_outline_file = [&] {
+    const auto file_system = get_machine(kServerA).get_disk().create_file_system([] { return false; });
+    return file_system->get_file_stamp("/data/outlines").is_ok();
+  };
+  ASSERT_TRUE(wait_until_flushed(kServerA) && wait_until(has_outline_file));
+  const std::string path = list_files(kServerA, "-0-0-0.segment").at(0);
+  const LoadedSegment segment = open_segment(kServerA, path);
+  const uint64_t footer_offset = segment->get_metadata().pages.back().end_offset;
+  ASSERT_GE(segment->get_summary().size_bytes - footer_offset, 2 * kBlockSize) << "it has no stored outline";
+  corrupt_file(kServerA, "-0-0-0.segment", footer_offset + 5);
+  restart_server(kServerA);
+  simulation.run_for(1s);
+  std::ignore = read_row(kServerA, 0, log.get_end_lsn());  // the cache may be too small to load the footer in advance
+  ASSERT_TRUE(wait_until([&] { return list_files(kServerA, "-0-0-0.segment").empty(); }));
+  get_machine(kServerB).kill();
+  EXPECT_TRUE(check_range(kServerA, kTable, {make_key(0), make_key(100)}, log.get_end_lsn()));
+}
+
 TEST_F(PageServerCorruptionTest, DeletedFileThatACopyRequestsIsRestored) {
   fill_table_and_truncate_log();
   const std::string path = list_files(kServerA, "-0-0-0.segment").at(0);
@@ -329,6 +352,28 @@ TEST_F(PageServerScrubTest, ReplicaWithADamagedFileOfASealedLoadIsNoCompleteCopy
   ASSERT_TRUE(wait_until_complete(kServerA));
   get_machine(kServerB).kill();
   expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerScrubTest, ReachesTheLastFileAlthoughNoPassOutlastsAProcess) {
+  value_bytes = 4096;
+  std::string last_suffix;
+  for (int i = 0; i < 6; ++i) {
+    const TestLoad load = begin_load(i * 4000, 4000);
+    stage_load(load);
+    last_suffix = std::max(last_suffix, fmt::format("load-{}-0-0-0.segment", load.manifest.load));
+  }
+  // The scrubber starts after 1 s and verifies 8 MiB/s.
+  ASSERT_GT(get_metric(kServerA, "staged_bytes"), 16 << 20);
+  const auto has_finished_pass = [&, was_in_pass = false]() mutable {
+    restart_server(kServerA);
+    simulation.run_for(1500ms);
+    const auto file_system = get_machine(kServerA).get_disk().create_file_system([] { return false; });
+    const Result<std::string> position =
+        read_metadata_file(*file_system, "/data/scrub-position", kPageServerFormatVersion);
+    was_in_pass |= position && *position >= last_suffix;
+    return was_in_pass && position && position->empty();
+  };
+  EXPECT_TRUE(wait_until(has_finished_pass));
 }
 
 TEST_F(PageServerScrubTest, RepairsAPageThatNobodyReads) {

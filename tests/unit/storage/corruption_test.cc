@@ -56,14 +56,14 @@ class CorruptionTest : public StorageTest {
 };
 
 TEST_F(CorruptionTest, DetectsAFlippedBitInEveryByte) {
-  const uint64_t data_bytes = (*open_segment(file))->get_metadata().pages.back().end_offset;
+  const uint64_t data_bytes = load_segment(file)->get_metadata().pages.back().end_offset;
   for (size_t offset = 0; offset < file.size() && !HasFailure(); ++offset) {
     SCOPED_TRACE(offset);
     std::string damaged = file;
     damaged[offset] ^= static_cast<char>(1 << offset % 8);
     const Result<SegmentPointer> segment = open_segment(damaged);
     if (offset < data_bytes) {
-      ASSERT_FALSE(verify_stream(damaged, 1000, **segment));
+      ASSERT_FALSE(verify_stream(damaged, 1000, **(*segment)->load_segment()));
     }
     if (!segment.has_error(ErrorCode::kDataCorrupted)) check_damaged_segment(*segment);
     disk.restore_image({});
@@ -74,17 +74,18 @@ TEST_F(CorruptionTest, StreamVerifierAcceptsAnIntactFileInPartsOfAnySize) {
   for (const bool has_only_plain_pages : {false, true}) {
     options.has_only_plain_pages = has_only_plain_pages;
     file = build_segments(versions).files.at(0);
-    const SegmentPointer segment = *open_segment(file);
+    const LoadedSegment segment = load_segment(file);
     for (const size_t part_bytes : {1, 7, 512, 1000, 1 << 20}) EXPECT_TRUE(verify_stream(file, part_bytes, *segment));
   }
 }
 
 TEST_F(CorruptionTest, DamagedColumnCopiesLoseNoRow) {
-  const SegmentPointer segment = *open_segment(file);
+  const SegmentPointer segment_file = *open_segment(file);
+  const LoadedSegment segment = *segment_file->load_segment();
   for (const ColumnCopy& copy : segment->get_metadata().stripes.at(0).copies) {
     disk.corrupt_byte(segment->get_path(), copy.file_offset + copy.size_bytes / 2);
   }
-  check_damaged_segment(segment);
+  check_damaged_segment(segment_file);
   EXPECT_THAT(find_corrupt_ranges(*segment, {}), testing::IsEmpty());
   MemorySink sink;
   SegmentBuilder builder(sink);
@@ -97,7 +98,7 @@ TEST_F(CorruptionTest, UnreadableSectorLosesOnlyItsRowBlock) {
   for (uint64_t i = 1000; i < 3000; ++i) {
     versions.push_back(make_row_version(i, make_stamp(1), make_row({Cell::make_bytes(make_address(i))})));
   }
-  const SegmentPointer segment = *open_segment(build_segments(versions).files.at(0));
+  const LoadedSegment segment = load_segment(build_segments(versions).files.at(0));
   const size_t block = segment->find_block_of_row(1, 0) + 1;
   ASSERT_EQ(segment->locate_block(block).begin_offset % kBlockSize, 0);
   ASSERT_EQ(segment->locate_block(block).end_offset % kBlockSize, 0);
@@ -106,7 +107,7 @@ TEST_F(CorruptionTest, UnreadableSectorLosesOnlyItsRowBlock) {
 }
 
 TEST_F(CorruptionTest, DetectsAnIntactRowBlockAtTheWrongOffset) {
-  const SegmentPointer segment = *open_segment(file);
+  const LoadedSegment segment = load_segment(file);
   const BlockLocation location = segment->locate_block(0);
   const std::string_view frame = std::string_view(file).substr(0, location.end_offset);
   EXPECT_TRUE(segment->get_frame_payload(frame, 0, location.checksum));
@@ -128,7 +129,7 @@ TEST_F(CorruptionTest, DetectsAnIntactBlockOfAnotherSegment) {
     options.has_only_plain_pages = has_only_plain_pages;
     const std::string other_file = build_file(1);
     file = build_file(0);
-    const SegmentPointer segment = *open_segment(file);
+    const LoadedSegment segment = load_segment(file);
     std::vector<std::pair<uint64_t, uint64_t>> extents{{0, segment->locate_block(0).end_offset}};
     for (const ColumnCopy& copy : segment->get_metadata().stripes.at(0).copies) {
       if (copy.column != kKeyColumn) extents.emplace_back(copy.file_offset, copy.size_bytes);
@@ -144,7 +145,7 @@ TEST_F(CorruptionTest, DetectsAnIntactBlockOfAnotherSegment) {
 TEST_F(CorruptionTest, VerificationRereadsTheFooter) {
   const SegmentPointer segment = *open_segment(file);
   ASSERT_TRUE(segment->verify_contents());
-  disk.corrupt_byte(segment->get_path(), segment->get_metadata().pages.back().end_offset + 5);
+  disk.corrupt_byte(segment->get_path(), segment->get_outline().get_data_bytes() + 5);
   check_damaged_segment(segment);
 }
 
@@ -163,7 +164,7 @@ TEST_F(CorruptionTest, DetectsAnIntactPageAtTheWrongOffset) {
     versions.push_back(make_row_version(100'000 + i, make_stamp(1), ""));
   options = {};
   file = build_segments(versions).files.at(0);
-  const std::vector<PageMetadata> pages = (*open_segment(file))->get_metadata().pages;
+  const std::vector<PageMetadata> pages = load_segment(file)->get_metadata().pages;
   const size_t page_bytes = pages[0].end_offset;
   ASSERT_EQ(pages[1].end_offset, 2 * page_bytes);
   file.replace(page_bytes, page_bytes, file.substr(0, page_bytes));

@@ -28,6 +28,7 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     options.has_only_plain_pages = draw_below(5) == 0;
     options.target_segment_bytes = std::array{8 << 10, 64 << 10, 1 << 20}[draw_below(3)];
     cache = std::make_unique<PageCache>(draw_below(2) == 0 ? 256 << 10 : 16 << 20);
+    if (GetParam() % 4 == 0) cache->metadata.set_capacity(0);
     start_memtable(shards_.emplace_back());
   }
 

@@ -65,7 +65,7 @@ TEST_F(RowBlocksTest, IndexMissReadsAtMostTwoDiskBlocks) {
   std::mt19937_64 random;
   for (size_t i = 0; i < 20'000; ++i) versions.push_back(make_row_version(random(), make_stamp(1), ""));
   std::ranges::sort(versions, {}, &KeyedVersion::key);
-  const SegmentPointer segment = build_run(versions)->segments.at(0);
+  const LoadedSegment segment = load_first_segment(build_run(versions));
   for (size_t block = 0; block < segment->get_metadata().blocks.size(); ++block) {
     cache->page_read_bytes = 0;
     ASSERT_TRUE(segment->read_uncached_block(block));
@@ -129,7 +129,7 @@ TEST_F(RowBlocksTest, ContentIdDependsOnEveryCell) {
 
 TEST_F(RowBlocksTest, LongRangeReadsReadAheadInBothDirections) {
   const ShardView view = build_view(20'000, 60);
-  const size_t block_count = view.runs[0]->segments.at(0)->get_metadata().blocks.size();
+  const size_t block_count = load_first_segment(view.runs[0])->get_metadata().blocks.size();
   for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
     cache->page_read_count = 0;
     RangeRows result = *read_range(view, {}, kLatest, direction, {.size_bytes = UINT64_MAX}, ReadaheadPageLoader());
@@ -144,7 +144,7 @@ TEST_F(RowBlocksTest, SegmentMayStartWithRowsWithoutCells) {
     versions.push_back(make_row_version(i, make_stamp(1), i < 10'000 ? "" : make_row({Cell::make_integer(i)})));
   }
   const ShardView view{{}, {}, {build_run(versions)}};
-  const SegmentMetadata& metadata = view.runs[0]->segments.at(0)->get_metadata();
+  const SegmentMetadata& metadata = load_first_segment(view.runs[0])->get_metadata();
   EXPECT_TRUE(metadata.stripes.front().copies.empty() && !metadata.stripes.back().copies.empty());
   EXPECT_TRUE(view.runs[0]->segments[0]->verify_contents());
   EXPECT_TRUE(*read_all_rows({{}, {}, {merge_view(view, {}, {})}}) == versions);

@@ -46,14 +46,14 @@ TEST_F(SegmentTest, CompressesTheTextOfWideTables) {
     const std::string text = make_address(i);
     return make_row(std::vector(kColumnCount, Cell::make_bytes(text)));
   });
-  EXPECT_NE(run->segments[0]->find_dictionary(ColumnId(kColumnCount))->get_symbol_table(), nullptr);
+  EXPECT_NE(load_first_segment(run)->find_dictionary(ColumnId(kColumnCount))->get_symbol_table(), nullptr);
 }
 
 TEST_F(SegmentTest, FallsBackWhenTheDictionaryIsFull) {
   const RunPointer run = check_round_trip(30'000, 1, [](size_t i) {
     return make_row({Cell::make_bytes(make_address(i < 10'000 || i > 25'000 ? i % 10 : i))});
   });
-  const Dictionary* dictionary = run->segments[0]->find_dictionary(ColumnId(1));
+  const Dictionary* dictionary = load_first_segment(run)->find_dictionary(ColumnId(1));
   EXPECT_EQ(dictionary->get_values().size(), Dictionary::kMaximumValueCount);
   EXPECT_NE(dictionary->get_symbol_table(), nullptr);
 }
@@ -98,10 +98,10 @@ TEST_F(SegmentTest, SegmentsShareEqualDictionaries) {
                             [&](size_t i) { return make_row({Cell::make_bytes(make_address(first_seed + i % 3))}); })
         ->segments.at(0);
   };
-  SegmentPointer first = build_segment(0);
-  const SegmentPointer second = build_segment(0);
+  LoadedSegment first = *build_segment(0)->load_segment();
+  const LoadedSegment second = *build_segment(0)->load_segment();
   EXPECT_EQ(first->find_dictionary(ColumnId(1)), second->find_dictionary(ColumnId(1)));
-  EXPECT_NE(first->find_dictionary(ColumnId(1)), build_segment(1)->find_dictionary(ColumnId(1)));
+  EXPECT_NE(first->find_dictionary(ColumnId(1)), (*build_segment(1)->load_segment())->find_dictionary(ColumnId(1)));
   first.reset();
   EXPECT_THAT(second->find_dictionary(ColumnId(1))->get_values(), testing::Contains(make_address(0)));
 }
@@ -134,7 +134,7 @@ TEST_F(SegmentTest, FileSinkWritesFilesAndReportsAFullDisk) {
   ASSERT_GT(sink.get_paths().size(), 1);
   auto run = std::make_shared<SortedRun>();
   for (const std::string& path : sink.get_paths())
-    run->segments.push_back(*Segment::open_file(*file_system, path, *cache));
+    run->segments.push_back(*SegmentFile::open_file(*file_system, path, *cache));
   EXPECT_TRUE(*read_all_rows({{}, {}, {run}}) == *read_all_rows(view));
 
   disk.set_capacity(disk.get_used_bytes() + kSegmentPartBytes);

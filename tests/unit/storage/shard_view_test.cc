@@ -74,7 +74,7 @@ TEST_F(ShardViewTest, MetadataOfWideKeysIsASmallPartOfASegment) {
       std::string& bytes = versions.emplace_back(make_row_version(key, make_stamp(1), row)).key;
       while (bytes.size() < 2000) append_fixed(bytes, compute_checksum(bytes));
     }
-    const SegmentPointer segment = build_run(versions)->segments.at(0);
+    const LoadedSegment segment = load_first_segment(build_run(versions));
     EXPECT_GT(segment->get_metadata().pages.back().end_offset, segment->get_summary().size_bytes * 9 / 10);
   }
 }
@@ -248,7 +248,7 @@ TEST_F(ShardViewTest, ConcurrentScansOfPlainPagesReadEachStripeOnceAndPrefetchNa
     std::vector<std::jthread> threads(8);
     for (std::jthread& thread : threads) thread = std::jthread(scan_column, ColumnId(1));
   }
-  const size_t stripe_count = view.runs[0]->segments[0]->get_metadata().stripes.size();
+  const size_t stripe_count = load_first_segment(view.runs[0])->get_metadata().stripes.size();
   EXPECT_EQ(cache->stripe_columns.get_miss_count(), 3 * stripe_count);  // with the keys
   cache->scan_read_bytes = 0;
   scan_column(ColumnId(2));

@@ -58,7 +58,7 @@ class SharedSymbolsTest : public StorageTest {
   // Returns true if the result has the shared symbols.
   bool merge_runs() {
     view.runs = {merge_view(view, {}, {Lsn::get_maximum()})};
-    const Dictionary* dictionary = view.runs[0]->segments[0]->find_dictionary(kTextColumn);
+    const Dictionary* dictionary = load_first_segment(view.runs[0])->find_dictionary(kTextColumn);
     return dictionary != nullptr && dictionary->get_id() == coded_columns.at(0).dictionary->get_id();
   }
 
@@ -77,7 +77,8 @@ TEST_F(SharedSymbolsTest, StripeBoundsAreThoseOfTheDecodedStrings) {
   add_run(1, make_optional_address, /*is_coded=*/true);
   add_run(1, [](uint64_t key) { return make_address(key); }, /*is_coded=*/true);
   expect_rows();
-  for (const SegmentPointer& segment : view.runs[1]->segments) {
+  for (const SegmentPointer& file : view.runs[1]->segments) {
+    const LoadedSegment segment = *file->load_segment();
     const uint64_t first_key = __builtin_bswap64(load_fixed<uint64_t>(segment->get_summary().range.begin.data()));
     const ColumnStatistics& statistics = segment->get_metadata().stripes[0].columns.at(0);
     std::vector<uint64_t> prefixes(segment->get_first_row(segment->get_first_page(1)));
@@ -143,7 +144,7 @@ TEST_F(SharedSymbolsTest, SuggestedSymbolsAreAdoptedOnlyForSimilarText) {
   const auto adopts_symbols = [&](const TextGenerator& make_text) {
     add_run(1, make_text, /*is_coded=*/false, find_current_symbols({{}, {}, {view.runs[0]}}));
     expect_rows();
-    return view.runs.back()->segments[0]->find_dictionary(kTextColumn)->get_id() ==
+    return load_first_segment(view.runs.back())->find_dictionary(kTextColumn)->get_id() ==
            coded_columns.at(0).dictionary->get_id();
   };
   EXPECT_TRUE(adopts_symbols([](uint64_t key) { return make_optional_address(key + 1); }));

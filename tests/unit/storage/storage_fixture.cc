@@ -121,7 +121,7 @@ Result<SegmentPointer> StorageTest::open_segment(std::string_view file_bytes) {
   SIDEDB_TRY(file_system->create_directories("/segments"));
   SIDEDB_ASSIGN(const auto file, file_system->open_file(path, OpenMode::kCreate, Caching::kBuffered));
   SIDEDB_TRY(file->write(0, file_bytes));
-  return Segment::open_file(*file_system, path, *cache);
+  return SegmentFile::open_file(*file_system, path, *cache);
 }
 
 RunPointer StorageTest::open_run(const MemorySink& sink, std::optional<VersionStamp> load_stamp) {

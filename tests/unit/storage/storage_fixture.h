@@ -22,6 +22,7 @@ KeyedVersion make_tombstone(uint64_t key, VersionStamp stamp);
 std::string make_address(uint64_t seed);
 // nullopt if the read needs a page that is not cached.
 Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn);
+inline LoadedSegment load_first_segment(const RunPointer& run) { return *run->segments.at(0)->load_segment(); }
 // Every existing row of the view at the greatest LSN.
 Result<std::vector<KeyedVersion>> read_all_rows(const ShardView& view);
 
@@ -43,6 +44,7 @@ class MemorySink : public SegmentSink {
 class StorageTest : public testing::Test {
  public:
   Result<SegmentPointer> open_segment(std::string_view file_bytes);
+  LoadedSegment load_segment(std::string_view file_bytes) { return *(*open_segment(file_bytes))->load_segment(); }
   RunPointer open_run(const MemorySink& sink, std::optional<VersionStamp> load_stamp = {});
   // versions is sorted.
   MemorySink build_segments(const std::vector<KeyedVersion>& versions) const;
