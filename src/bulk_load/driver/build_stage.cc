@@ -6,20 +6,6 @@
 #include "bulk_load/input/record_encoder.h"
 
 namespace sidedb {
-namespace {
-
-// The loader that holds at least half of a partition's map outputs, as one does if the input is in key order.
-std::optional<size_t> find_partition_home(const std::optional<std::vector<LocatedSource>>& sources) {
-  if (!sources) return std::nullopt;
-  size_t output_count = 0;
-  for (const LocatedSource& source : *sources) output_count += source.outputs.size();
-  for (const LocatedSource& source : *sources) {
-    if (source.outputs.size() * 2 >= output_count) return source.loader.index;
-  }
-  return std::nullopt;
-}
-
-}  // namespace
 
 BuildStage::BuildStage(LoadContext& context)
     : context_(context),
@@ -36,12 +22,13 @@ Task<Result<LoadManifest>> BuildStage::run() {
     // The largest go first, so that the last tasks to end are short.
     std::ranges::stable_sort(unbuilt, std::greater(),
                              [&](size_t index) { return map_stage_.get_partition_size(index).entry_bytes; });
+    const std::vector<std::optional<size_t>> homes = map_stage_.list_partition_homes();
     std::vector<Task<Status>> attempts;
     for (const size_t index : unbuilt) {
       if (map_stage_.get_partition_size(index).entry_count == 0) {
         partitions_[index].objects.emplace();
       } else {
-        attempts.push_back(run_attempt(index));
+        attempts.push_back(run_attempt(index, homes[index]));
       }
     }
     context_.loaders->clear_full_marks();
@@ -121,9 +108,8 @@ std::vector<size_t> BuildStage::list_unbuilt_partitions() const {
   return indexes;
 }
 
-Task<Status> BuildStage::run_attempt(size_t partition_index) {
+Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_t> home_index) {
   LoaderPool& loaders = *context_.loaders;
-  const std::optional<size_t> home_index = find_partition_home(map_stage_.locate_sources(partition_index));
   SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await loaders.acquire_slot({}, home_index));
   const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(partition_index);
   if (!sources) co_return Ok{};

@@ -34,7 +34,7 @@ class BuildStage {
     return map_stage_.get_plan_distributor(context_.plan.partitions[partition_index].table_index);
   }
   std::vector<size_t> list_unbuilt_partitions() const;
-  Task<Status> run_attempt(size_t partition_index);
+  Task<Status> run_attempt(size_t partition_index, std::optional<size_t> home_index);
   Task<Result<BuildPartition>> make_request(size_t partition_index, std::span<const LocatedSource> sources,
                                             uint32_t attempt);
   void count_built_rows();

@@ -3,13 +3,14 @@
 #pragma once
 
 #include "bulk_load/driver/load_plan.h"
+#include "bulk_load/driver/partition_cover.h"
 
 namespace sidedb {
 
 struct MappedSplit {
   uint64_t input_checksum = 0;
   uint64_t record_count = 0;
-  std::vector<uint64_t> partition_mask;  // a bit per partition of the table: whether it has entries of the split
+  PartitionCover partitions;
   NodeName loader;
   uint32_t attempt = 0;
   uint64_t skipped_record_count = 0;

@@ -3,11 +3,6 @@
 #include "bulk_load/input/input_errors.h"
 
 namespace sidedb {
-namespace {
-
-constexpr size_t kMaskWordBits = 64;
-
-}  // namespace
 
 MapStage::MapStage(LoadContext& context, Mode mode)
     : context_(context),
@@ -46,7 +41,7 @@ MapProgress MapStage::get_progress() const {
     if (!split.input_checksum) continue;
     progress.splits[i] = {*split.input_checksum,
                           split.record_count,
-                          split.partition_mask,
+                          split.partitions,
                           context_.loaders->get_name(split.loader),
                           split.attempt,
                           split.skipped_record_count,
@@ -73,7 +68,7 @@ Task<Result<bool>> MapStage::restore_progress(const MapProgress& progress) {
     split.record_count = mapped.record_count;
     split.skipped_record_count = mapped.skipped_record_count;
     split.digest = verification.splits_[index].digest;
-    split.partition_mask = mapped.partition_mask;
+    split.partitions = mapped.partitions;
     split.loader = context_.loaders->adopt_loader(mapped.loader);
     split.attempt = mapped.attempt;
     split.spilled_chunk_count = mapped.spilled_chunk_count;
@@ -95,21 +90,44 @@ uint64_t MapStage::count_skipped_records() const {
   return record_count;
 }
 
+std::vector<std::optional<size_t>> MapStage::list_partition_homes() const {
+  // By partition: the loaders whose number of outputs differs from that of the previous partition, and by how much.
+  std::vector<std::vector<std::pair<size_t, int>>> changes(partition_sizes_.size() + 1);
+  for (const SplitState& split : splits_) {
+    for (const auto [begin, end] : split.partitions.ranges) {
+      changes[begin].emplace_back(split.loader.index, 1);
+      changes[end].emplace_back(split.loader.index, -1);
+    }
+  }
+  std::vector<std::optional<size_t>> homes(partition_sizes_.size());
+  std::map<size_t, int64_t> output_counts;
+  int64_t total_count = 0;
+  for (size_t i = 0; i < homes.size(); ++i) {
+    for (const auto& [loader_index, change] : changes[i]) {
+      output_counts[loader_index] += change;
+      total_count += change;
+    }
+    const auto home =
+        std::ranges::find_if(output_counts, [&](const auto& entry) { return entry.second * 2 >= total_count; });
+    if (home != output_counts.end()) homes[i] = home->first;
+  }
+  return homes;
+}
+
 std::optional<std::vector<LocatedSource>> MapStage::locate_sources(size_t partition_index) const {
-  std::map<size_t, LocatedSource> sources_by_loader;
+  std::vector<LocatedSource> sources;  // by loader index
   for (uint32_t i = 0; i < splits_.size(); ++i) {
-    if (!has_entries(i, partition_index)) continue;
     const SplitState& split = splits_[i];
+    if (!split.partitions.contains(partition_index)) continue;
     if (!context_.loaders->is_current(split.loader)) return std::nullopt;
-    LocatedSource& source = sources_by_loader[split.loader.index];
+    if (sources.size() <= split.loader.index) sources.resize(split.loader.index + 1);
+    LocatedSource& source = sources[split.loader.index];
     source.loader = split.loader;
     for (uint32_t chunk = 0; chunk <= split.spilled_chunk_count; ++chunk) {
       source.outputs.push_back({i, split.attempt, chunk});
     }
   }
-  std::vector<LocatedSource> sources;
-  sources.reserve(sources_by_loader.size());
-  for (auto& [index, source] : sources_by_loader) sources.push_back(std::move(source));
+  std::erase_if(sources, [](const LocatedSource& source) { return source.outputs.empty(); });
   return sources;
 }
 
@@ -118,18 +136,14 @@ std::string MapStage::format_origin(const RecordOrigin& origin) const {
   return context_.source->format_origin(origin.split, splits_[origin.split].first_line + origin.line_offset);
 }
 
-bool MapStage::has_entries(size_t split_index, size_t partition_index) const {
-  const size_t table_index = get_table_index(split_index);
-  if (context_.plan.partitions[partition_index].table_index != table_index) return false;
-  const size_t bit = partition_index - context_.plan.tables[table_index].first_partition;
-  return (splits_[split_index].partition_mask[bit / kMaskWordBits] >> bit % kMaskWordBits & 1) != 0;
-}
-
 bool MapStage::needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const {
   const SplitState& split = splits_[split_index];
   if (!split.input_checksum) return !split.unverified_attempt;
   return !context_.loaders->is_current(split.loader) &&
-         std::ranges::any_of(needed_partitions, [&](size_t partition) { return has_entries(split_index, partition); });
+         std::ranges::any_of(split.partitions.ranges, [&](PartitionCover::Range range) {
+           const auto needed = std::ranges::lower_bound(needed_partitions, range.begin);
+           return needed != needed_partitions.end() && *needed < range.end;
+         });
 }
 
 Task<Status> MapStage::run_attempt(size_t split_index) {
@@ -204,18 +218,19 @@ Status MapStage::accept_attempt(size_t split_index, const Attempt& attempt) {
   if (mode_ == Mode::kCountRecords) return Ok{};
   context_.progress.mapped_row_count += result.record_count;
   const size_t table_index = get_table_index(split_index);
+  size_t partition_count = 0;
   for (size_t i = context_.plan.tables[table_index].first_partition;
        i < partition_sizes_.size() && context_.plan.partitions[i].table_index == table_index; ++i) {
-    const size_t bit = i - context_.plan.tables[table_index].first_partition;
-    if (bit == result.partition_sizes.size()) {
+    if (partition_count == result.partition_sizes.size()) {
       return make_error(ErrorCode::kProtocolViolation, "the result of split {} lacks partitions", split_index);
     }
-    const PartitionSize& size = result.partition_sizes[bit];
+    const PartitionSize& size = result.partition_sizes[partition_count];
     partition_sizes_[i].entry_count += size.entry_count;
     partition_sizes_[i].entry_bytes += size.entry_bytes;
-    if (bit % kMaskWordBits == 0) split.partition_mask.push_back(0);
-    split.partition_mask.back() |= uint64_t{size.entry_count > 0} << bit % kMaskWordBits;
+    ++partition_count;
   }
+  split.partitions = PartitionCover::cover_entries(std::span(result.partition_sizes).first(partition_count),
+                                                   context_.plan.tables[table_index].first_partition);
   return Ok{};
 }
 

@@ -19,7 +19,7 @@ class MapStage {
   MapStage(LoadContext& context, Mode mode);
 
   // Runs tasks until every split has been accepted and the outputs with entries of needed_partitions are available.
-  // needed_partitions holds indexes into LoadPlan::partitions.
+  // needed_partitions holds ascending indexes into LoadPlan::partitions.
   Task<Status> run(std::span<const size_t> needed_partitions);
 
   // Requires kPartitionRecords.
@@ -34,6 +34,8 @@ class MapStage {
   const PartitionSize& get_partition_size(size_t partition_index) const { return partition_sizes_[partition_index]; }
   std::vector<uint64_t> list_split_digests() const;
   uint64_t count_skipped_records() const;
+  // By partition, the loader that holds at least half of its map outputs, as one does if the input is in key order.
+  std::vector<std::optional<size_t>> list_partition_homes() const;
   // nullopt if an output has been lost since.
   std::optional<std::vector<LocatedSource>> locate_sources(size_t partition_index) const;
   std::string format_origin(const RecordOrigin& origin) const;
@@ -57,7 +59,7 @@ class MapStage {
     uint64_t record_count = 0;
     uint64_t skipped_record_count = 0;
     uint64_t digest = 0;
-    std::vector<uint64_t> partition_mask;  // as in MappedSplit
+    PartitionCover partitions;
     // The last accepted attempt.
     LoaderHandle loader;
     uint32_t attempt = 0;
@@ -65,7 +67,6 @@ class MapStage {
   };
 
   size_t get_table_index(size_t split_index) const { return context_.plan.splits[split_index].table_index; }
-  bool has_entries(size_t split_index, size_t partition_index) const;
   bool needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const;
   Task<Status> run_attempt(size_t split_index);
   Task<Result<MapSplit>> make_request(size_t split_index, uint32_t attempt);

@@ -161,6 +161,7 @@ class BuildTask {
     const auto response_buffer = std::make_shared<const std::string>(std::move(blocks.bytes));
     ByteReader reader(*response_buffer);
     for (const uint64_t block_size : blocks.block_sizes) {
+      if (block_size == 0) continue;  // the output has no entry in this partition
       const auto decoded_buffer = std::make_shared<std::string>();
       const Result<std::string_view> entries = read_shuffle_block(reader.read_bytes(block_size), *decoded_buffer);
       if (!entries) {

@@ -1,6 +1,5 @@
 #include "loader/worker/entry_partitioner.h"
 
-#include "bulk_load/input/spooled_file.h"
 #include "runtime/bulk_pacing.h"
 
 namespace sidedb {
@@ -62,20 +61,16 @@ Status EntryPartitioner::spill_entries() {
   if (spill_options_.is_canceled != nullptr && *spill_options_.is_canceled) {
     return make_error(ErrorCode::kQueryCanceled, "the load has ended");
   }
-  SIDEDB_ASSIGN(SpoolWriter writer, SpoolWriter::create(*spill_options_.directory));
-  SpilledChunk& chunk = spilled_chunks_.emplace_back();
-  uint64_t offset = 0;
-  for (size_t i = 0; i < partitions_.size(); ++i) {
-    const std::string entries = std::exchange(partitions_[i], {});
-    partition_sizes_[i].entry_bytes += entries.size();
+  const auto take_block = [&](uint32_t partition, uint32_t /*output_index*/, std::string& block) -> std::string_view {
+    const std::string entries = std::exchange(partitions_[partition], {});
+    partition_sizes_[partition].entry_bytes += entries.size();
     pace_bulk_thread();
-    std::string block;
-    append_shuffle_block(block, entries, ShuffleEncoding::kCompressed);
-    SIDEDB_TRY(writer.append(block));
-    chunk.blocks.push_back({offset, block.size()});
-    offset += block.size();
-  }
-  SIDEDB_ASSIGN(chunk.file, std::move(writer).finish());
+    block.clear();
+    if (!entries.empty()) append_shuffle_block(block, entries, ShuffleEncoding::kCompressed);
+    return block;
+  };
+  SIDEDB_ASSIGN(spilled_chunks_.emplace_back(),
+                write_spilled_run(*spill_options_.directory, partitions_.size(), 1, take_block));
   buffered_bytes_ = 0;
   return Ok{};
 }
@@ -86,7 +81,7 @@ MapOutput EntryPartitioner::take_output(MapResult result) {
     const std::string entries = std::move(partitions_[i]);
     partition_sizes_[i].entry_bytes += entries.size();
     pace_bulk_thread();
-    if (!entries.empty() || !spilled_chunks_.empty()) append_shuffle_block(blocks[i], entries, encoding_);
+    if (!entries.empty()) append_shuffle_block(blocks[i], entries, encoding_);
     if (encoding_ != ShuffleEncoding::kPlain) blocks[i].shrink_to_fit();
   }
   result.record_count = record_count_;

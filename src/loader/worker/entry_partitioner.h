@@ -1,9 +1,9 @@
 // The part of a map task that does not depend on its input: from rows and index entries to one block per partition.
 #pragma once
 
-#include "bulk_load/spill_file.h"
 #include "loader/worker/key_prefix.h"
 #include "loader/worker/shuffle_block.h"
+#include "loader/worker/spilled_run.h"
 
 namespace sidedb {
 
@@ -17,16 +17,10 @@ struct MapSpillOptions {
   const std::atomic<bool>* is_canceled = nullptr;  // optional; once it is set, a spill is kQueryCanceled
 };
 
-struct SpilledChunk {
-  std::shared_ptr<File> file;
-  std::vector<FileExtent> blocks;  // per partition
-};
-
-// If there are spilled_chunks, each of them and blocks have a block for every partition, even without entries.
 struct MapOutput {
   MapResult result;
   MapBlocks blocks;
-  std::vector<SpilledChunk> spilled_chunks;
+  std::vector<SpilledRun> spilled_chunks;  // each with one output
 };
 
 // For one pool thread at a time.
@@ -64,7 +58,7 @@ class EntryPartitioner {
   std::vector<PartitionSize> partition_sizes_;
   uint64_t record_count_ = 0;
   uint64_t buffered_bytes_ = 0;  // in partitions_
-  std::vector<SpilledChunk> spilled_chunks_;
+  std::vector<SpilledRun> spilled_chunks_;
 };
 
 }  // namespace sidedb

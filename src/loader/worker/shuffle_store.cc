@@ -1,6 +1,5 @@
 #include "loader/worker/shuffle_store.h"
 
-#include "bulk_load/formats/text_split.h"
 #include "common/varint_writer.h"
 #include "loader/worker/shuffle_block.h"
 
@@ -9,28 +8,12 @@ namespace {
 
 // A response ends with the block that reaches this size.
 constexpr uint64_t kTargetResponseBytes = uint64_t{1} << 20;
+constexpr uint64_t kIndexShareDivisor = 4;
 
 uint64_t count_memory_bytes(const MapBlocks& blocks) {
   uint64_t memory_bytes = 0;
   for (const std::string& block : blocks) memory_bytes += sizeof(std::string) + block.size();
   return memory_bytes;
-}
-
-// Writes the blocks of one partition next to each other, so that a build task gets them with one read.
-Result<std::vector<std::vector<FileExtent>>> write_by_partition(
-    SpillFile& file, std::span<const std::shared_ptr<const MapBlocks>> outputs) {
-  size_t partition_count = 0;
-  for (const auto& blocks : outputs) partition_count = std::max(partition_count, blocks->size());
-  std::vector<std::vector<FileExtent>> extents(outputs.size());
-  std::string buffer;
-  for (size_t partition = 0; partition < partition_count; ++partition) {
-    for (size_t i = 0; i < outputs.size(); ++i) {
-      if (partition >= outputs[i]->size()) continue;
-      SIDEDB_ASSIGN(extents[i].emplace_back(), file.append(compress_shuffle_block((*outputs[i])[partition], buffer)));
-    }
-  }
-  SIDEDB_TRY(file.flush());
-  return extents;
 }
 
 }  // namespace
@@ -50,12 +33,24 @@ Task<Status> ShuffleStore::add_output(LoadId load, MapOutputId id, MapBlocks blo
   co_return Ok{};
 }
 
-void ShuffleStore::add_spilled_chunks(LoadId load, MapOutputId id, std::vector<SpilledChunk> chunks) {
+void ShuffleStore::add_spilled_chunks(LoadId load, MapOutputId id, std::vector<SpilledRun> chunks) {
   LoadOutputs& load_outputs = *loads_.try_emplace(load, std::make_shared<LoadOutputs>()).first->second;
-  for (SpilledChunk& chunk : chunks) {
+  for (SpilledRun& chunk : chunks) {
     ++id.chunk;
-    load_outputs.chunks.try_emplace(id, std::move(chunk));
+    load_outputs.outputs.try_emplace(id, Output{.run = adopt_run(load_outputs, std::move(chunk))});
   }
+}
+
+std::shared_ptr<const SpilledRun> ShuffleStore::adopt_run(LoadOutputs& load_outputs, SpilledRun run) {
+  const uint64_t index_bytes = run.section_offsets.size() * sizeof(uint64_t);
+  if (index_bytes_ + index_bytes > budget_bytes_ / kIndexShareDivisor) {
+    run.section_offsets = std::vector<uint64_t>();
+  } else {
+    load_outputs.index_bytes += index_bytes;
+    index_bytes_ += index_bytes;
+    resident_bytes_ += index_bytes;
+  }
+  return std::make_shared<SpilledRun>(std::move(run));
 }
 
 bool ShuffleStore::has_room(const MapBlocks& blocks, uint64_t output_count) const {
@@ -67,80 +62,85 @@ Task<Status> ShuffleStore::spill_largest_load() {
       *std::ranges::max_element(loads_, {}, [](const auto& entry) { return entry.second->resident_bytes; });
   std::vector<Output*> outputs;
   std::vector<std::shared_ptr<const MapBlocks>> blocks;
+  size_t partition_count = 0;
   for (auto& [id, output] : load_outputs->outputs) {
     if (!output.resident_blocks) continue;
     outputs.push_back(&output);
     blocks.push_back(output.resident_blocks);
+    partition_count = std::max(partition_count, output.resident_blocks->size());
   }
   const uint64_t spilled_bytes = load_outputs->resident_bytes;
 
-  if (!load_outputs->spill_file) {
-    SIDEDB_CO_ASSIGN(load_outputs->spill_file,
-                     co_await run_blocking(io_pool_, [&] { return SpillFile::create(directory_); }));
-  }
-  SpillFile& file = *load_outputs->spill_file;
-  SIDEDB_CO_ASSIGN(auto extents, co_await run_blocking(io_pool_, [&] { return write_by_partition(file, blocks); }));
+  const auto get_block = [&](uint32_t partition, uint32_t output_index, std::string& buffer) {
+    const MapBlocks& output = *blocks[output_index];
+    return partition < output.size() ? compress_shuffle_block(output[partition], buffer) : std::string_view();
+  };
+  SIDEDB_CO_ASSIGN(SpilledRun written_run, co_await run_blocking(io_pool_, [&] {
+                     return write_spilled_run(directory_, partition_count, blocks.size(), get_block);
+                   }));
 
-  for (size_t i = 0; i < outputs.size(); ++i) *outputs[i] = {.spilled_blocks = std::move(extents[i])};
   // remove_load() has subtracted the bytes if it ran meanwhile.
-  if (const auto current = loads_.find(load); current != loads_.end() && current->second == load_outputs) {
-    load_outputs->resident_bytes -= spilled_bytes;
-    resident_bytes_ -= spilled_bytes;
-  }
+  if (const auto current = loads_.find(load); current == loads_.end() || current->second != load_outputs)
+    co_return Ok{};
+  const std::shared_ptr<const SpilledRun> run = adopt_run(*load_outputs, std::move(written_run));
+  for (uint32_t i = 0; i < outputs.size(); ++i) *outputs[i] = {.run = run, .index_in_run = i};
+  load_outputs->resident_bytes -= spilled_bytes;
+  resident_bytes_ -= spilled_bytes;
   co_return Ok{};
+}
+
+Result<ShuffleBlocks> ShuffleStore::collect_blocks(std::span<const Output> outputs, uint32_t partition) {
+  ShuffleBlocks response;
+  uint64_t resident_bytes = 0;
+  for (const Output& output : outputs) resident_bytes += output.run ? 0 : (*output.resident_blocks)[partition].size();
+  // The message's other fields follow in the same buffer.
+  response.bytes.reserve(resident_bytes + (outputs.size() + 4) * kMaximumVarintBytes);
+  std::map<const SpilledRun*, SpilledSection> sections;
+  for (const Output& output : outputs) {
+    const size_t previous_size = response.bytes.size();
+    if (previous_size >= kTargetResponseBytes) break;
+    if (const SpilledRun* run = output.run.get()) {
+      if (!sections.contains(run)) {
+        SIDEDB_ASSIGN(sections[run], SpilledSection::read_section(*run, partition));
+      }
+      SIDEDB_TRY(sections[run].append_block(output.index_in_run, response.bytes));
+    } else {
+      response.bytes += (*output.resident_blocks)[partition];
+    }
+    response.block_sizes.push_back(response.bytes.size() - previous_size);
+  }
+  return response;
 }
 
 Task<Result<ShuffleBlocks>> ShuffleStore::read_blocks(FetchShuffleBlocks request) {
   const auto load = loads_.find(request.load);
   if (load == loads_.end()) co_return make_error(ErrorCode::kUndefinedObject, "no output of load {}", request.load);
-  const std::shared_ptr<LoadOutputs> load_outputs = load->second;
-
-  std::vector<std::string_view> resident_blocks;
-  std::vector<FileExtent> extents;
-  std::vector<const SpilledChunk*> chunks;
-  uint64_t response_bytes = 0;
+  const auto has_partition = [&](const Output& output) {
+    return request.partition < (output.run ? output.run->partition_count : output.resident_blocks->size());
+  };
+  std::vector<Output> outputs;
+  uint64_t resident_bytes = 0;
+  bool needs_disk = false;
   for (const MapOutputId& id : request.outputs) {
-    const auto entry = load_outputs->outputs.find(id);
-    const Output* output = entry == load_outputs->outputs.end() ? nullptr : &entry->second;
-    if (output && output->resident_blocks && request.partition < output->resident_blocks->size()) {
-      response_bytes += resident_blocks.emplace_back((*output->resident_blocks)[request.partition]).size();
-    } else if (output && request.partition < output->spilled_blocks.size()) {
-      response_bytes += extents.emplace_back(output->spilled_blocks[request.partition]).size;
-    } else if (const auto chunk = load_outputs->chunks.find(id);
-               chunk != load_outputs->chunks.end() && request.partition < chunk->second.blocks.size()) {
-      response_bytes += chunks.emplace_back(&chunk->second)->blocks[request.partition].size;
-    } else {
+    const auto entry = load->second->outputs.find(id);
+    if (entry == load->second->outputs.end() || !has_partition(entry->second)) {
       co_return make_error(ErrorCode::kUndefinedObject, "no partition {} of attempt {} of split {} of load {}",
                            request.partition, id.attempt, id.split, request.load);
     }
-    if (response_bytes >= kTargetResponseBytes) break;
+    const Output& output = outputs.emplace_back(entry->second);
+    needs_disk |= output.run != nullptr;
+    if (!output.run) resident_bytes += (*output.resident_blocks)[request.partition].size();
+    if (resident_bytes >= kTargetResponseBytes) break;
   }
-  ShuffleBlocks response;
-  // The message's other fields follow in the same buffer.
-  response.bytes.reserve(response_bytes +
-                         (resident_blocks.size() + extents.size() + chunks.size() + 4) * kMaximumVarintBytes);
-  const auto append_block = [&](std::string_view block) {
-    response.bytes += block;
-    response.block_sizes.push_back(block.size());
-  };
-  std::ranges::for_each(resident_blocks, append_block);
-  for (const SpilledChunk* chunk : chunks) {
-    const FileExtent block = chunk->blocks[request.partition];
-    SIDEDB_CO_TRY(co_await run_blocking(
-        io_pool_, [&] { return append_file_bytes(response.bytes, *chunk->file, block.offset, block.size); }));
-    response.block_sizes.push_back(block.size);
-  }
-  if (extents.empty()) co_return response;
-  SIDEDB_CO_ASSIGN(const auto spilled_blocks,
-                   co_await run_blocking(io_pool_, [&] { return load_outputs->spill_file->read_extents(extents); }));
-  std::ranges::for_each(spilled_blocks, append_block);
-  co_return response;
+  if (!needs_disk) co_return collect_blocks(outputs, request.partition);
+  co_return co_await run_blocking(io_pool_, [&] { return collect_blocks(outputs, request.partition); });
 }
 
 void ShuffleStore::remove_load(LoadId load) {
   auto entry = loads_.extract(load);
   if (!entry) return;
-  resident_bytes_ -= entry.mapped()->resident_bytes;
+  resident_bytes_ -= entry.mapped()->resident_bytes + entry.mapped()->index_bytes;
+  index_bytes_ -= entry.mapped()->index_bytes;
   // Closing a large file blocks.
   io_pool_.post([load_outputs = std::move(entry.mapped())] {});
 }

@@ -79,7 +79,8 @@ Status SegmentReceiver::verify_file(const StoredSegment& stored, const LoadObjec
 Status SegmentReceiver::discard_parts() {
   file_.reset();
   received_parts_.clear();
-  page_verifier_ = {};
+  // Assigning an empty verifier would keep the capacity of its buffer, which is as large as a part.
+  std::ignore = std::exchange(page_verifier_, {});
   received_bytes_ = checksum_ = checksummed_part_count_ = 0;
   return directory_.remove_files({temporary_name_});
 }

@@ -166,5 +166,39 @@ TEST_F(ShuffleStoreTest, ServesResidentAndSpilledBlocksUntilTheLoadIsRemoved) {
   environment->stop();
 }
 
+TEST_F(ShuffleStoreTest, StaysWithinItsBudgetWhenTheIndexesOfItsSpillsExceedIt) {
+  constexpr uint32_t kManyPartitionCount = 3000;
+  constexpr uint64_t kSmallBudgetBytes = 200'000;
+  const auto make_sparse_block = [](uint32_t split, uint32_t partition) {
+    return partition % 7 == 0 || (split + partition) % 3 == 0 ? std::string() : fmt::format("{}/{}", split, partition);
+  };
+  const auto environment = SystemEnvironment::create();
+  SpillDirectory spill_directory{file_system, directory / "spill"};
+  ShuffleStore store(spill_directory, environment->create_thread_pool("io", 1, Priority::kForeground),
+                     kSmallBudgetBytes);
+  const LoadId load(7);
+
+  run_synchronously(environment->create_event_loop("test", Priority::kForeground), [&]() -> Task<> {
+    for (uint32_t split = 0; split < kOutputCount; ++split) {
+      MapBlocks blocks;
+      for (uint32_t partition = 0; partition < kManyPartitionCount; ++partition)
+        blocks.push_back(make_sparse_block(split, partition));
+      EXPECT_TRUE(co_await store.add_output(load, {split, 0}, std::move(blocks)));
+      EXPECT_LE(store.get_resident_bytes(), kSmallBudgetBytes);
+    }
+    for (const uint32_t partition : {0U, 1U, 1499U, kManyPartitionCount - 1}) {
+      std::vector<std::string> expected_blocks(kOutputCount);
+      for (uint32_t split = 0; split < kOutputCount; ++split)
+        expected_blocks[split] = make_sparse_block(split, partition);
+      const std::vector<std::string> blocks = co_await read_partition(store, load, partition);
+      EXPECT_EQ(blocks, expected_blocks);
+    }
+    store.remove_load(load);
+    EXPECT_EQ(store.get_resident_bytes(), 0);
+    while (spill_directory.used_bytes > 0) co_await sleep_for(1ms);
+  });
+  environment->stop();
+}
+
 }  // namespace
 }  // namespace sidedb
