@@ -238,6 +238,7 @@ class ChangeApplier {
     const Shard changed{shard->id, shard->range, change.replicas, change.joining, catalog_.lsn};
     map->shards.replace_shard(change.shard, {&changed, 1});
     map->placement_lsn = catalog_.lsn;
+    if (has_seals_by_shard()) return Ok{};
     for (auto& [id, load] : catalog_.open_loads) {
       if (loads_table(load, map->table)) load.seal_lsn = {};
     }
@@ -350,7 +351,7 @@ class ChangeApplier {
     SIDEDB_ASSIGN(OpenLoad * load, get_open_load(change.load));
     for (const auto& [id, map] : catalog_.maps) {
       if (!loads_table(*load, map->table)) continue;
-      if (map->placement_lsn > change.prepared_lsn) {
+      if (map->placement_lsn > change.prepared_lsn && !has_seals_by_shard()) {
         return make_error(ErrorCode::kLoadNotSealed, "replicas of map {} changed at {}, after prepared_lsn {}", id,
                           map->placement_lsn, change.prepared_lsn);
       }
@@ -420,6 +421,9 @@ class ChangeApplier {
   }
 
  private:
+  // The primary then has the new replicas of a shard confirm a sealed load. Earlier releases sealed it again.
+  bool has_seals_by_shard() const { return catalog_.cluster_version >= kClusterVersion1; }
+
   // The servers were chosen under an earlier catalog.
   Status check_servers_are_not_removed(const std::vector<NodeName>& servers) const {
     for (const NodeName& server : servers) {

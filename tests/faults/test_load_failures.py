@@ -269,6 +269,25 @@ def test_a_load_is_not_published_if_all_replicas_lose_its_files_after_the_last_c
         pytest.fail("the load was published without its files")
 
 
+def test_replaced_replicas_keep_the_seal_but_must_get_the_files(create_cluster):
+    settings = ["publish_timeout_ms=120000", "load_lease_ms=120000", "page_server_timeout_ms=2000"]
+    cluster = start_loaded_cluster(create_cluster, settings=settings)
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        load.send_signal(signal.SIGSTOP)  # so nobody has the new replicas fetch the files
+        lost_server, second_server, _ = sorted(cluster.list_nodes("page_server"), key=lambda node: -node["replicas"])
+        destroy_node(cluster, lost_server["name"])
+        wait_until(lambda: cluster.get_node(lost_server["name"])["replicas"] == 0, "its replicas are replaced")
+        blocker.rollback()
+        wait_until(lambda: not has_pending_publish(cluster, "new"), "the attempt has ended")
+        run_psql(cluster.primary_url, "-c", "CREATE TABLE marker ()")  # makes all earlier records durable
+        assert get_load_state(cluster, "new") == "sealed"
+        load.send_signal(signal.SIGCONT)
+        wait_for_load(load)
+    destroy_node(cluster, second_server["name"])
+    assert_rows(cluster, NEW_ROWS)
+
+
 def test_an_empty_replica_regains_the_uploads_during_an_attempt(create_cluster):
     cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["publish_timeout_ms=120000"])
     with start_sealed_load(cluster) as (load, blocker):
