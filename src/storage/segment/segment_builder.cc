@@ -142,7 +142,7 @@ class SegmentBuilder::SegmentWriter {
     const bool continues_key = !metadata_.pages.empty() && metadata_.pages.back().last_key == keys.front();
     const uint64_t first_row = metadata_.pages.empty() ? 0 : metadata_.pages.back().end_row;
     if (!std::exchange(is_stripe_open_, true)) {
-      metadata_.stripes.push_back({.first_key = std::string(keys.front())});
+      metadata_.stripes.push_back({.first_key = std::string(keys.front()), .has_only_tombstones = true});
       stripe_offset_ = size_bytes_;
       stripe_first_row_ = first_row;
       stripe_first_page_ = metadata_.pages.size();
@@ -153,6 +153,7 @@ class SegmentBuilder::SegmentWriter {
     }
     for (const VersionHeader& header : encoder_.get_headers().subspan(begin, end - begin)) {
       stripe.has_only_live_rows &= header.kind == VersionKind::kRow;
+      stripe.has_only_tombstones &= header.kind == VersionKind::kTombstone;
       stripe.maximum_visibility = std::max(stripe.maximum_visibility, header.stamp.visibility);
     }
 

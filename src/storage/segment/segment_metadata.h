@@ -103,6 +103,7 @@ struct StripeMetadata {
   Lsn maximum_visibility;
   std::vector<ColumnStatistics> columns;  // ascending; without the columns that are absent from all rows
   std::vector<ColumnCopy> copies;         // ascending, starting with kKeyColumn; empty if its pages are plain
+  bool has_only_tombstones = false;       // releases up to 0.3.0 do not store it
 };
 
 struct StoredDictionary {

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "storage/shard/deleted_ranges.h"
 #include "storage/shard/readahead_page_loader.h"
 #include "storage/shard/version_cursor.h"
 
@@ -227,8 +228,14 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
   uint64_t size_bytes = 0;
   uint64_t examined_key_count = 0;
   uint64_t absent_key_count = 0;  // since the last row or mark
-  while (cursor->has_next_key() && result.rows.size() < limits.row_count && size_bytes < limits.size_bytes &&
-         examined_key_count < limits.examined_key_count &&
+  const auto get_unread_range = [&] {
+    return is_forward ? KeyRange{make_next_key(cursor->get_key()), range.end}
+                      : KeyRange{range.begin, cursor->get_key()};
+  };
+  bool may_have_more_rows = true;      // in the view
+  std::optional<KeyRange> live_range;  // what follows the last mark, without the deleted keys at its start
+  while (may_have_more_rows && cursor->has_next_key() && result.rows.size() < limits.row_count &&
+         size_bytes < limits.size_bytes && examined_key_count < limits.examined_key_count &&
          (loaded_bytes < kMaximumLoadedBytes || examined_key_count == 0)) {
     SIDEDB_TRY(cursor->read_next_key());
     ++examined_key_count;
@@ -241,16 +248,20 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
     } else if (++absent_key_count == std::min(limits.examined_key_count, kAbsentKeysPerMark)) {
       result.tombstone_marks.push_back(cursor->get_key());
       absent_key_count = 0;
+      // Deleted keys that reach beyond a whole interval between two marks are worth another request.
+      if (live_range && !live_range->contains(cursor->get_key())) break;
+      SIDEDB_ASSIGN(live_range, skip_deleted_keys(view, get_unread_range(), direction, load_page));
+      may_have_more_rows = live_range.has_value();
     }
   }
 
   KeyRange remaining = range;
-  if (!cursor->has_next_key()) {
+  if (!may_have_more_rows || !cursor->has_next_key()) {
     const std::string& view_bound = is_forward ? view.range.end : view.range.begin;
     if (view_bound.empty()) return result;
     remaining = intersect_ranges(range, is_forward ? KeyRange{view_bound, {}} : KeyRange{{}, view_bound});
   } else if (examined_key_count > 0) {
-    (is_forward ? remaining.begin : remaining.end) = is_forward ? make_next_key(cursor->get_key()) : cursor->get_key();
+    remaining = intersect_ranges(get_unread_range(), live_range.value_or(range));
   }
   if (!remaining.is_empty()) result.remaining = std::move(remaining);
   return result;
