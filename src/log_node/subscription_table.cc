@@ -9,6 +9,8 @@ constexpr size_t kMaximumSubscriptions = 4096;
 // A reader that has caught up gets at most one batch per interval. Transactions never wait for a page server to apply
 // the log, and each batch costs both sides several wake-ups.
 constexpr Duration kBatchInterval = 5ms;
+// A repair changes many filters per second. A reader with a new one is served by itself until the next update.
+constexpr Duration kRouteUpdateInterval = 500ms;
 
 bool passes_filter(const std::vector<MapRange>& filter, const Mutation& mutation) {
   const auto next = std::ranges::upper_bound(filter, std::pair(mutation.map, mutation.key), {}, [](const auto& item) {
@@ -51,8 +53,9 @@ Result<SubscriptionTable::Subscription> SubscriptionTable::update_subscription(R
   const TimePoint now = get_monotonic_time();
   const std::scoped_lock lock(mutex_);
   if (now >= next_expiration_time_) {
-    std::erase_if(subscriptions_,
-                  [now](const auto& item) { return now - item.second.request_time > kSubscriptionTimeout; });
+    are_routes_outdated_ |= 0 < std::erase_if(subscriptions_, [now](const auto& item) {
+                              return now - item.second.request_time > kSubscriptionTimeout;
+                            });
     next_expiration_time_ = now + kSubscriptionTimeout;
   }
   if (subscriptions_.size() >= kMaximumSubscriptions && !subscriptions_.contains(request.reader_id)) {
@@ -63,11 +66,26 @@ Result<SubscriptionTable::Subscription> SubscriptionTable::update_subscription(R
   if (request.filter) {
     subscription.filter_version = request.filter_version;
     subscription.filter = std::make_shared<Filter>(*std::move(request.filter));
+    are_routes_outdated_ = true;
   }
+  update_routes(now);
   if (!subscription.filter || subscription.filter_version != request.filter_version) {
     return make_error(ErrorCode::kUndefinedObject, "filter_version {} is unknown", request.filter_version);
   }
   return subscription;
+}
+
+void SubscriptionTable::update_routes(TimePoint now) {
+  if (!are_routes_outdated_ || now < next_routing_time_) return;
+  are_routes_outdated_ = false;
+  next_routing_time_ = now + kRouteUpdateInterval;
+  std::vector<FilterPointer> filters;
+  for (const auto& [reader_id, subscription] : subscriptions_) {
+    if (subscription.filter) filters.push_back(subscription.filter);
+  }
+  // A single reader shares nothing, and would only have its records copied once more.
+  if (filters.size() == 1) filters.clear();
+  tail_.set_filters(filters);
 }
 
 void SubscriptionTable::delay_next_batch(uint64_t reader_id) {
@@ -75,6 +93,41 @@ void SubscriptionTable::delay_next_batch(uint64_t reader_id) {
   const auto subscription = subscriptions_.find(reader_id);
   if (subscription == subscriptions_.end()) return;
   subscription->second.next_batch_time = get_monotonic_time() + kBatchInterval;
+}
+
+Task<Result<LogBatch>> SubscriptionTable::filter_records(const Filter& filter, Lsn from_lsn) {
+  LogBatch batch;
+  std::optional<TransactionPart> final_part;
+  Lsn final_record_start_lsn;
+  const auto add_record = [&](Lsn lsn, const LogRecord& record) {
+    batch.catalog_changes = record.catalog_changes;
+    if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) {
+      if (!part->is_final || part->offset == 0) return true;
+      final_part = part;
+      final_record_start_lsn = Lsn(lsn.value - record.size);
+      return false;
+    }
+    std::string mutations =
+        record.catalog_changes.empty() ? filter_mutations(filter, record.mutations) : std::string(record.mutations);
+    if (!mutations.empty()) batch.records.push_back({lsn, std::move(mutations)});
+    return record.catalog_changes.empty();
+  };
+  SIDEDB_CO_ASSIGN(batch.end_lsn, co_await scanner_.scan_records(from_lsn, add_record));
+  if (final_part && final_record_start_lsn > from_lsn) {
+    // A large transaction gets a batch of its own, so that the records before it are applied without waiting for it.
+    batch.end_lsn = final_record_start_lsn;
+    batch.catalog_changes.clear();
+  } else if (final_part) {
+    SIDEDB_CO_ASSIGN(const auto mutations, co_await assembler_.assemble_mutations(*final_part, batch.end_lsn));
+    std::string selected;
+    if (batch.catalog_changes.empty()) {
+      selected = co_await filter_mutations_in_steps(filter, *mutations);
+    } else {
+      selected = *mutations;
+    }
+    if (!selected.empty()) batch.records.push_back({batch.end_lsn, std::move(selected)});
+  }
+  co_return batch;
 }
 
 Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
@@ -88,36 +141,9 @@ Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
   if (!has_position) co_return LogBatch{.end_lsn = request.from_lsn};
 
   const Lsn commit_lsn = commit_watermark.get_lsn();
-  LogBatch batch;
-  std::optional<TransactionPart> final_part;
-  Lsn final_record_start_lsn;
-  const auto add_record = [&](Lsn lsn, const LogRecord& record) {
-    batch.catalog_changes = record.catalog_changes;
-    if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) {
-      if (!part->is_final || part->offset == 0) return true;
-      final_part = part;
-      final_record_start_lsn = Lsn(lsn.value - record.size);
-      return false;
-    }
-    std::string mutations = record.catalog_changes.empty() ? filter_mutations(*subscription.filter, record.mutations)
-                                                           : std::string(record.mutations);
-    if (!mutations.empty()) batch.records.push_back({lsn, std::move(mutations)});
-    return record.catalog_changes.empty();
-  };
-  SIDEDB_CO_ASSIGN(batch.end_lsn, co_await scanner_.scan_records(request.from_lsn, add_record));
-  if (final_part && final_record_start_lsn > request.from_lsn) {
-    // A large transaction gets a batch of its own, so that the records before it are applied without waiting for it.
-    batch.end_lsn = final_record_start_lsn;
-    batch.catalog_changes.clear();
-  } else if (final_part) {
-    SIDEDB_CO_ASSIGN(const auto mutations, co_await assembler_.assemble_mutations(*final_part, batch.end_lsn));
-    std::string selected;
-    if (batch.catalog_changes.empty()) {
-      selected = co_await filter_mutations_in_steps(*subscription.filter, *mutations);
-    } else {
-      selected = *mutations;
-    }
-    if (!selected.empty()) batch.records.push_back({batch.end_lsn, std::move(selected)});
+  SIDEDB_CO_ASSIGN(LogBatch batch, co_await tail_.read_batch(subscription.filter, request.from_lsn, commit_lsn));
+  if (batch.end_lsn == request.from_lsn) {
+    SIDEDB_CO_ASSIGN(batch, co_await filter_records(*subscription.filter, request.from_lsn));
   }
   if (batch.end_lsn == request.from_lsn) co_return batch;
   SIDEDB_CO_ASSIGN(const LogPosition end, store_.find_position(batch.end_lsn));

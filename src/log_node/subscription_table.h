@@ -1,13 +1,15 @@
 // Serves the long polls of log readers: remembers each reader's filter, and paces its batches. Thread-safe.
 #pragma once
 
+#include "log_node/routed_tail.h"
 #include "log_node/transaction_assembler.h"
 
 namespace sidedb {
 
 class SubscriptionTable {
  public:
-  SubscriptionTable(LogStore& store, RecordScanner& scanner) : store_(store), scanner_(scanner), assembler_(scanner) {}
+  SubscriptionTable(LogStore& store, RecordScanner& scanner)
+      : store_(store), scanner_(scanner), assembler_(scanner), tail_(scanner) {}
 
   Task<Result<LogBatch>> read_batch(ReadLogBatch request);
 
@@ -16,19 +18,26 @@ class SubscriptionTable {
 
   struct Subscription {
     uint64_t filter_version = 0;
-    std::shared_ptr<const Filter> filter;
+    FilterPointer filter;
     TimePoint request_time;
     TimePoint next_batch_time = TimePoint::min();
   };
 
   Result<Subscription> update_subscription(ReadLogBatch& request);
+  // Requires mutex_.
+  void update_routes(TimePoint now);
+  // Without end_term.
+  Task<Result<LogBatch>> filter_records(const Filter& filter, Lsn from_lsn);
   void delay_next_batch(uint64_t reader_id);
 
   LogStore& store_;
   RecordScanner& scanner_;
   TransactionAssembler assembler_;
+  RoutedTail tail_;
   std::mutex mutex_;
   std::map<uint64_t, Subscription> subscriptions_;  // by reader id
+  bool are_routes_outdated_ = false;
+  TimePoint next_routing_time_ = TimePoint::min();
   TimePoint next_expiration_time_ = TimePoint::min();
 };
 
