@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kRefusalLifetime = 3s;
-constexpr size_t kReplicasPerSearch = 1024;
+constexpr size_t kReplicasPerSearch = 256;
 constexpr Duration kApplyTimeout = 3s;
 // Two replicas that offer each other a merge at the same moment both refuse, and try again after a random delay.
 constexpr uint64_t kMaximumRetryDelayMilliseconds = 400;

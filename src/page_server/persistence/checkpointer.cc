@@ -6,6 +6,11 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kCheckpointInterval = 1s;
+// A checkpoint describes all replicas. So that thousands of them cost no more, a periodic one waits until its size has
+// been earned: at this rate, and by this fraction of the log's and the server's other writes.
+constexpr uint64_t kEarnedBytesPerMillisecond = 32;
+constexpr uint64_t kWrittenBytesPerEarnedByte = 32;
+constexpr uint64_t kTypicalBytesPerReplica = 200;
 
 }  // namespace
 
@@ -26,8 +31,9 @@ Task<> Checkpointer::write_checkpoints() {
     co_await request_notifier_.wait_for(kCheckpointInterval);
     std::erase_if(pins_, [](const auto& pin) { return pin.second.expiration_time <= get_monotonic_time(); });
     if (!is_recovering()) release_orphan_files();
-    store_.advance_idle_replicas();
     const bool has_write_error = directory_.get_file_system().clear_write_error();
+    if (!has_write_error && is_durable(requested_number_) && measure_earned_bytes() < due_earned_bytes_) continue;
+    store_.advance_idle_replicas();
     if (!has_write_error && is_durable(requested_number_) && durable_view_.lock() == store_.get_view() &&
         durable_position_ == store_.get_catalog_position() && list_unused_files().empty()) {
       continue;
@@ -47,6 +53,12 @@ Task<> Checkpointer::write_checkpoints() {
   }
 }
 
+uint64_t Checkpointer::measure_earned_bytes() const {
+  const uint64_t written_bytes = directory_.get_file_system().get_written_bytes() + store_.get_applied_lsn().value;
+  return (get_monotonic_time() - start_time_) / 1ms * kEarnedBytesPerMillisecond +
+         written_bytes / kWrittenBytesPerEarnedByte;
+}
+
 Task<Status> Checkpointer::write_next_checkpoint() {
   const Semaphore::Permit permit = co_await file_mutex_.acquire();
   const uint64_t number = ++started_number_;
@@ -58,6 +70,7 @@ Task<Status> Checkpointer::write_next_checkpoint() {
   SIDEDB_CO_TRY(co_await labels_.write_labels());
   SIDEDB_CO_ASSIGN(durable_checksum_,
                    co_await run_blocking(pool_, [&] { return write_checkpoint(directory_, checkpoint); }));
+  due_earned_bytes_ = measure_earned_bytes() + checkpoint.replicas.size() * kTypicalBytesPerReplica;
   durable_number_ = number;
   durable_view_ = view;
   durable_position_ = checkpoint.catalog_position;

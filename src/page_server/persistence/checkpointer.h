@@ -54,6 +54,8 @@ class Checkpointer {
     TimePoint expiration_time;
   };
 
+  // Grows with time, with the log and with the bytes written.
+  uint64_t measure_earned_bytes() const;
   Task<Status> write_next_checkpoint();
   std::vector<std::string> list_unused_files() const;
   void record_file_ranges();
@@ -71,6 +73,8 @@ class Checkpointer {
   uint64_t durable_number_ = 0;
   std::multimap<uint64_t, Future<>> collection_waiters_;  // by checkpoint number
   std::weak_ptr<const ServerView> durable_view_;
+  uint64_t due_earned_bytes_ = 0;  // of the next periodic checkpoint
+  const TimePoint start_time_ = get_monotonic_time();
   Lsn durable_position_;
   std::optional<uint64_t> durable_checksum_;  // of the last checkpoint that this process wrote
   Semaphore file_mutex_{1};

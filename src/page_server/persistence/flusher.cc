@@ -11,6 +11,10 @@ constexpr Duration kFlushedPollInterval = 20ms;
 constexpr Duration kRetryDelay = 1s;
 // The memtables are measured after this fraction of their limit has been applied.
 constexpr uint64_t kMemoryCheckDivisor = 128;
+// A flush writes a file of at least one block for each replica, however few its rows are. So a server with more
+// replicas flushes by age less often. The limits of memory and of the log still apply.
+constexpr size_t kReplicasPerFlushInterval = 128;
+constexpr size_t kMaximumIntervalFactor = 16;
 
 uint64_t get_memtable_limit(const Settings& settings) { return settings.memory_bytes / 2; }
 
@@ -32,7 +36,10 @@ Task<> Flusher::flush_due_replicas() {
   for (TimePoint age_check_time = TimePoint::min();;) {
     if (get_monotonic_time() >= age_check_time) {
       age_limit_lsn_ = store_.get_applied_lsn();
-      age_check_time = get_monotonic_time() + shorten_randomly(settings_.flush_interval_ms * 1000) * 1us;
+      const size_t interval_factor =
+          std::clamp<size_t>(store_.get_view()->replicas.size() / kReplicasPerFlushInterval, 1, kMaximumIntervalFactor);
+      age_check_time =
+          get_monotonic_time() + shorten_randomly(settings_.flush_interval_ms * 1000 * interval_factor) * 1us;
       log_limit_bytes_ =
           shorten_randomly(std::min(8 * settings_.log_file_bytes, settings_.log_retention_limit_bytes / 4));
     }

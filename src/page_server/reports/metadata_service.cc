@@ -31,9 +31,15 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
   std::ignore = co_await store_.wait_until_applied(request.minimum_lsn, kApplyTimeout);
   ServerReport report{get_progress()};
   const ServerViewPointer view = store_.get_view();
+  if (run_estimates_.size() > 2 * view->replicas.size()) run_estimates_.clear();  // forgets the shards that are gone
   for (const ReplicaPointer& replica : view->replicas) {
     if (replica->drop_lsn) continue;
-    const SizeEstimate size = estimate_view_size(replica->contents);
+    const RunEstimates& estimates = get_run_estimates(*replica);
+    SizeEstimate size = estimates.size;
+    for (const MemtablePointer& memtable : replica->contents.memtables) {
+      size.size_bytes += memtable->get_memory_bytes();
+      size.row_count += memtable->get_version_count();
+    }
     const bool is_complete = is_complete_copy(*view->catalog, *replica);
     if (request.needs_only_totals) {
       report.map_totals[replica->map].replica_count += is_complete;
@@ -42,12 +48,29 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
     }
     const bool is_verified = is_complete && std::ranges::binary_search(request.shards_to_verify, replica->shard) &&
                              verifier_.poll_verification(replica->shard);
-    const auto [minimum_rows, maximum_rows] = estimate_existing_row_bounds(replica->contents);
+    const uint64_t minimum_rows = estimates.row_bounds.first;
+    const uint64_t maximum_rows = estimates.row_bounds.second + size.row_count - estimates.size.row_count;
     report.replicas.push_back({replica->map, replica->shard, is_complete, size.size_bytes, size.row_count,
-                               estimate_middle_key(replica->contents), is_verified, minimum_rows, maximum_rows,
+                               estimates.middle_key, is_verified, minimum_rows, maximum_rows,
                                replica->request_meter->measure_rate(get_monotonic_time())});
   }
   co_return report;
+}
+
+const MetadataService::RunEstimates& MetadataService::get_run_estimates(const Replica& replica) {
+  const std::vector<RunPointer>& runs = replica.contents.runs;
+  const auto is_same_run = [](const std::weak_ptr<const SortedRun>& known, const RunPointer& run) {
+    return !known.owner_before(run) && !run.owner_before(known);
+  };
+  RunEstimates& estimates = run_estimates_[replica.shard];
+  if (!std::ranges::equal(estimates.runs, runs, is_same_run)) {
+    const ShardView view{replica.contents.range, {}, runs};
+    estimates = {{runs.begin(), runs.end()},
+                 estimate_view_size(view),
+                 estimate_existing_row_bounds(view),
+                 estimate_middle_key(view)};
+  }
+  return estimates;
 }
 
 Task<Result<ReplicaChanges>> MetadataService::poll_replica_changes(PollReplicaChanges request) {

@@ -29,6 +29,15 @@ class MetadataService {
   Task<Result<GetSharedSymbols::Response>> get_shared_symbols(GetSharedSymbols request);
 
  private:
+  // What a report says of a replica's runs, which change far less often than the controller polls.
+  struct RunEstimates {
+    std::vector<std::weak_ptr<const SortedRun>> runs;
+    SizeEstimate size;
+    std::pair<uint64_t, uint64_t> row_bounds;
+    std::string middle_key;
+  };
+
+  const RunEstimates& get_run_estimates(const Replica& replica);
   std::vector<DroppedReplica> describe_dropped_replicas() const;
   static constexpr uint64_t kRateResolutionDivisor = 64;
 
@@ -42,6 +51,7 @@ class MetadataService {
   ReplicaStore& store_;
   const Checkpointer& checkpointer_;
   const PreparedLoads& prepared_loads_;
+  absl::flat_hash_map<ShardId, RunEstimates> run_estimates_;
   ReplicaVerifier verifier_;
   ReportTracker report_tracker_;
 };
