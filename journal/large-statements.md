@@ -50,4 +50,7 @@ hidden table, would have needed a mapping in each of them. A refresh creates an 
   problem is that the row cache learns of writes through row locks, which these writes must not take.
 - One worker encodes and spools the whole result as text. Loaders should read the typed outputs of the fragments instead.
 - `MERGE`, `ON CONFLICT` and a second write in the transaction do not run as loads. The scan endpoint still refuses DDL and writes.
+- A `CREATE TABLE AS` or `INSERT` with a large result runs its query twice: the first attempt stops when the result exceeds the budget.
+- `INSERT ... SELECT` of up to 10 million generated rows is within the budget, so it still goes through the log (57 MB for 3 million rows).
+- On 2 million rows, a count took 0.27 s with 1,000 uncommitted writes and 2.2 s with 20,000, because each adds a request. Deleting 2 rows took 0.41 s with a primary key and 3.3 s without.
 - `CREATE TABLE AS` holds the one schema lock while it runs, so such statements run one at a time.

@@ -76,7 +76,20 @@ Not measured since a3b7a83.
 
 ## The warehouse and the analysts
 
-Not measured since a3b7a83.
+One run at 22e884f6, on 2 million rows of 4 columns and a machine at load 70, so the times are only indications.
+
+| Target | State |
+| --- | --- |
+| Queries over the row budget run on workers | Done; `count(*)` took 0.46 s |
+| `CREATE TABLE AS` and an `UPDATE` of a fifth of 20 million rows add under 64 KiB to the log | At 2 million rows: 827 bytes in 2.0 s, and 262 bytes in 0.67 s. `INSERT ... SELECT`: 525 bytes in 1.5 s |
+| Both are 10 times as fast as PostgreSQL | Not measured |
+| Both finish beside 30,000 bookings/s | Missed: the `UPDATE` gives `40001` if a booking changes one of its rows. Latency not measured |
+| `MERGE` as a load; DDL and writes on the scan endpoint; dbt; the history checker | Not built or not run |
+| Slow query shapes | Not started |
+| Warehouses' files | Empty parts, whole decimals and `--binary-format` work. Missing: `--escape`, escaped newlines, partition directories, sparse JSON keys, `--max-errors`, `s3://`, typed Parquet |
+| `sidedb export` | Not started. It can be another `ResultWriter` of `QueryExecution` |
+
+Next: "Not done" in [large-statements.md](large-statements.md), then export and the input formats.
 
 ## Independent checks and the manual
 

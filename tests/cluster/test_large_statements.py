@@ -113,6 +113,8 @@ SCRIPTS = [
        UPDATE bookings SET price = 0 WHERE id = 9; REFRESH MATERIALIZED VIEW CONCURRENTLY prices; CREATE TABLE later ();
        UPDATE bookings SET price = 0 WHERE id = 8; REFRESH MATERIALIZED VIEW prices;
        SELECT id FROM prices WHERE price = 0; SELECT count(*), sum(price) FROM prices""",
+    """CREATE MATERIALIZED VIEW first AS TABLE events; CREATE MATERIALIZED VIEW second AS TABLE first; BEGIN;
+       REFRESH MATERIALIZED VIEW first; REFRESH MATERIALIZED VIEW second; COMMIT; SELECT count(*) FROM second""",
     "CREATE TABLE totals (total) AS SELECT count(*) FROM bookings; TABLE totals",
     "CREATE TABLE copied AS SELECT id FROM bookings WHERE note = 'none'; TABLE copied",
     "CREATE TABLE copied AS SELECT 1 / (id - 2999) FROM bookings; TABLE copied",
@@ -175,6 +177,7 @@ def test_parameters_and_copy_match_postgres(cluster, postgres, primary, referenc
         ("SELECT count(*) FROM bookings, pg_namespace", "system relation"),
         ("DELETE FROM events WHERE random() < 0.01", "volatile"),
         ("DELETE FROM events WHERE events::text = '(1,created)'", "whole rows"),
+        ("WITH bookings AS (SELECT 1 AS id, 9 AS price) UPDATE bookings SET price = price + 1", "name of its target"),
         ("DELETE FROM events", "needs a primary key"),
         ("UPDATE bookings SET id = -id", "change the primary key"),
         ("UPDATE bookings SET note = DEFAULT", "column = expression"),

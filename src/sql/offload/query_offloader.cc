@@ -84,7 +84,9 @@ Task<Result<OffloadedQuery>> QueryOffloader::describe_query(std::vector<std::str
   }
   SIDEDB_CO_ASSIGN(query.view, co_await get_service().export_view(std::move(tables)));
   // The workers resolve the names again, and no lock prevents a new relation earlier in the search path.
-  if (!plan_.is_valid_for(*context_.get_engine().get_catalog()))
+  const CatalogPointer catalog = context_.get_engine().get_catalog();
+  const auto is_defined = [&](const QualifiedName& name) { return bool(find_relation(*catalog, name)); };
+  if (std::ranges::any_of(plan_.shadowing_names, is_defined))
     co_return Error{ErrorCode::kSerializationFailure, "a new relation hides one that the statement reads"};
   co_return query;
 }

@@ -33,6 +33,13 @@ Result<TreePointer> move_insert_source(PgQuery__InsertStmt& statement, std::span
 
 Result<TreePointer> move_row_selection(auto& statement, ParseNodeList other_relations,
                                        std::span<const std::string> select_list) {
+  // In FROM, the target's name would denote the WITH query.
+  const auto hides_target = [&](const ParseNode* query) {
+    return std::string_view(query->common_table_expr->ctename) == statement.relation->relname;
+  };
+  if (statement.with_clause != nullptr && *statement.relation->schemaname == '\0' &&
+      std::ranges::any_of(SIDEDB_NODE_LIST(*statement.with_clause, ctes), hides_target))
+    return Error{ErrorCode::kFeatureNotSupported, "a WITH query has the unqualified name of its target"};
   const std::vector<std::string_view> placeholders(1 + other_relations.size(), "placeholder");
   SIDEDB_ASSIGN(TreePointer tree, ParseTree::parse(fmt::format("SELECT {} FROM {}", fmt::join(select_list, ", "),
                                                                fmt::join(placeholders, ", "))));
