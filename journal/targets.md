@@ -8,7 +8,23 @@ Not measured since a3b7a83.
 
 ## The night
 
-Not measured since a3b7a83.
+**The targets are not met.** They are for one 32-core machine, 20 million rows and 30,000 pipelined transactions/s, and must hold in one night.
+
+| | Required | Goal | Servers of a3b7a83, one night | 18c287d, two nights on a noisier machine |
+| --- | --- | --- | --- | --- |
+| Ratio; loaded p99, ms | 1.5; 4.5 | 1.25; 3.5 | 1.53; 4.5 | 1.42, 1.36; 6.4, 6.2 |
+| Worst 10 s over idle p99 | 2 | 1.5 | 2.1 | 2.0, 1.9 |
+| Refresh, million rows/s | 0.9 | 1.5 | 0.29 | 0.17, 0.17 |
+| The same with merges | 0.4 | 0.6 | 0.10 | 0.06, 0.06 |
+| Scans, million rows/s | 200 | 400 | 30 | 22, 6 |
+| Slowest query, s | 10 | 5 | 46 | 98, 188 |
+
+The two columns are from different machines, so they show neither a regression nor its absence. A third night of 18c287d was stopped after 330 s.
+
+Not run: interactive nights (1.5; 9 ms; half the bulk rates); the ratio of 2 with `--setsid`, `--pin-snapshot`, `--kill-page-server`, twice the workers, 60,000/s,
+100 million rows and a second workload; and everything on separate machines (an idle commit p99 within 1.15 times that of `bench network --relay`).
+
+Next: the steps of [bulk scheduling](bulk-scheduling.md), then those of [cheaper scans and refreshes](night-scan-reads.md).
 
 ## Transactions
 
