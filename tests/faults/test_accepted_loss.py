@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 
+import psycopg
 import pytest
 from support.cluster import run_program, wait_until
 from support.loading import get_load_state, has_pending_publish, run_load, start_load, wait_for_load
@@ -246,7 +247,18 @@ def test_a_load_whose_publish_record_is_lost_exits_with_75(create_cluster, is_ab
     if not is_aborted:
         cluster.run_command("loads abort", "new")
     run_load(cluster, *scenario.list_load_arguments(cluster, "new", scenario.NEW_ROWS))
-    scenario.assert_rows(cluster, scenario.NEW_ROWS)
+
+    def try_assert_rows():
+        # The gateway and the scan worker restart once they notice the loss, which may be just now.
+        try:
+            scenario.assert_rows(cluster, scenario.NEW_ROWS)
+        except psycopg.OperationalError as error:
+            if error.sqlstate is not None:
+                raise
+            return False
+        return True
+
+    wait_until(try_assert_rows, "no connection is lost")
 
 
 def test_shards_without_a_common_position_are_kept_only_with_force(create_cluster):
