@@ -12,3 +12,6 @@ of this directory serves that node, and the listener either answers as that node
 program on the port of one stopped node would keep the others from starting.
 
 `sidedb serve` is unchanged. A node with another file or an empty directory at a member's address is how a lost machine is replaced.
+
+The first version refused after one second of silence. On a busy machine that also hit a node of the same directory that had just been killed, which has lost its lock and
+its command line, but not yet its port. A silent listener now gets 15 s to disappear.

@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kStartTimeout = 120s;
 // A killed process releases its data directory's lock before its ports.
 constexpr Duration kPortReleaseTimeout = 5s;
+// On a busy disk, a killed process may wait seconds for its last writes.
+constexpr Duration kProcessExitTimeout = 15s;
 
 std::string read_last_line(const std::string& path) {
   std::ifstream file(path);
@@ -81,6 +83,13 @@ Task<Status> check_no_node_runs_elsewhere(const ClusterDirectory& directory, con
   });
   // A concurrent command may have started one of them from this directory.
   nodes = co_await list_nodes_with_foreign_listener(directory, std::move(nodes));
+  // A killed process of this directory can no longer be identified, but keeps its ports until it has exited.
+  const auto is_silent = [&](const NodeConfig& node) { return !statuses.at(node.name); };
+  const TimePoint deadline = get_monotonic_time() + kProcessExitTimeout;
+  while (!nodes.empty() && std::ranges::all_of(nodes, is_silent) && get_monotonic_time() < deadline) {
+    co_await sleep_for(100ms);
+    nodes = co_await list_nodes_with_foreign_listener(directory, std::move(nodes));
+  }
   if (nodes.empty()) co_return Ok{};
   co_return make_address_in_use_error(directory,
                                       fmt::format("address {} of {} belongs to a process that does not run from {}",

@@ -1,7 +1,9 @@
 import os
 import shutil
 import signal
+import socket
 import subprocess
+import threading
 import time
 
 import pytest
@@ -92,6 +94,15 @@ def test_a_copy_starts_only_after_its_paused_original_has_stopped(create_cluster
         run_program(*start_command)
     finally:
         run_program(SIDEDB, "cluster", "down", "--dir", copy.directory)
+
+
+def test_a_node_starts_while_a_killed_one_still_has_its_port(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    host, port = cluster.get_node("page-1")["address"].split(":")
+    cluster.stop()
+    with socket.create_server((host, int(port))) as listener:
+        threading.Timer(3, listener.close).start()
+        cluster.start_node("log-1")
 
 
 def test_a_copy_on_other_addresses_does_not_use_the_added_nodes_of_its_original(create_cluster, tmp_path):
