@@ -178,6 +178,7 @@ def test_parameters_and_copy_match_postgres(cluster, postgres, primary, referenc
         ("DELETE FROM events WHERE random() < 0.01", "volatile"),
         ("DELETE FROM events WHERE events::text = '(1,created)'", "whole rows"),
         ("WITH bookings AS (SELECT 1 AS id, 9 AS price) UPDATE bookings SET price = price + 1", "name of its target"),
+        ("INSERT INTO archive VALUES ((SELECT count(*) FROM bookings)), (2.5)", "rows of VALUES"),
         ("DELETE FROM events", "needs a primary key"),
         ("UPDATE bookings SET id = -id", "change the primary key"),
         ("UPDATE bookings SET note = DEFAULT", "column = expression"),

@@ -50,9 +50,12 @@ Task<Result<TransactionView>> SessionOffload::export_view(std::vector<MapId> tab
                            kMaximumExportedWriteBytes);
     }
   }
-  SIDEDB_CO_TRY(co_await await_interruptibly(session_.transaction_.owner,
-                                             session_.loop_.durability.wait_until_durable(latest_lsn)));
+  SIDEDB_CO_TRY(co_await wait_until_durable(latest_lsn));
   co_return view;
+}
+
+Task<Status> SessionOffload::wait_until_durable(Lsn lsn) const {
+  return await_interruptibly(session_.transaction_.owner, session_.loop_.durability.wait_until_durable(lsn));
 }
 
 Task<Result<OffloadedRows>> SessionOffload::run_query(RunOffloadedQuery request) {
@@ -61,6 +64,8 @@ Task<Result<OffloadedRows>> SessionOffload::run_query(RunOffloadedQuery request)
 }
 
 Task<Result<uint64_t>> SessionOffload::fill_staging_table(PrepareQueryLoad request) {
+  // The worker's driver sees only durable tables.
+  SIDEDB_CO_TRY(co_await wait_until_durable(session_.shared_.sequencer.get_visible_lsn()));
   SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await prepare_load(std::move(request)));
   SIDEDB_CO_TRY(co_await publish_load());
   co_return row_count;

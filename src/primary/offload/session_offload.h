@@ -39,6 +39,7 @@ class SessionOffload final : public OffloadService {
     WorkerConnection connection;
   };
 
+  Task<Status> wait_until_durable(Lsn lsn) const;
   bool has_other_changes() const;
   Task<Status> publish_load();
   // Aborts the load if it is open. Returns whether it has been published.

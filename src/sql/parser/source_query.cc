@@ -20,6 +20,9 @@ Result<TreePointer> move_query(ParseNode& query) {
 
 Result<TreePointer> move_insert_source(PgQuery__InsertStmt& statement, std::span<const std::string> select_list) {
   if (statement.select_stmt == nullptr) return make_unsupported_error("DEFAULT VALUES as a query");
+  // INSERT casts each value to its column, whereas a query would first give the values of all rows one type.
+  if (statement.select_stmt->select_stmt->n_values_lists > 1)
+    return Error{ErrorCode::kFeatureNotSupported, "it has several rows of VALUES"};
   std::string column_names;
   for (size_t i = 0; i < select_list.size(); ++i) column_names += fmt::format("{}c{}", i == 0 ? "(" : ", ", i);
   if (!select_list.empty()) column_names += ")";
