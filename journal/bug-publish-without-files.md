@@ -17,6 +17,7 @@ is deleted. The command still has replicas fetch what they have lost, and rebuil
 | Wait for the blocking transaction, confirm, then hold | A session that starts its next long transaction at once would always get in between |
 
 **Limits.** Files that all replicas lose in the last round trip, or in the last 2 s of a busy primary, are lost as they would be just after the publish.
-A confirmation checks that a file exists and is not known to be damaged; it does not read it.
+A confirmation checks the manifest, and that each segment has its size and is not known to be damaged; it reads no segment. At first it checked only
+their names, and a model tester published segments that were truncated on all replicas. Bytes that change in place are left to the scrubber.
 
 **Test.** `test_a_load_is_not_published_if_all_replicas_lose_its_files_after_the_last_confirmation`.

@@ -24,6 +24,10 @@ from faults.scenario import (
     wait_for_recovery,
 )
 
+FILE_LOSSES = pytest.mark.parametrize(
+    "lose_file", [os.unlink, lambda path: os.truncate(path, 0)], ids=["deleted", "truncated"]
+)
+
 
 @pytest.mark.parametrize("restarts_cluster", [False, True], ids=["driver", "every_process"])
 def test_the_files_of_a_killed_load_are_deleted(create_cluster, restarts_cluster):
@@ -234,14 +238,15 @@ def test_a_pending_publish_ends_with_its_driver(create_cluster):
         pytest.fail("the load was published after its driver had exited")
 
 
-def test_uploads_that_all_replicas_lose_during_the_last_attempt_are_built_again(create_cluster):
+@FILE_LOSSES
+def test_uploads_that_all_replicas_lose_during_the_last_attempt_are_built_again(create_cluster, lose_file):
     cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["publish_timeout_ms=120000"])
     old_files = list_load_files(cluster)
     with start_sealed_load(cluster) as (load, blocker):
         wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
         with pause_node(cluster, "page-1"), pause_node(cluster, "page-2"):
             for path in list_new_segments(cluster, old_files, "page-*"):
-                path.unlink()
+                lose_file(path)
         wait_for_message(load, "no replica of shard")
         blocker.rollback()
         wait_for_load(load)
@@ -250,7 +255,8 @@ def test_uploads_that_all_replicas_lose_during_the_last_attempt_are_built_again(
     assert_rows(cluster, NEW_ROWS)
 
 
-def test_a_load_is_not_published_if_all_replicas_lose_its_files_after_the_last_confirmation(create_cluster):
+@FILE_LOSSES
+def test_a_load_is_not_published_if_all_replicas_lose_its_files_after_the_last_confirmation(create_cluster, lose_file):
     settings = ["publish_timeout_ms=120000", "load_lease_ms=120000"]
     cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=settings)
     old_files = list_load_files(cluster)
@@ -259,7 +265,7 @@ def test_a_load_is_not_published_if_all_replicas_lose_its_files_after_the_last_c
         load.send_signal(signal.SIGSTOP)  # prevents the next confirmation
         os.waitpid(load.pid, os.WUNTRACED)
         for path in list_new_segments(cluster, old_files, "page-*"):
-            path.unlink()
+            lose_file(path)
         blocker.rollback()
         wait_until(lambda: not has_pending_publish(cluster, "new"), "the attempt has ended")
         load.kill()

@@ -7,6 +7,13 @@ constexpr Duration kApplyTimeout = 1s;
 
 }  // namespace
 
+Status check_staged_segment(DataDirectory& directory, const SegmentFile& segment) {
+  SIDEDB_ASSIGN(const auto file,
+                directory.get_file_system().open_file(segment.get_path(), OpenMode::kRead, Caching::kDirect));
+  SIDEDB_ASSIGN(const uint64_t size_bytes, file->get_size());
+  return segment.check_identity(size_bytes, 0);
+}
+
 Task<Result<MissingRanges>> LoadConfirmationService::confirm_load(ConfirmLoad request) {
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.minimum_lsn, kApplyTimeout));
   const ServerViewPointer view = store_.get_view();
@@ -14,17 +21,17 @@ Task<Result<MissingRanges>> LoadConfirmationService::confirm_load(ConfirmLoad re
   if (load == nullptr) co_return make_error(ErrorCode::kLoadAborted, "load {} is not open", request.load);
   const PreparedLoadPointer prepared = prepared_loads_.find_manifest(request.load, request.manifest_hash);
   const std::set<std::string> damaged_files = store_.get_damaged_staged_files();
-  const auto is_intact = [&](const std::string& file_name) {
-    return !damaged_files.contains(file_name) &&
-           directory_.get_file_system().get_file_stamp(directory_.get_path(file_name)).is_ok();
+  const auto is_intact = [&](const SegmentPointer& segment) {
+    return !damaged_files.contains(get_file_name(*segment)) && check_staged_segment(directory_, *segment).is_ok();
   };
   const auto can_adopt_load = [&](const Replica& replica) {
     const Result<SortedRun> run = prepared->make_run(replica.map, replica.contents.range, {});
-    return run && std::ranges::all_of(run->segments, is_intact,
-                                      [](const SegmentPointer& segment) { return get_file_name(*segment); });
+    return run && std::ranges::all_of(run->segments, is_intact);
   };
   co_return co_await run_blocking(pool_, [&] {
-    const bool has_manifest = prepared && is_intact(make_manifest_file_name(request.load, request.manifest_hash));
+    const std::string manifest_path = directory_.get_path(make_manifest_file_name(request.load, request.manifest_hash));
+    const bool has_manifest =
+        prepared && read_metadata_file(directory_.get_file_system(), manifest_path, kPageServerFormatVersion).is_ok();
     MissingRanges missing_ranges;
     for (const MapId table : load->begin.tables) {
       for (const MapId map : view->catalog->find_table(table)->list_maps()) {

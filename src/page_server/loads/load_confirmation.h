@@ -8,6 +8,9 @@
 
 namespace sidedb {
 
+// Blocks, but reads nothing. kUndefinedFile or kDataCorrupted unless a restart would find a file of segment's size.
+Status check_staged_segment(DataDirectory& directory, const SegmentFile& segment);
+
 // Belongs to the apply loop.
 class LoadConfirmationService {
  public:

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "page_server/loads/load_confirmation.h"
 #include "page_server/loads/load_preview.h"
 #include "page_server/loads/row_growth.h"
 #include "runtime/node.h"
@@ -332,8 +333,9 @@ Task<Status> LoadStaging::fetch_missing_objects(StagedLoad& staged, LoadId load,
   const std::map<std::string, SegmentPointer> segments = staged.segments;
   co_await run_blocking(pool_, [&] {
     for (const auto& [file_name, segment] : segments) {
-      const Result<FileStamp> stamp = directory_.get_file_system().get_file_stamp(segment->get_path());
-      if (stamp.has_error(ErrorCode::kUndefinedFile)) store_.report_damaged_file(file_name, stamp.get_error().message);
+      const Status status = check_staged_segment(directory_, *segment);
+      if (status.has_error(ErrorCode::kUndefinedFile) || status.has_error(ErrorCode::kDataCorrupted))
+        store_.report_damaged_file(file_name, status.get_error().message);
     }
     return Ok{};
   });
