@@ -71,7 +71,9 @@ unit-test: compile
 	  $(if $(TARGETS),--label-regex '^($(subst $() ,|,$(TARGETS)))$$') $(CTEST_ARGUMENTS)
 
 cluster-test: build
-	SIDEDB_EXECUTABLE=$(INSTALL_DIRECTORY)/bin/sidedb pytest --numprocesses $$(( ($(JOBS) + 2) / 3 )) $(PYTEST_ARGUMENTS)
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target object_store_test
+	SIDEDB_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) \
+	  SIDEDB_EXECUTABLE=$(INSTALL_DIRECTORY)/bin/sidedb pytest --numprocesses $$(( ($(JOBS) + 2) / 3 )) $(PYTEST_ARGUMENTS)
 
 # The comparisons of scans with PostgreSQL again, with every query divided among the scan workers.
 distributed-test: build

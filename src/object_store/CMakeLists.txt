@@ -1,0 +1,1 @@
+sidedb_add_library(object_store sidedb_runtime absl::strings curl crypto)

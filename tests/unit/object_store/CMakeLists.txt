@@ -1,0 +1,1 @@
+sidedb_add_test(object_store sidedb_object_store)
