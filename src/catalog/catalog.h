@@ -72,7 +72,10 @@ struct Catalog {
   ClusterVersion cluster_version;
   SharedMap<std::string, Lsn> default_positions;  // by unpublished label; see RecordDefaultPosition and omits_labels
   SharedMap<MapId, std::shared_ptr<const TableExtracts>> extracts;
-  std::vector<ReleasedName> released_names;  // a bounded number, the newest last
+  std::vector<ReleasedName> released_names;                            // a bounded number, the newest last
+  SharedMap<std::string, std::shared_ptr<const RetentionHold>> holds;  // by name
+  // A bounded number, the newest last.
+  std::shared_ptr<const std::vector<ReleaseHold>> released_holds = std::make_shared<std::vector<ReleaseHold>>();
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.

@@ -7,6 +7,7 @@
 #include "catalog/access_change.h"
 #include "catalog/default_positions.h"
 #include "catalog/extract_order.h"
+#include "catalog/hold_changes.h"
 #include "catalog/legacy_extracts.h"
 #include "catalog/placement_summary.h"
 #include "catalog/released_names.h"
@@ -395,6 +396,9 @@ class ChangeApplier {
     if (catalog_.open_loads.erase(change.load) == 0) return make_load_not_open_error(change.load);
     return Ok{};
   }
+
+  Status apply(const CreateHold& change) { return apply_hold_change(catalog_, change); }
+  Status apply(const ReleaseHold& change) { return apply_hold_change(catalog_, change); }
 
   Status apply(const PutMember& change) {
     const auto member = std::make_shared<Member>(change.member);

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "catalog/access_control.h"
+#include "catalog/retention_hold.h"
 #include "catalog/schema.h"
 #include "common/cluster_version.h"
 #include "common/member.h"
@@ -202,9 +203,10 @@ struct AbortLoad {
   LoadId load;
 };
 
-using CatalogChange = std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues,
-                                   ClaimController, SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad,
-                                   PublishLoad, AbortLoad, PutSchema, DropSchema, PutView, DropView, PutMember,
-                                   ResumeLoad, ChangeAccess, RaiseClusterVersion, RecordDefaultPosition>;
+using CatalogChange =
+    std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
+                 SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
+                 DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess, RaiseClusterVersion,
+                 RecordDefaultPosition, CreateHold, ReleaseHold>;
 
 }  // namespace sidedb

@@ -5,6 +5,7 @@
 #include "controller/load_leases.h"
 #include "controller/load_splits.h"
 #include "controller/page_server_monitor.h"
+#include "holds/hold_enforcement.h"
 #include "log_client/log_reader.h"
 #include "placement/dropped_shards.h"
 #include "placement/placement_planner.h"
@@ -76,6 +77,7 @@ class Controller final : public Node {
     SIDEDB_TRY(server_.listen(config_.get_rpc_address()));
     spawn(run_rounds());
     spawn(watch_lagging_servers());
+    spawn(enforce_hold_limits(cluster_, [this] { return is_active() ? catalog_ : nullptr; }));
     return Ok{};
   }
 

@@ -16,6 +16,7 @@
 #include "page_server/compaction/merge_receiver.h"
 #include "page_server/history/catalog_history_copier.h"
 #include "page_server/history/history_restorer.h"
+#include "page_server/history/hold_usage.h"
 #include "page_server/indexes/index_sweeper.h"
 #include "page_server/indexes/index_warmer.h"
 #include "page_server/loads/load_confirmation.h"
@@ -236,6 +237,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::summarize_stored_data);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::read_stored_catalog);
+    add_method(foreground_server_, apply_loop, *this, &PageServer::report_hold_usage);
     add_method(foreground_server_, apply_loop, labels_, &LabelStore::read_stored_labels);
     add_method(foreground_server_, apply_loop, *this, &PageServer::stop_applying_log);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::discard_lost_commits);
@@ -341,6 +343,10 @@ class PageServer : public Node {
     co_return changes;
   }
 
+  Task<Result<HoldUsage>> report_hold_usage(MeasureHolds /*request*/) {
+    return measure_holds(store_, *directory_, executors_.checkpoint_pool);
+  }
+
   Task<Result<NodeStatus>> get_node_status(GetNodeStatus /*request*/) {
     const ServerViewPointer view = store_.get_view();
     const PendingCompactions pending = compactor_.count_pending_compactions();
@@ -357,6 +363,7 @@ class PageServer : public Node {
         {"memtable_bytes", flusher_.compute_memtable_bytes()},
         {"staged_bytes", staging_.get_staged_bytes()},
         {"stored_bytes", compute_stored_bytes(*view)},
+        {"held_bytes", estimate_hold_usage(*view).total_bytes},
         {"replica_count", view->replicas.size()},
         {"incomplete_replicas", view->count_incomplete_replicas()},
         {"pinned_dropped_replicas", std::ranges::count_if(view->replicas, is_pinned)},

@@ -100,8 +100,8 @@ RetentionHorizons compute_merge_horizons(const Replica& replica, const Catalog& 
 
 RetentionHorizons compute_merge_horizons(const Replica& replica, ReplicaStore& store) {
   const HistoryRetention& retention = store.get_retention();
-  return compute_merge_horizons(replica, *store.get_view()->catalog, retention.get_collection_horizon(),
-                                retention.compute_collection_gaps());
+  return compute_merge_horizons(replica, *store.get_view()->catalog, retention.get_collection_horizon(replica.map),
+                                retention.compute_collection_gaps(replica.map));
 }
 
 std::optional<uint64_t> estimate_shrunken_bytes(const ShardView& inputs, const RetentionHorizons& horizons) {
@@ -127,20 +127,21 @@ MergePolicy::MergePolicy(ReplicaStore& store, const MergeClaims& claims, MergeOu
       settings_(store.get_config().settings),
       outlook_(outlook),
       view_(store.get_view()),
-      applied_lsn_(store.get_applied_lsn()) {
-  const HistoryRetention& retention = store.get_retention();
-  if (outlook == MergeOutlook::kCurrent) {
-    history_horizon_ = retention.get_collection_horizon();
-    gaps_ = retention.compute_collection_gaps();
-    return;
-  }
-  gaps_ = retention.predict_collected_positions(applied_lsn_);
-  if (gaps_.contains(Lsn())) history_horizon_ = gaps_.ranges.front().end;
-  gaps_.remove_range({Lsn(), history_horizon_});
-}
+      applied_lsn_(store.get_applied_lsn()),
+      retention_(store.get_retention()) {}
 
 RetentionHorizons MergePolicy::compute_horizons(const Replica& replica) const {
-  return compute_merge_horizons(replica, *view_->catalog, history_horizon_, gaps_);
+  const auto [entry, is_new] = history_by_map_.try_emplace(replica.map);
+  RetentionHorizons& kept = entry->second;
+  if (is_new && outlook_ == MergeOutlook::kCurrent) {
+    kept.history = retention_.get_collection_horizon(replica.map);
+    kept.gaps = retention_.compute_collection_gaps(replica.map);
+  } else if (is_new) {
+    kept.gaps = retention_.predict_collected_positions(applied_lsn_, replica.map);
+    if (kept.gaps.contains(Lsn())) kept.history = kept.gaps.ranges.front().end;
+    kept.gaps.remove_range({Lsn(), kept.history});
+  }
+  return compute_merge_horizons(replica, *view_->catalog, kept.history, kept.gaps);
 }
 
 // After a restart, the runs may be ahead of the log that has been applied.

@@ -76,9 +76,9 @@ class MergePolicy {
   MergeOutlook outlook_;
   ServerViewPointer view_;
   Lsn applied_lsn_;
-  Lsn history_horizon_;
-  LsnSet gaps_;
-  std::map<MapId, RunsByShard> reclamations_;  // selected on first use
+  const HistoryRetention& retention_;
+  mutable std::map<MapId, RetentionHorizons> history_by_map_;  // a cache of compute_horizons()
+  std::map<MapId, RunsByShard> reclamations_;                  // selected on first use
 };
 
 }  // namespace sidedb

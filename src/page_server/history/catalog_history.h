@@ -5,15 +5,23 @@
 #include <vector>
 
 #include "catalog/catalog_update.h"
+#include "common/lsn_set.h"
 #include "protocol/log_entry.h"
 
 namespace sidedb {
+
+// Positions whose catalogs were discarded, and the catalog at their end.
+struct CatalogHistoryGap {
+  LsnRange positions;
+  CatalogPointer next_catalog = std::make_shared<Catalog>();
+};
 
 // The stored form: successive catalogs share most of their contents, so only the first is stored whole.
 struct StoredCatalogHistory {
   Lsn begin_lsn;
   CatalogPointer first_catalog = std::make_shared<Catalog>();
   std::vector<std::pair<Lsn, std::string>> changes;  // serialized, by record
+  std::vector<CatalogHistoryGap> gaps;               // ascending
 };
 
 // Not thread-safe.
@@ -28,7 +36,10 @@ class CatalogHistory {
   Status append_changes(Lsn record_lsn, std::string changes);
   // Drops the catalogs that only positions before lsn need.
   void discard_before(Lsn lsn);
-  // earlier has the changes up to get_begin_lsn(), and no later one.
+  // Drops the catalogs that only positions need, if they are many. Otherwise a retention hold would keep every later
+  // change in each checkpoint.
+  void discard_range(LsnRange positions);
+  // earlier has the changes up to get_begin_lsn(), and no later one. It may end with a gap around that position.
   void prepend_history(CatalogHistory earlier);
 
   Lsn get_begin_lsn() const { return versions_.begin()->first; }
@@ -42,6 +53,7 @@ class CatalogHistory {
   struct Version {
     CatalogPointer catalog;  // null in most versions between the first and the last, to save memory
     std::string changes;
+    Lsn gap_begin;  // if set, the versions from there up to this one were discarded, and catalog is not null
   };
   using VersionIterator = std::map<Lsn, Version>::const_iterator;
 

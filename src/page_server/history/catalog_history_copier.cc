@@ -34,6 +34,7 @@ Task<Result<StoredCatalogHistory>> CatalogHistoryCopier::export_history(ExportCa
   }
   StoredCatalogHistory stored = history.make_stored_history();
   std::erase_if(stored.changes, [&](const auto& record) { return record.first > request.end_lsn; });
+  std::erase_if(stored.gaps, [&](const CatalogHistoryGap& gap) { return gap.positions.begin > request.end_lsn; });
   co_return stored;
 }
 

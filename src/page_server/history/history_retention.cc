@@ -27,7 +27,7 @@ Status HistoryRetention::renew_lease(uint64_t holder, Lsn lsn, const LsnSet& gap
   positions.add_range({lsn, Lsn::get_maximum()});
   positions.remove_set(gaps);
   leases_[holder] = {lsn, std::move(positions), now + lease_duration_};
-  if (lsn < horizon_ || gaps_.contains(lsn)) {
+  if ((lsn < horizon_ || gaps_.contains(lsn)) && !list_held_positions(MapId()).contains(lsn)) {
     return make_error(ErrorCode::kSnapshotTooOld, "the history at LSN {} was collected; the history horizon is LSN {}",
                       lsn, horizon_);
   }
@@ -53,17 +53,19 @@ void HistoryRetention::update_horizon(Lsn applied_lsn, TimePoint now) {
   gaps_.remove_range({Lsn(), horizon_});
 }
 
-LsnSet HistoryRetention::compute_collection_gaps() const {
+LsnSet HistoryRetention::compute_collection_gaps(MapId map) const {
   if (!is_collecting_) return {};
   // A lease that was renewed after it had expired is below the horizon.
   LsnSet gaps = gaps_;
-  gaps.add_range({get_collection_horizon(), std::min(horizon_, gap_limit_.lsn)});
+  gaps.add_range({get_collection_horizon(map), std::min(horizon_, gap_limit_.lsn)});
+  gaps.remove_set(list_held_positions(map));
   return remove_leased_positions(std::move(gaps));
 }
 
-LsnSet HistoryRetention::predict_collected_positions(Lsn applied_lsn) const {
+LsnSet HistoryRetention::predict_collected_positions(Lsn applied_lsn, MapId map) const {
   LsnSet positions;
   positions.add_range({Lsn(), applied_lsn});
+  positions.remove_set(list_held_positions(map));
   for (const auto& [holder, lease] : leases_) {
     for (const LsnRange& range : lease.positions.ranges) {
       if (range.begin < long_snapshot_limit_.lsn) positions.remove_range(range);
@@ -81,6 +83,20 @@ Lsn HistoryRetention::get_oldest_lease_lsn() const {
   Lsn oldest_lsn = Lsn::get_maximum();
   for (const auto& [holder, lease] : leases_) oldest_lsn = std::min(oldest_lsn, lease.lsn);
   return oldest_lsn;
+}
+
+Lsn HistoryRetention::get_oldest_needed_lsn(MapId map) const {
+  const LsnSet held_positions = list_held_positions(map);
+  const Lsn lease_lsn = get_oldest_lease_lsn();
+  return held_positions.ranges.empty() ? lease_lsn : std::min(lease_lsn, held_positions.ranges.front().begin);
+}
+
+LsnSet HistoryRetention::list_held_positions(MapId map) const {
+  LsnSet positions;
+  for (const auto& [name, hold] : holds_) {
+    if (!map || std::ranges::binary_search(hold->maps, map)) positions.add_range({hold->lsn, Lsn(hold->lsn.value + 1)});
+  }
+  return positions;
 }
 
 }  // namespace sidedb

@@ -1,10 +1,12 @@
-// Decides which history a page server keeps: the positions of read leases, and a minimum window of time. See
-// journal/long-snapshots.md.
+// Decides which history a page server keeps: the positions of read leases and retention holds, and a minimum
+// window of time. See journal/long-snapshots.md and journal/retention-holds.md.
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "catalog/retention_hold.h"
+#include "catalog/shared_map.h"
 #include "common/lsn_set.h"
 #include "common/result.h"
 #include "common/settings.h"
@@ -12,7 +14,8 @@
 
 namespace sidedb {
 
-// Not thread-safe.
+// Not thread-safe. A hold acts like a lease of one position that never expires, except that it does not stop the
+// horizon. A parameter map selects the holds of that map; the default selects all.
 class HistoryRetention {
  public:
   // Leases are not stored, so the horizon and the gaps keep their initial values until one lease length after
@@ -24,14 +27,16 @@ class HistoryRetention {
   // See RenewReadLease. A lease that is kSnapshotTooOld still suspends the collection of all its positions: a replica
   // may have them yet.
   Status renew_lease(uint64_t holder, Lsn lsn, const LsnSet& gaps, TimePoint now);
+  void set_holds(SharedMap<std::string, std::shared_ptr<const RetentionHold>> holds) { holds_ = std::move(holds); }
   // Expires leases and advances the horizon and the gaps. Call it periodically.
   void update_horizon(Lsn applied_lsn, TimePoint now);
 
-  // The lowest position that a new lease can keep. It never decreases.
+  // The lowest position that a new lease can keep, apart from those of holds. It never decreases.
   Lsn get_horizon() const { return horizon_; }
   // Versions that only positions before it see may be collected now. At most get_horizon().
-  Lsn get_collection_horizon() const { return std::min(horizon_, get_oldest_lease_lsn()); }
-  bool has_lease_before(Lsn lsn) const { return get_oldest_lease_lsn() < lsn; }
+  Lsn get_collection_horizon(MapId map = {}) const { return std::min(horizon_, get_oldest_needed_lsn(map)); }
+  // Also true for a hold.
+  bool has_lease_before(Lsn lsn) const { return get_oldest_needed_lsn(MapId()) < lsn; }
   // Also true until the holders of leases have had the time to renew them after a restart.
   bool may_have_lease_before(Lsn lsn, TimePoint now) const {
     return now < collection_start_time_ || has_lease_before(lsn);
@@ -42,10 +47,10 @@ class HistoryRetention {
   // passes.
   const LsnSet& get_gaps() const { return gaps_; }
   // Versions that only these positions see may be collected now. Each is in get_gaps() or below the horizon.
-  LsnSet compute_collection_gaps() const;
-  // The positions before applied_lsn that no long snapshot keeps. A snapshot is long once the log has been ahead of it
-  // for twice the time after which gaps open.
-  LsnSet predict_collected_positions(Lsn applied_lsn) const;
+  LsnSet compute_collection_gaps(MapId map = {}) const;
+  // The positions before applied_lsn that no hold or long snapshot keeps. A snapshot is long once the log has been
+  // ahead of it for twice the time after which gaps open.
+  LsnSet predict_collected_positions(Lsn applied_lsn, MapId map = {}) const;
 
  private:
   struct Lease {
@@ -64,6 +69,8 @@ class HistoryRetention {
   };
 
   Lsn get_oldest_lease_lsn() const;
+  Lsn get_oldest_needed_lsn(MapId map) const;
+  LsnSet list_held_positions(MapId map) const;
 
   Duration lease_duration_;
   TimePoint collection_start_time_;
@@ -75,6 +82,7 @@ class HistoryRetention {
   DelayedLsn gap_limit_;
   DelayedLsn long_snapshot_limit_;
   std::map<uint64_t, Lease> leases_;  // by holder
+  SharedMap<std::string, std::shared_ptr<const RetentionHold>> holds_;
 };
 
 }  // namespace sidedb

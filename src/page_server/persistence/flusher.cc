@@ -77,11 +77,13 @@ Task<Status> Flusher::flush_replica(ShardId shard) {
   const ShardView inputs{replica.contents.range,
                          {replica.contents.memtables.begin() + 1, replica.contents.memtables.end()}};
   const CodedColumns current_symbols = find_current_symbols(replica.contents);
+  const MapId map = replica.map;
   store_.replace_replica(std::move(replica));
   const Lsn flushed_lsn = store_.get_applied_lsn();
   const HistoryRetention& retention = store_.get_retention();
   // All winning tombstones are kept: an incomplete replica does not know which versions they hide.
-  const RetentionHorizons horizons{retention.get_collection_horizon(), Lsn(), retention.compute_collection_gaps()};
+  const RetentionHorizons horizons{retention.get_collection_horizon(map), Lsn(),
+                                   retention.compute_collection_gaps(map)};
   const auto append_versions = [&](SegmentBuilder& builder) {
     builder.suggest_symbols(current_symbols);
     return merge_versions(inputs, {}, horizons, builder);

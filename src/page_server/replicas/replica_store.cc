@@ -77,6 +77,7 @@ void ReplicaStore::replace_replicas(std::vector<ReplicaPointer> replicas) {
     const std::scoped_lock lock(view_mutex_);
     view_.swap(view);  // the previous view is destroyed outside the lock
   }
+  retention_.set_holds(view_->catalog->holds);
   std::erase_if(damaged_staged_files_, [&](const std::string& file_name) {
     if (view_->catalog->find_open_load(parse_load_id(file_name))) return false;
     report_damaged_file(file_name, fmt::format("{} was damaged before its publish", file_name));
@@ -119,9 +120,13 @@ Task<> ReplicaStore::collect_history() {
     history_horizon_ = retention_.get_horizon();
     const Lsn horizon = retention_.get_collection_horizon();
     // After such a loss and a restart, the flushed position may be the only one that the server can restore.
-    catalog_history_.discard_before(std::min(horizon, compute_flushed_lsn()));
+    const Lsn flushed_lsn = compute_flushed_lsn();
+    catalog_history_.discard_before(std::min(horizon, flushed_lsn));
+    for (const LsnSet gaps = retention_.compute_collection_gaps(); const LsnRange& gap : gaps.ranges) {
+      catalog_history_.discard_range({gap.begin, std::min({gap.end, flushed_lsn, retention_.get_horizon()})});
+    }
     const auto is_expired = [&](const ReplicaPointer& replica) {
-      return replica->drop_lsn && replica->drop_lsn <= horizon;
+      return replica->drop_lsn && replica->drop_lsn <= retention_.get_collection_horizon(replica->map);
     };
     if (std::ranges::any_of(view_->replicas, is_expired)) {
       std::vector<ReplicaPointer> replicas = view_->replicas;

@@ -46,5 +46,29 @@ TEST(CatalogHistoryTest, KeepsFewCatalogsAndReturnsEachOfThem) {
   }
 }
 
+TEST(CatalogHistoryTest, DiscardsTheChangesAfterAHeldPosition) {
+  CatalogHistory history(Lsn(), std::make_shared<Catalog>());
+  for (uint64_t number = 1; number <= 5000; ++number) {
+    const std::vector<CatalogChange> changes{ClaimController{std::to_string(number)}};
+    ASSERT_TRUE(history.append_changes(Lsn(10 * number), serialize(changes)));
+    if (number % 2000 == 0) history.discard_range({Lsn(56), Lsn(10 * number)});
+  }
+  StoredCatalogHistory stored = *deserialize<StoredCatalogHistory>(serialize(history.make_stored_history()));
+  EXPECT_EQ(stored.changes.size(), 1005);
+  const CatalogHistory restored = *CatalogHistory::restore(stored);
+  EXPECT_EQ(restored.make_update({}, Lsn(55))->catalog.value()->controller, "5");
+  EXPECT_TRUE(restored.make_update({}, Lsn(60)).has_error(ErrorCode::kSnapshotTooOld));
+  EXPECT_TRUE(restored.make_update({}, Lsn(39'999)).has_error(ErrorCode::kSnapshotTooOld));
+  EXPECT_EQ(restored.make_update(Lsn(50), Lsn(40'015))->catalog.value()->controller, "4001");
+
+  // A server that has skipped the log up to a position inside the gap copies the part before it.
+  CatalogHistory copy(Lsn(30'005), std::make_shared<Catalog>(Catalog{.lsn = Lsn(30'000), .controller = "3000"}));
+  stored.changes.resize(5);
+  copy.prepend_history(*CatalogHistory::restore(stored));
+  EXPECT_EQ(copy.make_update({}, Lsn(55))->catalog.value()->controller, "5");
+  EXPECT_TRUE(copy.make_update({}, Lsn(30'000)).has_error(ErrorCode::kSnapshotTooOld));
+  EXPECT_EQ(copy.make_update(Lsn(50), Lsn(45'000))->catalog.value()->controller, "3000");
+}
+
 }  // namespace
 }  // namespace sidedb

@@ -1,0 +1,9 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace sidedb {
+
+void add_holds_command(CLI::App& application);
+
+}  // namespace sidedb

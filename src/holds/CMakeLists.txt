@@ -1,0 +1,1 @@
+sidedb_add_library(holds sidedb_log_client)
