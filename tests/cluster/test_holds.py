@@ -132,12 +132,12 @@ def test_a_hold_keeps_only_its_position_and_tables_until_it_is_released(shared_c
     assert read_totals(cluster, "held", lsn) == (ROW_COUNT, ROW_COUNT)
     (hold,) = list_holds(cluster)["holds"]
     assert (hold["name"], hold["lsn"], hold["owner"]) == ("only", lsn, "audit") and hold["held_bytes"] > 0
-    assert sum(list_metrics(cluster, "held_bytes")) > 0
+    assert cluster.get_status()["held_bytes"] > 0
 
     cluster.run_command("holds release", "only")
     assert get_release_reason(cluster, "only") == "requested"
     wait_until(lambda: is_collected("held", lsn), "the released position is collected")
-    assert sum(list_metrics(cluster, "held_bytes")) == 0
+    assert cluster.get_status()["held_bytes"] == 0
 
 
 @pytest.mark.parametrize(("option", "reason"), [("--expires=1s", "expired"), ("--budget=1KiB", "over_budget")])
