@@ -240,6 +240,14 @@ def test_large_write_is_invisible_until_its_commit(cluster, primary, other, late
         assert [fetch_value(session, "SELECT count(*) FROM archive") for session in (scan, other)] == [0, ROW_COUNT]
 
 
+@pytest.mark.parametrize("call", ["currval('archive_number_seq')", "lastval()"])
+def test_large_insert_leaves_no_outdated_sequence_value(primary, call):
+    primary.execute("INSERT INTO archive VALUES (0)")
+    primary.execute(LARGE_INSERT)
+    with pytest.raises(errors.ObjectNotInPrerequisiteState):
+        primary.execute(f"SELECT {call}")
+
+
 def test_error_later_in_a_pipeline_undoes_a_large_write(cluster, primary):
     assert run_pipeline(primary, [LARGE_INSERT, "SELECT 1 / 0"]) == "22012"
     assert fetch_value(primary, "SELECT count(*) FROM archive") == 0

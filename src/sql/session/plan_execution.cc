@@ -184,6 +184,21 @@ class SuspendedQuery final : public PendingResult {
   BufferedResult remaining_rows_;
 };
 
+// After a load, which has drawn values that the session does not know. currval() must not return an older one.
+void forget_sequence_values(SessionState& session, const Plan& plan) {
+  const auto forget_value = [&](SequenceId sequence) {
+    session.current_sequence_values.erase(sequence);
+    session.last_used_sequence = sequence;
+  };
+  for (const auto& [sequence, name] : plan.sequences) forget_value(sequence);
+  if (plan.writing_command != "INSERT") return;
+  const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
+  for (size_t i = 0; i < target.table->columns.size(); ++i) {
+    const ColumnDefault& value = target.table->columns[i].default_value;
+    if (value.kind == DefaultKind::kSequence && !target.assigned_columns.contains(i)) forget_value(value.sequence);
+  }
+}
+
 bool can_suspend(const Plan& plan) { return plan.returns_rows && !plan.must_run_to_completion && !plan.description; }
 
 // Returns false, and leaves context as it is, if the query must run to its end now.
@@ -270,8 +285,12 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     co_return Flow::kContinue;
   };
   const Status status = co_await plan->root->produce_rows(context, kAllRows, write_row);
-  if (!status)
-    co_return co_await retry_as_load(get_parsed_statement(portal).get_node(), *plan, context, status.get_error());
+  if (!status) {
+    const ParseNode& node = get_parsed_statement(portal).get_node();
+    SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await retry_as_load(node, *plan, context, status.get_error()));
+    forget_sequence_values(session, *plan);
+    co_return result;
+  }
   if (!plan->returns_rows && row_count > 0 && !context.depends_on_undurable_row)
     session.engine.set_result_dependency(plan->result_dependency);
   co_return ExecutionResult{plan->command_tag, plan->description ? std::nullopt : std::optional(row_count)};
