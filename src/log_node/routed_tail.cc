@@ -53,7 +53,7 @@ Task<Status> RoutedTail::route_new_records(FilterPointer filter, Lsn from_lsn, L
   }
   if (span.begin_lsn >= commit_lsn || !span.routes->reader_indexes.contains(filter)) co_return Ok{};
   span.records.resize(span.routes->reader_indexes.size());
-  span.size_bytes = sizeof(Span) + span.records.size() * sizeof(span.records.front());
+  span.size_bytes = sizeof(Span) + span.records.size() * sizeof(std::vector<FilteredRecord>);
   std::vector<Mutation> mutations;
   const auto add_record = [&](Lsn lsn, const LogRecord& record) { return route_record(lsn, record, mutations, span); };
   SIDEDB_CO_TRY(co_await scanner_.scan_records(span.begin_lsn, add_record));

@@ -32,7 +32,11 @@ Task<> Checkpointer::write_checkpoints() {
     std::erase_if(pins_, [](const auto& pin) { return pin.second.expiration_time <= get_monotonic_time(); });
     if (!is_recovering()) release_orphan_files();
     const bool has_write_error = directory_.get_file_system().clear_write_error();
-    if (!has_write_error && is_durable(requested_number_) && measure_earned_bytes() < due_earned_bytes_) continue;
+    // A restart replays catalog changes far more slowly than mutations.
+    const bool has_same_catalog = store_.get_view()->catalog->lsn == durable_catalog_lsn_;
+    if (!has_write_error && has_same_catalog && is_durable(requested_number_) &&
+        measure_earned_bytes() < due_earned_bytes_)
+      continue;
     store_.advance_idle_replicas();
     if (!has_write_error && is_durable(requested_number_) && durable_view_.lock() == store_.get_view() &&
         durable_position_ == store_.get_catalog_position() && list_unused_files().empty()) {
@@ -65,12 +69,14 @@ Task<Status> Checkpointer::write_next_checkpoint() {
   record_file_ranges();
   const ServerCheckpoint checkpoint = make_checkpoint(store_);
   const std::weak_ptr<const ServerView> view = store_.get_view();
+  const Lsn catalog_lsn = store_.get_view()->catalog->lsn;
   const Lsn flushed_lsn = store_.compute_flushed_lsn();
   const std::vector<std::string> unused_files = list_unused_files();
   SIDEDB_CO_TRY(co_await labels_.write_labels());
   SIDEDB_CO_ASSIGN(durable_checksum_,
                    co_await run_blocking(pool_, [&] { return write_checkpoint(directory_, checkpoint); }));
   due_earned_bytes_ = measure_earned_bytes() + checkpoint.replicas.size() * kTypicalBytesPerReplica;
+  durable_catalog_lsn_ = catalog_lsn;
   durable_number_ = number;
   durable_view_ = view;
   durable_position_ = checkpoint.catalog_position;

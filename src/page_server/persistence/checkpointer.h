@@ -73,6 +73,7 @@ class Checkpointer {
   uint64_t durable_number_ = 0;
   std::multimap<uint64_t, Future<>> collection_waiters_;  // by checkpoint number
   std::weak_ptr<const ServerView> durable_view_;
+  Lsn durable_catalog_lsn_;
   uint64_t due_earned_bytes_ = 0;  // of the next periodic checkpoint
   const TimePoint start_time_ = get_monotonic_time();
   Lsn durable_position_;

@@ -11,8 +11,8 @@ constexpr Duration kFlushedPollInterval = 20ms;
 constexpr Duration kRetryDelay = 1s;
 // The memtables are measured after this fraction of their limit has been applied.
 constexpr uint64_t kMemoryCheckDivisor = 128;
-// A flush writes a file of at least one block for each replica, however few its rows are. So a server with more
-// replicas flushes by age less often. The limits of memory and of the log still apply.
+// A flush writes a file of at least one block for each replica, however few its rows are. So the more replicas keep
+// being written, the less often they are flushed by age. The limits of memory and of the log still apply.
 constexpr size_t kReplicasPerFlushInterval = 128;
 constexpr size_t kMaximumIntervalFactor = 16;
 
@@ -35,11 +35,8 @@ Flusher::Flusher(ReplicaStore& store, DataDirectory& directory, Checkpointer& ch
 Task<> Flusher::flush_due_replicas() {
   for (TimePoint age_check_time = TimePoint::min();;) {
     if (get_monotonic_time() >= age_check_time) {
-      age_limit_lsn_ = store_.get_applied_lsn();
-      const size_t interval_factor =
-          std::clamp<size_t>(store_.get_view()->replicas.size() / kReplicasPerFlushInterval, 1, kMaximumIntervalFactor);
-      age_check_time =
-          get_monotonic_time() + shorten_randomly(settings_.flush_interval_ms * 1000 * interval_factor) * 1us;
+      select_aged_replicas();
+      age_check_time = get_monotonic_time() + shorten_randomly(settings_.flush_interval_ms * 1000) * 1us;
       log_limit_bytes_ =
           shorten_randomly(std::min(8 * settings_.log_file_bytes, settings_.log_retention_limit_bytes / 4));
     }
@@ -54,6 +51,23 @@ Task<> Flusher::flush_due_replicas() {
   }
 }
 
+void Flusher::select_aged_replicas() {
+  age_limit_lsn_ = store_.get_applied_lsn();
+  const auto previous_counts = std::exchange(postponed_version_counts_, {});
+  for (const ServerViewPointer view = store_.get_view(); const ReplicaPointer& replica : view->replicas) {
+    // Postponing a replica that is no longer written saves nothing, and prolongs a restart.
+    const auto previous = previous_counts.find(replica->shard);
+    const uint64_t version_count = replica->active_memtable->get_version_count();
+    if (version_count > (previous == previous_counts.end() ? 1 : previous->second))
+      postponed_version_counts_[replica->shard] = version_count;
+  }
+  const size_t interval_factor =
+      std::min(postponed_version_counts_.size() / kReplicasPerFlushInterval, kMaximumIntervalFactor);
+  if (++postponed_interval_count_ < interval_factor) return;
+  postponed_interval_count_ = 0;
+  postponed_version_counts_.clear();
+}
+
 ShardId Flusher::pick_replica() const {
   const ServerViewPointer view = store_.get_view();
   const Replica* largest = nullptr;
@@ -63,8 +77,10 @@ ShardId Flusher::pick_replica() const {
     if (replica->contents.memtables.size() > 1) return replica->shard;  // after a split or a failed flush
     const Memtable& memtable = *replica->active_memtable;
     if (!largest || memtable.get_memory_bytes() > largest->active_memtable->get_memory_bytes()) largest = replica.get();
-    const bool is_due = memtable.get_first_lsn() <= age_limit_lsn_ || replica->flushed_lsn < required_lsn_ ||
-                        store_.get_applied_lsn().value - memtable.get_first_lsn().value > log_limit_bytes_;
+    const bool is_due =
+        (memtable.get_first_lsn() <= age_limit_lsn_ && !postponed_version_counts_.contains(replica->shard)) ||
+        replica->flushed_lsn < required_lsn_ ||
+        store_.get_applied_lsn().value - memtable.get_first_lsn().value > log_limit_bytes_;
     if (is_due && (!due || replica->flushed_lsn < due->flushed_lsn)) due = replica.get();
   }
   if (largest && compute_memtable_bytes() > get_memtable_limit(settings_) / 2) return largest->shard;

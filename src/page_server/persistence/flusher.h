@@ -1,6 +1,8 @@
 // Writes memtables to segments, to bound memory and to let the log be truncated.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "page_server/persistence/checkpointer.h"
 
 namespace sidedb {
@@ -26,6 +28,8 @@ class Flusher {
   bool is_blocked_by_full_disk() const;
 
  private:
+  // Once per flush_interval_ms.
+  void select_aged_replicas();
   // Zero if no flush is due.
   ShardId pick_replica() const;
 
@@ -39,8 +43,10 @@ class Flusher {
   bool is_disk_full_ = false;  // at the last flush
   uint64_t unchecked_bytes_ = 0;
   uint64_t log_limit_bytes_ = 0;  // mutations this far behind the applied position are due
-  Lsn age_limit_lsn_;             // mutations up to it are due because of their age
-  Lsn required_lsn_;              // replicas that are not flushed up to it are due
+  absl::flat_hash_map<ShardId, uint64_t> postponed_version_counts_;  // of the memtables that age_limit_lsn_ spares
+  size_t postponed_interval_count_ = 0;
+  Lsn age_limit_lsn_;  // mutations up to it are due because of their age
+  Lsn required_lsn_;   // replicas that are not flushed up to it are due
 };
 
 }  // namespace sidedb
