@@ -101,6 +101,14 @@ entries per row instead of 1.1: about every second refresh of that benchmark's k
 instead of the table, but it needs a shuffle between page servers, a schema in the merge, and still a sweep for what a
 crash loses. Entries would also stay until their shard's turn to be merged.
 
+## One scan for all servers: a prototype
+
+In `bench/experiments/cooperative_index_sweep.patch`, one server coordinates a sweep. One replica of each table shard scans it, and sends each key to the
+servers that sweep it. `measure_growth.py sweep` gave 1.0 table scans on 3 and on 12 servers, against 2.9 and 11.7, for the same removed entries.
+
+It passes the existing sweep tests, but fails 4 of its own 14 restart tests, for unknown reasons: three with a double free, and one in which a server never
+counts a sweep. The cluster simulation was not run on it. Its work still follows the size of the table, not of the change.
+
 ## Not done
 
 - Every server that holds a part of the index scans the whole table, so the cost grows with the number of servers.
