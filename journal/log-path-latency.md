@@ -44,7 +44,7 @@ decodes strings again, which is 30% of the range pool. A cache of ranges on the 
 | `+inline`: cached ranges of up to 256 rows stay on the read loop | They would delay the cache misses of bookings |
 | `noconf` | The upper bound: no confirmation |
 
-A run beside compilers, at a load average of 110, served under a fifth of the offered rate in every variant, and showed nothing.
+A run beside compilers, at a load average of 110, was overloaded in every variant, with backlogs of 5-11 s, and showed nothing.
 
 ## Blocking calls on a page server's read loop
 
