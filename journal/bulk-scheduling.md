@@ -18,6 +18,9 @@ minimum and no unloaded latency is learned. After 10 s the busy sessions count a
 In two pipelined nights the sessions were idle for 58-61% of the time on average, so the rule is far from firing by mistake there. That it drains a real backlog is
 tested only on the model in `bulk_governor_test.cc`. No interactive night has run with it.
 
+One night of 4ef1f9b on a quiet machine had a ratio of 1.64 (4.5 ms), 0.29 million refreshed rows/s (0.11 with merges), 28 million scanned rows/s and a slowest query of 55 s.
+It had no wrong answer, failed transaction or node exit.
+
 ## Token buckets
 
 | Part | Design | Reason |
