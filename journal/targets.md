@@ -88,7 +88,31 @@ Not measured since a3b7a83.
 
 ## Applications
 
-Not measured since a3b7a83.
+The targets are that real frameworks run unchanged, and that no indexed ORM query costs over 3 times PostgreSQL's CPU. Neither is met.
+
+Steps that pass in model-written scripts for each client, at the commit that added the row builder and, in parentheses, at a3b7a83:
+
+| Client | Steps | Client | Steps |
+| --- | --- | --- | --- |
+| Active Record | 7 of 9 (0) | Prisma's schema engine | 3 of 4 (0) |
+| Django, an application | 8 of 13 (5) | Knex | 4 of 5 (4) |
+| Django, a large table, with offloading on | 10 of 11 (3) | Liquibase | 5 of 5 (1) |
+| SQLAlchemy and Alembic | 4 of 6 (4) | `pg_dump` | 1 of 1 (0) |
+| TypeORM | 7 of 9 (4) | PgBouncer | 3 of 3 (3) |
+| Sequelize | 7 of 10 (4) | dbt | Not run |
+
+Done: the [row builder](row-builder.md), partial and expression indexes, `NULLS` order, `INCLUDE`, generated columns, `pg_dump` with one
+job, `IntervalStyle = iso_8601`, database-qualified names, and most catalogs that frameworks read. The random comparisons do not
+cover these features, and their effect on the booking transactions has not been timed.
+
+Next, in order:
+
+1. The other small blockers: extensions, `DISABLE TRIGGER ALL`, `pg_cursors`, `pg_prepared_statements`, table sizes, and
+   `pg_export_snapshot()` for a parallel dump.
+2. The planner. Replan a statement with `BindOptions::parameter_values` when it has a choice of indexes; that also lets a parameter
+   select a partial index. Incremental sort and ordered grouping can share one node that divides its input at each change of a key prefix.
+3. Enums. A value of an 8-byte sort key followed by the label needs no catalog for output or comparison, in DuckDB too.
+4. `MERGE`, temporary tables, `inet`, `citext`, domains and Unicode case mapping; then server-side code.
 
 ## The warehouse and the analysts
 

@@ -1,10 +1,24 @@
 #include "catalog/schema.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/check.h"
 
 namespace sidedb {
+
+bool Index::is_plain() const {
+  return predicate.empty() &&
+         std::ranges::all_of(columns, [](const KeyColumn& part) { return part.expression.empty(); });
+}
+
+std::vector<ColumnId> Index::list_read_columns() const {
+  std::set<ColumnId> ids(expression_columns.begin(), expression_columns.end());
+  for (const KeyColumn& part : columns) {
+    if (part.column) ids.insert(part.column);
+  }
+  return {ids.begin(), ids.end()};
+}
 
 const Column* Table::find_column(std::string_view column_name) const {
   const auto column = std::ranges::find(columns, column_name, &Column::name);

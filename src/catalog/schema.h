@@ -58,12 +58,20 @@ struct Column {
   StoredCell absent_value;  // of the rows that do not store the column, because they are older than it
   std::string comment;
   ColumnHints hints;
+  std::string generation_expression;         // of a generated column, in the form of CheckConstraint::expression
+  std::vector<ColumnId> generation_columns;  // those that it reads
+
+  bool is_generated() const { return !generation_expression.empty(); }
 };
 
 struct KeyColumn {
-  ColumnId column;
+  ColumnId column;           // zero for an expression
   bool is_nullable = false;  // fixed when the key is created: it decides whether the encoding has a NULL marker
   bool is_descending = false;
+  bool is_null_smallest = false;  // ASC NULLS FIRST or DESC NULLS LAST
+  std::string expression;         // in the form of CheckConstraint::expression
+  SqlType expression_type;
+  std::string operator_class;  // only shown; empty for the default one
 
   bool operator==(const KeyColumn&) const = default;
 };
@@ -89,8 +97,15 @@ struct Index {
   std::string constraint_comment;
   bool is_older_than_primary_key = false;  // a foreign key depends on the oldest index of its columns
   IndexHints hints;
+  std::string predicate;                     // of a partial index, which has entries only for the rows that satisfy it
+  std::vector<ColumnId> expression_columns;  // those that predicate and the expressions of columns read
+  std::vector<ColumnId> included_columns;    // only shown, because a reader needs the row of each entry anyway
 
   ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }
+  // True if it has an entry for every row, and no expression.
+  bool is_plain() const;
+  // The columns on which the entry of a row depends, in ascending order.
+  std::vector<ColumnId> list_read_columns() const;
 };
 
 struct CheckConstraint {

@@ -174,6 +174,7 @@ std::vector<IndexRange> list_index_ranges(const Table& table, const std::vector<
   if (compute_key_search(table, table.primary_key, bounds).fixed_column_count > 0) return {};
   std::multimap<size_t, IndexRange, std::greater<>> ranges;
   for (const Index& index : table.indexes) {
+    if (!index.is_plain() || std::ranges::any_of(index.columns, &KeyColumn::is_null_smallest)) continue;
     KeySearch search = compute_key_search(table, index.columns, bounds);
     if (search.range != KeyRange()) ranges.emplace(search.fixed_column_count, IndexRange{index.id, search.range});
   }

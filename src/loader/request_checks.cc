@@ -26,6 +26,9 @@ bool is_table_valid(const Table& table) {
   }
   const auto is_key_valid = [&](const std::vector<KeyColumn>& key) {
     return std::ranges::all_of(key, [&](const KeyColumn& part) {
+      if (!part.expression.empty())
+        return &key != &table.primary_key && is_type_valid(part.expression_type) &&
+               is_key_type(part.expression_type.id);
       const auto column = std::ranges::find(table.columns, part.column, &Column::id);
       return column != table.columns.end() && is_key_type(column->type.id);
     });

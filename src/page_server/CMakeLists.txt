@@ -1,1 +1,1 @@
-sidedb_add_library(page_server sidedb_storage sidedb_log_client sidedb_page_client sidedb_types sidedb_catalog sidedb_runtime)
+sidedb_add_library(page_server sidedb_storage sidedb_log_client sidedb_page_client sidedb_sql sidedb_catalog sidedb_runtime)

@@ -260,7 +260,8 @@ void SessionSettings::end_transaction(std::string Entry::* final_value) {
 
 void SessionSettings::update_parsed_values() {
   current_mark_ = nullptr;
-  text_options_ = {*load_time_zone(get_value("TimeZone")), std::stoi(std::string(get_value("extra_float_digits")))};
+  text_options_ = {*load_time_zone(get_value("TimeZone")), std::stoi(std::string(get_value("extra_float_digits"))),
+                   get_value("IntervalStyle") == "iso_8601"};
   statement_timeout_ = *parse_timeout(get_value("statement_timeout"));
   lock_timeout_ = *parse_timeout(get_value("lock_timeout"));
   idle_in_transaction_timeout_ = *parse_timeout(get_value("idle_in_transaction_session_timeout"));

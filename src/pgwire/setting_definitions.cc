@@ -146,7 +146,7 @@ Result<std::string> validate_message_level(std::string_view name, std::string_vi
 }
 
 Result<std::string> validate_interval_style(std::string_view name, std::string_view value) {
-  return validate_choice_setting(name, value, {"postgres"}, {"postgres_verbose", "sql_standard", "iso_8601"});
+  return validate_choice_setting(name, value, {"postgres", "iso_8601"}, {"postgres_verbose", "sql_standard"});
 }
 
 Result<std::string> validate_bytea_output(std::string_view name, std::string_view value) {

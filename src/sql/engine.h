@@ -81,9 +81,132 @@ struct StatementView {
   virtual ~StatementView() = default;
 };
 
+// The definitions that a transaction sees and changes.
+class CatalogAccess {
+ public:
+  // The newest catalog plus the open transaction's own changes. Callable outside a transaction too.
+  virtual const CatalogPointer& get_catalog() = 0;
+  // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
+  virtual Status change_catalog(CatalogChange change) = 0;
+  // The same for existing roles and grants. Revocations commit without the schema lock, so until the commit, edit runs
+  // again after each change by another transaction.
+  virtual Status change_access(const AccessEdit& edit, SchemaLockUse /*lock_use*/) {
+    return change_catalog(edit(*get_catalog()->access));
+  }
+  // Whether a pending index needs no more entries. The catalog has such an index until the schema can be locked.
+  virtual bool is_index_abandoned(MapId /*index*/) { return false; }
+  // False if DDL has filled map after the snapshot, which therefore cannot read it.
+  virtual bool is_map_in_snapshot(MapId /*map*/) { return true; }
+
+ protected:
+  ~CatalogAccess() = default;
+};
+
+// Reads see the snapshot and the transaction's own writes.
+class ReadAccess {
+ public:
+  virtual Task<Result<RowPointer>> read_row(MapId map, std::string_view key) = 0;
+  virtual Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) = 0;
+  // The result of read_range() for each of ranges. An engine may read them concurrently.
+  virtual Task<Result<std::vector<RowBatch>>> read_ranges(MapId map, std::span<const KeyRange> ranges,
+                                                          Direction direction, size_t row_limit) {
+    std::vector<RowBatch> batches;
+    for (const KeyRange& range : ranges) {
+      SIDEDB_CO_ASSIGN(batches.emplace_back(), co_await read_range(map, range, direction, row_limit));
+    }
+    co_return batches;
+  }
+  // For constraint checks: as read_row() and read_range(), but at the newest commit instead of the snapshot.
+  // kSerializable does not validate them, so the caller's locks must keep their results true.
+  virtual Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) = 0;
+  // Reads forward at lsn, after setting it to the newest commit if it is zero, so that a scan's batches agree.
+  virtual Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& lsn) = 0;
+  // The first batch of each of ranges, none of which is empty. An engine may read them concurrently.
+  virtual Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
+                                                                 size_t row_limit) = 0;
+  // Starts fetching rows that later calls will probably need. Callable outside a transaction too.
+  virtual void prefetch_rows(std::span<const RowKey> keys) = 0;
+
+ protected:
+  ~ReadAccess() = default;
+};
+
+// The writes of a transaction.
+class WriteAccess {
+ public:
+  // Writes row, or a tombstone if it is null. For a table's map key is locked, in a mode that allows the write; an
+  // index entry is covered by the lock on its row. kProgramLimitExceeded if the transaction outgrows one log record.
+  virtual Status write_row(MapId map, std::string_view key, RowPointer row) = 0;
+  // Declares that the transaction's writes move the row at old_key to new_key, or delete it.
+  virtual void record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) = 0;
+  // The first commit that relocated the row that key had at lsn, or at the snapshot if lsn is zero. nullopt is final
+  // only while key is locked. With a transaction snapshot there is none, because lock_row() refuses such a row.
+  virtual Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) = 0;
+  // Whether a load that was published after the snapshot has changed the row at key.
+  virtual Task<Result<bool>> is_row_changed_by_load(MapId /*map*/, std::string_view /*key*/) { co_return false; }
+  // Whether the open transaction has a write to map, or to one of its keys.
+  virtual bool has_written(MapId map) const = 0;
+  virtual bool has_written_key(MapId map, std::string_view /*key*/) const { return has_written(map); }
+  // For a key that is locked for writing: the earlier rows that a failover may restore, back to the newest durable one.
+  // nullopt if they are not known, or if the key may then have no row.
+  virtual std::optional<std::vector<RowPointer>> list_restorable_rows(MapId /*map*/, std::string_view /*key*/) {
+    return std::nullopt;
+  }
+  // For list_restorable_rows() of later transactions: row is the committed row that the write of key has replaced.
+  virtual void retain_replaced_row(MapId /*map*/, std::string_view /*key*/, const RowPointer& /*row*/) {}
+
+ protected:
+  ~WriteAccess() = default;
+};
+
+// The locks of tables, the schema and rows, and advisory locks.
+class LockAccess {
+ public:
+  // After it returns, get_catalog() may show another definition of the table, or none: check again. Deadlocks are
+  // kDeadlockDetected; a conflict under kFail is kLockNotAvailable.
+  virtual Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy = LockWaitPolicy::kWait) = 0;
+  // False if no transaction holds or awaits a lock under which it could change the table.
+  virtual bool may_have_strong_lock(MapId /*table*/) { return false; }
+  // Excludes other transactions' DDL until this one ends. Take it before choosing ids from Catalog::last_object_id.
+  virtual Task<Status> lock_schema() = 0;
+  // Takes both locks. A long wait for one of them does not hold the other.
+  virtual Task<Status> lock_table_and_schema(MapId table, TableLockMode mode) {
+    SIDEDB_CO_TRY(co_await lock_table(table, mode));
+    co_return co_await lock_schema();
+  }
+  // Undoes the current statement's lock_schema(), unless one of the transaction's changes needs it.
+  virtual void unlock_unchanged_schema() {}
+  // Thread-safe. kAdminShutdown if login_role can no longer log in, and this session keeps others from lock_schema().
+  virtual Status check_may_keep_schema_lock(RoleId /*login_role*/) const { return Ok{}; }
+
+  virtual size_t get_row_lock_count() const { return 0; }
+  // Undoes the calls of lock_row() since get_row_lock_count() returned kept_count. Nothing has been written since.
+  virtual void release_row_locks_after(size_t /*kept_count*/) {}
+  // Whether another open transaction has deleted the row at key or given it another key.
+  virtual bool is_row_being_removed(MapId /*map*/, std::string_view /*key*/) { return false; }
+  // Locks key, whether or not it has a row, until the transaction ends, and returns its newest committed row or the
+  // transaction's own. A second call may raise the mode. A conflict under kFail is kLockNotAvailable. The SQL layer
+  // rechecks its predicate on the result. A key of an index's map is only locked, and the result is null.
+  //
+  // With a transaction snapshot, a version after it is kSerializationFailure, unless ignore_snapshot is set (for
+  // constraint checks). kKeyShare then fails only if the row was deleted or relocated, and returns the snapshot's row.
+  virtual Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
+                                            bool ignore_snapshot, RowLockMode mode = RowLockMode::kUpdate) = 0;
+
+  // Returns false if policy is kFail and the lock is not available. Locks of session scope are counted.
+  virtual Task<Result<bool>> acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) = 0;
+  // These two release only locks of session scope. Returns false if the session does not hold lock.
+  virtual bool release_advisory_lock(AdvisoryLock lock) = 0;
+  virtual void release_advisory_locks() = 0;
+  virtual bool has_session_locks() const { return false; }
+
+ protected:
+  ~LockAccess() = default;
+};
+
 // One SQL connection's access to the engine: at most one transaction at a time, and one pending call. It belongs to the
 // connection's event loop, except for interrupt(). Destroying it rolls back.
-class EngineSession {
+class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, public CatalogAccess {
  public:
   virtual ~EngineSession() = default;
 
@@ -132,108 +255,9 @@ class EngineSession {
   virtual void interrupt(Error error) = 0;
   virtual void clear_interrupt() = 0;
 
-  // ---- Catalog ----
-
-  // The newest catalog plus the open transaction's own changes. Callable outside a transaction too.
-  virtual const CatalogPointer& get_catalog() = 0;
-  // After it returns, get_catalog() may show another definition of the table, or none: check again. Deadlocks are
-  // kDeadlockDetected; a conflict under kFail is kLockNotAvailable.
-  virtual Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy = LockWaitPolicy::kWait) = 0;
-  // False if no transaction holds or awaits a lock under which it could change the table.
-  virtual bool may_have_strong_lock(MapId /*table*/) { return false; }
-  // Excludes other transactions' DDL until this one ends. Take it before choosing ids from Catalog::last_object_id.
-  virtual Task<Status> lock_schema() = 0;
-  // Takes both locks. A long wait for one of them does not hold the other.
-  virtual Task<Status> lock_table_and_schema(MapId table, TableLockMode mode) {
-    SIDEDB_CO_TRY(co_await lock_table(table, mode));
-    co_return co_await lock_schema();
-  }
-  // Undoes the current statement's lock_schema(), unless one of the transaction's changes needs it.
-  virtual void unlock_unchanged_schema() {}
-  // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
-  virtual Status change_catalog(CatalogChange change) = 0;
-  // The same for existing roles and grants. Revocations commit without the schema lock, so until the commit, edit runs
-  // again after each change by another transaction.
-  virtual Status change_access(const AccessEdit& edit, SchemaLockUse /*lock_use*/) {
-    return change_catalog(edit(*get_catalog()->access));
-  }
-  // Thread-safe. kAdminShutdown if login_role can no longer log in, and this session keeps others from lock_schema().
-  virtual Status check_may_keep_schema_lock(RoleId /*login_role*/) const { return Ok{}; }
-  // Whether a pending index needs no more entries. The catalog has such an index until the schema can be locked.
-  virtual bool is_index_abandoned(MapId /*index*/) { return false; }
-  // False if DDL has filled map after the snapshot, which therefore cannot read it.
-  virtual bool is_map_in_snapshot(MapId /*map*/) { return true; }
-
   // Valid until the transaction ends. Null if the engine is not part of a cluster.
   virtual BulkDdlService* get_bulk_ddl_service() { return nullptr; }
   virtual OffloadService* get_offload_service() { return nullptr; }
-
-  // ---- Rows. Reads see the snapshot and the transaction's own writes. ----
-
-  virtual Task<Result<RowPointer>> read_row(MapId map, std::string_view key) = 0;
-  virtual Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) = 0;
-  // The result of read_range() for each of ranges. An engine may read them concurrently.
-  virtual Task<Result<std::vector<RowBatch>>> read_ranges(MapId map, std::span<const KeyRange> ranges,
-                                                          Direction direction, size_t row_limit) {
-    std::vector<RowBatch> batches;
-    for (const KeyRange& range : ranges) {
-      SIDEDB_CO_ASSIGN(batches.emplace_back(), co_await read_range(map, range, direction, row_limit));
-    }
-    co_return batches;
-  }
-  // For constraint checks: as read_row() and read_range(), but at the newest commit instead of the snapshot.
-  // kSerializable does not validate them, so the caller's locks must keep their results true.
-  virtual Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) = 0;
-  // Reads forward at lsn, after setting it to the newest commit if it is zero, so that a scan's batches agree.
-  virtual Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& lsn) = 0;
-  // The first batch of each of ranges, none of which is empty. An engine may read them concurrently.
-  virtual Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
-                                                                 size_t row_limit) = 0;
-  // Whether the open transaction has a write to map, or to one of its keys.
-  virtual bool has_written(MapId map) const = 0;
-  virtual bool has_written_key(MapId map, std::string_view /*key*/) const { return has_written(map); }
-  // For a key that is locked for writing: the earlier rows that a failover may restore, back to the newest durable one.
-  // nullopt if they are not known, or if the key may then have no row.
-  virtual std::optional<std::vector<RowPointer>> list_restorable_rows(MapId /*map*/, std::string_view /*key*/) {
-    return std::nullopt;
-  }
-  // For list_restorable_rows() of later transactions: row is the committed row that the write of key has replaced.
-  virtual void retain_replaced_row(MapId /*map*/, std::string_view /*key*/, const RowPointer& /*row*/) {}
-  // Starts fetching rows that later calls will probably need. Callable outside a transaction too.
-  virtual void prefetch_rows(std::span<const RowKey> keys) = 0;
-
-  virtual size_t get_row_lock_count() const { return 0; }
-  // Undoes the calls of lock_row() since get_row_lock_count() returned kept_count. Nothing has been written since.
-  virtual void release_row_locks_after(size_t /*kept_count*/) {}
-  // Whether another open transaction has deleted the row at key or given it another key.
-  virtual bool is_row_being_removed(MapId /*map*/, std::string_view /*key*/) { return false; }
-  // Locks key, whether or not it has a row, until the transaction ends, and returns its newest committed row or the
-  // transaction's own. A second call may raise the mode. A conflict under kFail is kLockNotAvailable. The SQL layer
-  // rechecks its predicate on the result. A key of an index's map is only locked, and the result is null.
-  //
-  // With a transaction snapshot, a version after it is kSerializationFailure, unless ignore_snapshot is set (for
-  // constraint checks). kKeyShare then fails only if the row was deleted or relocated, and returns the snapshot's row.
-  virtual Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
-                                            bool ignore_snapshot, RowLockMode mode = RowLockMode::kUpdate) = 0;
-  // Writes row, or a tombstone if it is null. For a table's map key is locked, in a mode that allows the write; an
-  // index entry is covered by the lock on its row. kProgramLimitExceeded if the transaction outgrows one log record.
-  virtual Status write_row(MapId map, std::string_view key, RowPointer row) = 0;
-  // Declares that the transaction's writes move the row at old_key to new_key, or delete it.
-  virtual void record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) = 0;
-  // The first commit that relocated the row that key had at lsn, or at the snapshot if lsn is zero. nullopt is final
-  // only while key is locked. With a transaction snapshot there is none, because lock_row() refuses such a row.
-  virtual Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) = 0;
-  // Whether a load that was published after the snapshot has changed the row at key.
-  virtual Task<Result<bool>> is_row_changed_by_load(MapId /*map*/, std::string_view /*key*/) { co_return false; }
-
-  // ---- Advisory locks ----
-
-  // Returns false if policy is kFail and the lock is not available. Locks of session scope are counted.
-  virtual Task<Result<bool>> acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) = 0;
-  // These two release only locks of session scope. Returns false if the session does not hold lock.
-  virtual bool release_advisory_lock(AdvisoryLock lock) = 0;
-  virtual void release_advisory_locks() = 0;
-  virtual bool has_session_locks() const { return false; }
 
   // ---- Not transactional ----
 

@@ -54,6 +54,30 @@ void append_datetime(std::string& output, TypeId type, int64_t value, TimeZone t
   if (day.year() <= 0) output += " BC";
 }
 
+void append_iso_interval(std::string& output, const Interval& interval) {
+  const auto append_field = [&](int64_t value, char unit) {
+    if (value != 0) fmt::format_to(std::back_inserter(output), "{}{}", value, unit);
+  };
+  output.push_back('P');
+  append_field(interval.months / 12, 'Y');
+  append_field(interval.months % 12, 'M');
+  append_field(interval.days, 'D');
+  if (interval.microseconds == 0) {
+    if (output.back() == 'P') output += "T0S";
+    return;
+  }
+  output.push_back('T');
+  append_field(interval.microseconds / kMicrosecondsPerHour, 'H');
+  append_field(interval.microseconds / kMicrosecondsPerMinute % 60, 'M');
+  const int64_t microseconds = interval.microseconds % kMicrosecondsPerMinute;
+  if (microseconds == 0) return;
+  fmt::format_to(std::back_inserter(output), "{}{}.{:06}", microseconds < 0 ? "-" : "",
+                 std::abs(microseconds) / kMicrosecondsPerSecond, std::abs(microseconds) % kMicrosecondsPerSecond);
+  while (output.back() == '0') output.pop_back();
+  if (output.back() == '.') output.pop_back();
+  output.push_back('S');
+}
+
 void append_interval(std::string& output, const Interval& interval) {
   const size_t initial_size = output.size();
   bool is_previous_negative = false;

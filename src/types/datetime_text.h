@@ -25,6 +25,8 @@ Result<Interval> parse_interval(std::string_view text);
 // Whether these are the fields that PostgreSQL reserves for an infinite interval.
 bool is_infinite_interval(int64_t months, int32_t days, int64_t microseconds);
 void append_interval(std::string& output, const Interval& interval);
+// The format with designators of ISO 8601, such as P1Y2M3DT4H5M6.7S.
+void append_iso_interval(std::string& output, const Interval& interval);
 
 // "HH:MM:SS", and the fraction without trailing zeros.
 void append_clock_time(std::string& output, uint64_t microseconds);

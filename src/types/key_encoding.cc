@@ -11,6 +11,7 @@ namespace {
 
 constexpr char kValueMarker = 1;
 constexpr char kNullMarker = 2;
+constexpr char kSmallestNullMarker = 0;
 constexpr char kEscapedNulSuffix = '\xff';
 constexpr char kTerminatorSuffix = 1;
 
@@ -112,7 +113,8 @@ void append_numeric_key(std::string& key, const Numeric& number) {
 void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& cell) {
   const size_t part_offset = key.size();
   const bool is_null = format.is_nullable && is_null_cell(cell);
-  if (format.is_nullable) key.push_back(is_null ? kNullMarker : kValueMarker);
+  const char null_marker = format.is_null_smallest ? kSmallestNullMarker : kNullMarker;
+  if (format.is_nullable) key.push_back(is_null ? null_marker : kValueMarker);
   if (!is_null) append_ascending_value(key, format.type, cell);
   if (format.is_descending) invert_bytes(key, part_offset);
 }
@@ -120,7 +122,7 @@ void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& 
 std::optional<size_t> get_key_part_size(std::string_view key, const KeyPartFormat& format) {
   const char mask = format.is_descending ? '\xff' : '\0';
   ByteReader reader(key);
-  if (!format.is_nullable || read_masked_byte(reader, mask) != kNullMarker) skip_value(reader, format.type, mask);
+  if (!format.is_nullable || read_masked_byte(reader, mask) == kValueMarker) skip_value(reader, format.type, mask);
   if (reader.has_failed()) return std::nullopt;
   return key.size() - reader.get_remaining().size();
 }

@@ -2,13 +2,13 @@
 //
 // A key is a concatenation of parts, and no part is a prefix of another of the same format. A part is:
 //
-//   NULL marker, if nullable   0x01 before a value; 0x02 alone for NULL
+//   NULL marker, if nullable   0x01 before a value; 0x02 alone for NULL, or 0x00 if it is the smallest
 //   kInteger cells             8 bytes, big-endian, with the sign bit flipped; floats become ordered integers first
 //   uuid                       16 bytes
 //   strings and bytea          the bytes with 0x00 escaped as 0x00 0xff, then 0x00 0x01; char without trailing spaces
 //   other numerics             a sign class, the decimal exponent, the significant digits and a terminator
 //
-// A descending part has every bit inverted, so NULL sorts last ascending and first descending.
+// A descending part has every bit inverted, so by default NULL sorts last ascending and first descending.
 #pragma once
 
 #include "types/cell.h"
@@ -22,6 +22,9 @@ struct KeyPartFormat {
   SqlType type;
   bool is_nullable = false;
   bool is_descending = false;
+  bool is_null_smallest = false;
+
+  bool is_null_first() const { return is_descending != is_null_smallest; }
 };
 
 // False for json, jsonb, interval, xid and arrays.

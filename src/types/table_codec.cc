@@ -23,12 +23,18 @@ char* write_cell_header(char* output, uint32_t column_delta, const Cell& cell) {
 
 KeyCodec::KeyCodec(const Table& table, std::string key_name, std::span<const KeyColumn> columns)
     : key_name_(std::move(key_name)) {
+  size_t expression_index = table.columns.size();
   for (const KeyColumn& key_column : columns) {
+    KeyPartFormat format{key_column.expression_type, key_column.is_nullable, key_column.is_descending,
+                         key_column.is_null_smallest};
+    if (!key_column.expression.empty()) {
+      parts_.push_back({expression_index++, key_column.expression, format});
+      continue;
+    }
     const auto column = std::ranges::find(table.columns, key_column.column, &Column::id);
     SIDEDB_CHECK(column != table.columns.end());
-    parts_.push_back({static_cast<size_t>(column - table.columns.begin()),
-                      column->name,
-                      {column->type, key_column.is_nullable, key_column.is_descending}});
+    format.type = column->type;
+    parts_.push_back({static_cast<size_t>(column - table.columns.begin()), column->name, format});
   }
 }
 
@@ -80,7 +86,6 @@ TableCodec::TableCodec(const Table& table) : primary_key_(table, table.primary_k
     column_ids_.push_back(column.id);
     absent_values_.push_back(column.absent_value);
   }
-  for (const Index& index : table.indexes) indexes_.emplace_back(table, index.name, index.columns);
 }
 
 [[gnu::flatten]] void TableCodec::append_row(std::string& output, std::span<const Cell> cells) const {
@@ -114,13 +119,6 @@ Status TableCodec::decode_row(std::string_view row, std::span<Cell> cells) const
   }
   if (reader.has_failed())
     return make_error(ErrorCode::kDataCorrupted, "a stored row of {} bytes is malformed", row.size());
-  return Ok{};
-}
-
-Status TableCodec::append_index_key(std::string& output, size_t index_position, std::span<const Cell> cells,
-                                    std::string_view primary_key) const {
-  SIDEDB_TRY(indexes_[index_position].append_key(output, cells));
-  output += primary_key;
   return Ok{};
 }
 

@@ -1,4 +1,4 @@
-// Encodes the rows, primary keys and index entries of one table.
+// Encodes the rows and keys of one table. For index entries and generated columns, see sql/rows/row_builder.h.
 #pragma once
 
 #include <span>
@@ -12,7 +12,7 @@ namespace sidedb {
 class KeyCodec {
  public:
   struct Part {
-    size_t column_index = 0;  // in Table::columns
+    size_t column_index = 0;  // in Table::columns; the expressions of an index follow those
     std::string column_name;
     KeyPartFormat format;
   };
@@ -36,7 +36,7 @@ class KeyCodec {
 };
 
 // Immutable, and independent of the Table that it was built from. Build it once per plan or load, not per row. In all
-// methods, cells has one cell per table column, and index_position is a position in Table::indexes.
+// methods, cells has one cell per table column.
 class TableCodec {
  public:
   explicit TableCodec(const Table& table);
@@ -47,23 +47,15 @@ class TableCodec {
 
   // It has no parts if the table has a hidden key.
   const KeyCodec& get_primary_key_codec() const { return primary_key_; }
-  const KeyCodec& get_index_codec(size_t index_position) const { return indexes_[index_position]; }
 
   Status append_primary_key(std::string& output, std::span<const Cell> cells) const {
     return primary_key_.append_key(output, cells);
-  }
-  // The index columns, then primary_key.
-  Status append_index_key(std::string& output, size_t index_position, std::span<const Cell> cells,
-                          std::string_view primary_key) const;
-  Result<std::string_view> extract_primary_key(size_t index_position, std::string_view index_key) const {
-    return indexes_[index_position].get_key_suffix(index_key);
   }
 
  private:
   std::vector<ColumnId> column_ids_;
   std::vector<StoredCell> absent_values_;
   KeyCodec primary_key_;
-  std::vector<KeyCodec> indexes_;
 };
 
 }  // namespace sidedb

@@ -114,7 +114,7 @@ void append_text_value(std::string& output, TypeId type, const Value& value, con
     case TypeId::kNumeric:
       return value.get_numeric().append_text(output);
     case TypeId::kInterval:
-      return append_interval(output, value.get_interval());
+      return (options.has_iso_intervals ? append_iso_interval : append_interval)(output, value.get_interval());
     case TypeId::kUuid:
       return append_uuid(output, value.get_string());
     case TypeId::kBytea:

@@ -1,4 +1,4 @@
-// The text form of values, as PostgreSQL reads and prints it with DateStyle ISO and IntervalStyle postgres.
+// The text form of values, as PostgreSQL reads and prints it with DateStyle ISO.
 #pragma once
 
 #include "types/value.h"
@@ -6,8 +6,9 @@
 namespace sidedb {
 
 struct TextOptions {
-  TimeZone time_zone;          // UTC by default
-  int extra_float_digits = 1;  // positive: the shortest text that reads back exactly
+  TimeZone time_zone;              // UTC by default
+  int extra_float_digits = 1;      // positive: the shortest text that reads back exactly
+  bool has_iso_intervals = false;  // IntervalStyle is iso_8601 instead of postgres
 };
 
 // Validates untrusted text. time_zone applies to a timestamptz without an offset. A type modifier is applied

@@ -7,7 +7,14 @@ from support.sql_scripts import list_script_differences
 
 SCRIPTS = sorted(Path(__file__).parent.glob("*.sql"))
 # The queries of these also run on the scan endpoint.
-SCAN_SCRIPTS = {"analytic_queries", "guarded_errors", "operand_types", "repeated_evaluation", "statement_text"}
+SCAN_SCRIPTS = {
+    "analytic_queries",
+    "client_queries",
+    "guarded_errors",
+    "operand_types",
+    "repeated_evaluation",
+    "statement_text",
+}
 
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)

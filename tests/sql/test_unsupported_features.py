@@ -15,9 +15,6 @@ UNSUPPORTED_STATEMENTS = {
     "CREATE TABLE u (a int) PARTITION BY RANGE (a)": "PARTITION BY",
     "CREATE TABLE u (a inet)": "inet",
     "CREATE TABLE u (a jsonb PRIMARY KEY)": "jsonb",
-    "CREATE INDEX ON t (b) WHERE a > 0": "partial index",
-    "CREATE INDEX ON t (lower(b))": "index expression",
-    "CREATE INDEX ON t (b NULLS FIRST)": "NULLS FIRST",
     "CREATE INDEX ON t USING hash (b)": "hash",
     "CREATE SEQUENCE s CYCLE": "CYCLE",
     "SELECT * FROM pg_stat_bgwriter": "system catalog",
@@ -104,6 +101,7 @@ def test_row_budget_names_the_scan_endpoint(create_cluster):
     with create_cluster(settings=["statement_row_budget=100"]).connect_primary() as primary:
         primary.execute("CREATE TABLE t (a int PRIMARY KEY, b int, c int); CREATE INDEX ON t (b, c)")
         primary.execute("INSERT INTO t VALUES " + ", ".join(f"({i}, {i % 2}, {i})" for i in range(1000)))
+        primary.execute("SET sidedb.offload = off")
         for statement in ["SELECT count(*) FROM t", "UPDATE t SET c = 0 WHERE b = 1", "SELECT * FROM t WHERE c = 5"]:
             outcome = run_simple_query(primary, statement)
             assert outcome.sqlstate == "54000" and "scan endpoint" in outcome.message

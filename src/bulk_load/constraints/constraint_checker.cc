@@ -37,7 +37,7 @@ struct ForeignKeyCodec {
   }
   // nullopt if no parent can have values.
   std::optional<std::string> encode_parent_prefix(const KeyValues& values) const {
-    return encode_prefix(parent, definition.referenced_columns, key.parent_key.prefix_codec, values);
+    return encode_prefix(parent, definition.referenced_columns, key.parent_key.prefix_codec.get_key_codec(), values);
   }
   Error make_removal_error(const KeyValues& values, const std::string& parent_row_key) const {
     Error error = make_referenced_row_error(child, definition, parent, values);
@@ -239,7 +239,7 @@ Task<Status> ConstraintChecker::check_unique_values(const CheckedUniqueIndex& in
     if (first_row_key.empty()) first_row_key = row_key;
     if (first_row_key == row_key) return Ok{};
     const Table& table = *constraints_.get_table(key.table).definition;
-    Error error = make_unique_error(table, index.definition->name, key.codec.format_key(cells));
+    Error error = make_unique_error(table, index.definition->name, key.prefix_codec.format_value(cells));
     return add_violating_row(add_violating_row(std::move(error), table.id, row_key), table.id, first_row_key);
   };
   co_return co_await reader_.find_rows(key, kWithLoad, repeated_prefixes, add_row);
@@ -311,8 +311,8 @@ Task<Status> ConstraintChecker::check_values_are_unreferenced(const CheckedForei
   const auto add_parent = [&](const std::string& row_key, Cells cells) -> Status {
     const std::optional<std::string> prefix = encode_row(cells);
     if (!prefix || !std::ranges::binary_search(missing, *prefix)) return Ok{};
-    auto child_prefix =
-        encode_prefix(codec.child, codec.definition.columns, child_key.prefix_codec, codec.get_parent_values(cells));
+    auto child_prefix = encode_prefix(codec.child, codec.definition.columns, child_key.prefix_codec.get_key_codec(),
+                                      codec.get_parent_values(cells));
     if (child_prefix) parent_row_keys.emplace(*std::move(child_prefix), row_key);
     return Ok{};
   };

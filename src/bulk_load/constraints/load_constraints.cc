@@ -31,11 +31,12 @@ std::vector<ColumnId> list_column_ids(std::span<const KeyColumn> key) {
 
 SearchKey make_search_key(const Table& table, MapId map, const std::string& name, std::span<const KeyColumn> key,
                           size_t prefix_size) {
-  return {table.id, map, KeyCodec(table, name, key.first(prefix_size)), KeyCodec(table, name, key)};
+  const Index prefix{.name = name, .columns = {key.begin(), key.first(prefix_size).end()}};
+  return {table.id, map, IndexCodec(table, prefix), KeyCodec(table, name, key)};
 }
 
 SearchKey make_index_key(const Table& table, const Index& index) {
-  return make_search_key(table, index.id, index.name, index.columns, index.columns.size());
+  return {table.id, index.id, IndexCodec(table, index), KeyCodec(table, index.name, index.columns)};
 }
 
 SearchKey make_parent_key(const Table& parent, const ForeignKey& key) {
@@ -53,7 +54,9 @@ std::optional<SearchKey> find_child_key(const Table& child, const ForeignKey& ke
   if (starts_with_columns(child.primary_key)) {
     return make_search_key(child, child.id, child.primary_key_name, child.primary_key, size);
   }
-  const auto index = std::ranges::find_if(child.indexes, starts_with_columns, &Index::columns);
+  const auto index = std::ranges::find_if(child.indexes, [&](const Index& candidate) {
+    return candidate.is_plain() && starts_with_columns(candidate.columns);
+  });
   if (index == child.indexes.end()) return std::nullopt;
   return make_search_key(child, index->id, index->name, index->columns, size);
 }
@@ -61,10 +64,9 @@ std::optional<SearchKey> find_child_key(const Table& child, const ForeignKey& ke
 }  // namespace
 
 Result<std::optional<std::string>> CheckedUniqueIndex::encode_value(std::span<const Cell> cells) const {
-  if (definition->are_nulls_distinct && key.codec.has_null(cells)) return std::nullopt;
-  std::optional<std::string> value(std::in_place);
-  SIDEDB_TRY(key.codec.append_key(*value, cells));
-  return value;
+  std::string value;
+  SIDEDB_ASSIGN(const IndexValueKind kind, key.prefix_codec.append_value(value, cells));
+  return kind == IndexValueKind::kUnique ? std::optional(std::move(value)) : std::nullopt;
 }
 
 class LoadConstraints::Builder {
@@ -74,7 +76,7 @@ class LoadConstraints::Builder {
 
   void add_unique_indexes(const TablePointer& table) {
     for (const Index& index : table->indexes) {
-      const std::vector<ColumnId> columns = list_column_ids(index.columns);
+      const std::vector<ColumnId> columns = index.list_read_columns();
       if (!index.is_unique || !writes_any_column(*table, columns)) continue;
       add_columns(table, columns).unique_indexes.push_back({&index, make_index_key(*table, index)});
     }

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "catalog/catalog.h"
-#include "types/table_codec.h"
+#include "sql/rows/row_builder.h"
 
 namespace sidedb {
 
@@ -17,7 +17,7 @@ using UpdatedColumns = std::map<MapId, std::vector<ColumnId>>;
 struct SearchKey {
   MapId table;
   MapId map;
-  KeyCodec prefix_codec;
+  IndexCodec prefix_codec;
   KeyCodec codec;  // of all columns of the key
 };
 
@@ -25,7 +25,7 @@ struct CheckedUniqueIndex {
   const Index* definition = nullptr;
   SearchKey key;
 
-  // The prefix of a row's entry, or nullopt if NULLs exempt it.
+  // The prefix of a row's entry, or nullopt if it has none or NULLs exempt it.
   Result<std::optional<std::string>> encode_value(std::span<const Cell> cells) const;
 };
 

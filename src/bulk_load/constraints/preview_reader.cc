@@ -61,7 +61,7 @@ Task<Status> PreviewReader::find_rows(const SearchKey& key, PreviewRows selectio
   std::string prefix;
   const RowVisitor match_row = [&](const std::string& row_key, std::span<const Cell> cells) -> Status {
     prefix.clear();
-    SIDEDB_TRY(key.prefix_codec.append_key(prefix, cells));
+    SIDEDB_TRY(key.prefix_codec.append_value(prefix, cells));
     const auto match = std::ranges::lower_bound(prefixes, prefix);
     if (match == prefixes.end() || *match != prefix) return Ok{};  // a stale entry has led to the row
     return visitor(match - prefixes.begin(), row_key, cells);
@@ -70,7 +70,7 @@ Task<Status> PreviewReader::find_rows(const SearchKey& key, PreviewRows selectio
     return run_computation([&] { return decode_rows(key.table, rows, match_row); });
   };
   if (key.map == key.table) {
-    const bool are_whole_keys = key.prefix_codec.get_parts().size() == key.codec.get_parts().size();
+    const bool are_whole_keys = key.prefix_codec.get_key_codec().get_parts().size() == key.codec.get_parts().size();
     co_return co_await read_prefixes(key.table, selection, prefixes, are_whole_keys, match_rows);
   }
   const BatchVisitor follow_entries = [&](std::vector<PreviewRow>& entries) -> Task<Status> {

@@ -192,7 +192,9 @@ Result<LoadManifest> BuildStage::make_manifest() const {
   const LoadPlan& plan = context_.plan;
   LoadManifest manifest{context_.load};
   std::map<MapId, uint64_t> built_counts;
+  std::map<MapId, uint64_t> mapped_counts;
   for (size_t i = 0; i < partitions_.size(); ++i) {
+    mapped_counts[plan.partitions[i].map] += map_stage_.get_partition_size(i).entry_count;
     built_counts[plan.partitions[i].map] += partitions_[i].dropped_entry_count;
     for (const LoadObject& object : *partitions_[i].objects) {
       manifest.objects.push_back(object);
@@ -206,8 +208,12 @@ Result<LoadManifest> BuildStage::make_manifest() const {
     record_counts[plan.splits[i].table_index] += map_stage_.get_record_count(i);
   }
   for (size_t i = 0; i < plan.tables.size(); ++i) {
-    for (const MapId map : plan.tables[i].table->list_maps()) {
-      if (built_counts[map] == record_counts[i]) continue;
+    const Table& table = *plan.tables[i].table;
+    for (const MapId map : table.list_maps()) {
+      // The staging table of an index has no columns, and does not show whether the index is partial.
+      const auto index = std::ranges::find(table.indexes, map, &Index::id);
+      const bool may_be_partial = index == table.indexes.end() ? table.columns.empty() : !index->predicate.empty();
+      if (built_counts[map] == (may_be_partial ? mapped_counts[map] : record_counts[i])) continue;
       return make_error(ErrorCode::kInternalError, "map {} of table \"{}\" has {} entries for {} input records", map,
                         plan.tables[i].table->name, built_counts[map], record_counts[i]);
     }

@@ -148,7 +148,20 @@ inline bool FieldConverter::try_fast_path(const Conversion& conversion, std::str
     if (converted_bytes_ - initial_bytes > kMaximumConvertedRowBytes) [[unlikely]]
       return make_row_size_error();
   }
+  if (row_builder_.has_generated_columns()) SIDEDB_TRY(compute_generated_cells(cells, arena));
   if (checks_) return checks_->check_row(cells);
+  return Ok{};
+}
+
+[[gnu::noinline]] Status FieldConverter::compute_generated_cells(std::span<Cell> cells, CellArena& arena) {
+  SIDEDB_TRY(row_builder_.compute_generated_cells(cells, arena));
+  for (size_t i = 0; i < cells.size(); ++i) {
+    const Column& column = layout_.table->columns[i];
+    if (!column.is_generated()) continue;
+    converted_bytes_ += cells[i].bytes.size();
+    if (column.is_not_null && is_null_cell(cells[i]))
+      return make_value_error(i, {}, {ErrorCode::kNotNullViolation, "violates not-null constraint"});
+  }
   return Ok{};
 }
 
@@ -169,7 +182,8 @@ inline bool FieldConverter::try_fast_path(const Conversion& conversion, std::str
     cell = result->kind == CellKind::kInteger ? Cell::make_integer(result->integer) : *result;
     if (result->kind != CellKind::kNull) return Ok{};
   }
-  if (!layout_.table->columns[column_index].is_not_null) return Ok{};
+  if (const Column& column = layout_.table->columns[column_index]; !column.is_not_null || column.is_generated())
+    return Ok{};
   return make_value_error(column_index, fields, {ErrorCode::kNotNullViolation, "violates not-null constraint"});
 }
 

@@ -3,6 +3,7 @@
 
 #include "bulk_load/input/check_evaluator.h"
 #include "bulk_load/input/default_evaluator.h"
+#include "sql/rows/row_builder.h"
 
 namespace sidedb {
 
@@ -20,6 +21,7 @@ class FieldConverter {
   // The total size of the cells that may be much larger than their fields, such as padded strings and defaults.
   uint64_t get_converted_bytes() const { return converted_bytes_; }
   void reset_converted_bytes() { converted_bytes_ = 0; }
+  const RowBuilder& get_row_builder() const { return row_builder_; }
 
  private:
   static constexpr uint32_t kNoField = UINT32_MAX;
@@ -36,7 +38,7 @@ class FieldConverter {
     uint64_t maximum = 0;  // the size of a kText that is its own cell, or the magnitude of a number
   };
 
-  explicit FieldConverter(const RowLayout& layout) : layout_(layout) {}
+  explicit FieldConverter(const RowLayout& layout) : layout_(layout), row_builder_(*layout.table) {}
 
   static void choose_fast_path(Conversion& conversion);
   bool try_fast_path(const Conversion& conversion, std::string_view text, bool is_valid_utf8, Cell& cell,
@@ -45,11 +47,13 @@ class FieldConverter {
   Status convert_other_field(size_t column_index, std::span<const TextField> fields, uint64_t record_index, Cell& cell,
                              CellArena& arena);
   Status check_fields(std::span<const TextField> fields) const;
+  Status compute_generated_cells(std::span<Cell> cells, CellArena& arena);
   Result<Cell> parse_other_spelling(const Conversion& conversion, const TextField& field, CellArena& arena) const;
   Result<Cell> compute_default(size_t column_index, uint64_t record_index, CellArena& arena);
   Error make_value_error(size_t column_index, std::span<const TextField> fields, Error error) const;
 
   const RowLayout& layout_;
+  RowBuilder row_builder_;
   TimeZone time_zone_;
   bool is_utc_ = true;
   uint64_t converted_bytes_ = 0;

@@ -36,6 +36,7 @@ Result<SplitSample> sample_split(File& file, const FileSplit& split, SampleSize 
     while (encoder.has_next_record() && encoder.encode_next_record()) {
       for (size_t i = 0; i < sample.keys.size(); ++i) {
         const std::string_view key = encoder.get_keys()[i];
+        if (key.empty()) continue;
         const uint64_t row_bytes = i == 0 ? encoder.get_row().size() : 0;
         sample.keys[i].push_back({std::string(key), scale_to_split(key.size() + row_bytes + kSortBytesPerEntry)});
       }

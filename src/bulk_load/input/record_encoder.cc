@@ -50,7 +50,6 @@ Result<RecordEncoder> RecordEncoder::create(const InputFile& file, const RowLayo
 
 RecordEncoder::RecordEncoder(const InputFile& file, const RowLayout& layout, FieldConverter converter)
     : layout_(layout),
-      codec_(*layout.table),
       column_count_(layout.table->columns.size()),
       converter_(std::move(converter)),
       tokenizer_(create_record_tokenizer(file.syntax, layout)),
@@ -95,7 +94,7 @@ Status RecordEncoder::encode_next_record() {
   const size_t* const offsets = &key_offsets_[record * keys_.size()];
   for (size_t i = 0; i < keys_.size(); ++i) keys_[i] = {key_bytes_.data() + offsets[i], offsets[i + 1] - offsets[i]};
   row_.clear();
-  codec_.append_row(row_, get_cells(record));
+  converter_.get_row_builder().append_row(row_, get_cells(record));
   return Ok{};
 }
 
@@ -145,13 +144,9 @@ void RecordEncoder::encode_column(CodedValues& coded) {
 Status RecordEncoder::encode_keys(std::span<const Cell> cells) {
   primary_key_.clear();
   if (layout_.table->primary_key.empty()) append_hidden_key(primary_key_, layout_.seed, record_index_);
-  SIDEDB_TRY(codec_.append_primary_key(primary_key_, cells));
-  key_offsets_.push_back(key_bytes_.append(primary_key_).size());
-  for (size_t i = 1; i < keys_.size(); ++i) {
-    SIDEDB_TRY(codec_.append_index_key(key_bytes_, i - 1, cells, primary_key_));
-    key_offsets_.push_back(key_bytes_.size());
-  }
-  return Ok{};
+  const RowBuilder& builder = converter_.get_row_builder();
+  SIDEDB_TRY(builder.append_primary_key(primary_key_, cells));
+  return builder.append_map_keys(key_bytes_, key_offsets_, cells, primary_key_);
 }
 
 std::span<const TextField> RecordEncoder::normalize_fields(std::span<const TextField> fields) {

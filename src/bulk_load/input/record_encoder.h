@@ -6,7 +6,6 @@
 #include "records/tokenizer.h"
 #include "storage/encoding/shared_symbols.h"
 #include "storage/encoding/value_index.h"
-#include "types/table_codec.h"
 
 namespace sidedb {
 
@@ -69,7 +68,6 @@ class RecordEncoder {
   Result<bool> read_record(std::span<Cell> cells);
 
   const RowLayout& layout_;
-  const TableCodec codec_;
   const size_t column_count_;
   FieldConverter converter_;
   bool is_truncated_ = false;

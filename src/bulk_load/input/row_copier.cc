@@ -12,34 +12,35 @@ RowCopier::RowCopier(const TableCopy& copy, const GenerationSeed& seed)
       seed_(seed),
       time_zone_(load_time_zone(copy.time_zone_name)),
       source_codec_(*copy.source),
-      target_codec_(*copy.target),
+      builder_(*copy.target),
       cells_(copy.source->columns.size()),
       cast_values_(cells_.size()),
-      key_buffers_(1 + copy.target->indexes.size()) {
-  if (copy.index) index_codec_.emplace(*copy.source, copy.index->name, copy.index->columns);
+      keys_(1 + copy.target->indexes.size()) {
+  if (copy.index) index_codec_.emplace(*copy.source, *copy.index);
 }
 
 Status RowCopier::copy_row(std::string_view key, std::string_view row, uint64_t row_index) {
   SIDEDB_TRY(source_codec_.decode_row(row, cells_));
-  for (std::string& buffer : key_buffers_) buffer.clear();
-  std::string& first_key = key_buffers_.front();
+  key_bytes_.clear();
   if (index_codec_) {
-    SIDEDB_TRY(index_codec_->append_key(first_key, cells_));
-    first_key += key;
-  } else {
-    SIDEDB_TRY(cast_cells());
-    if (copy_.target->primary_key.empty()) append_hidden_key(first_key, seed_, row_index);
-    SIDEDB_TRY(target_codec_.append_primary_key(first_key, cells_));
-    for (size_t i = 1; i < key_buffers_.size(); ++i)
-      SIDEDB_TRY(target_codec_.append_index_key(key_buffers_[i], i - 1, cells_, first_key));
-    row_.clear();
-    target_codec_.append_row(row_, cells_);
+    SIDEDB_TRY(index_codec_->append_entry(key_bytes_, cells_, key));
+    keys_.front() = key_bytes_;
+    return Ok{};
   }
-  keys_.assign(key_buffers_.begin(), key_buffers_.end());
+  SIDEDB_TRY(convert_cells());
+  primary_key_.clear();
+  if (copy_.target->primary_key.empty()) append_hidden_key(primary_key_, seed_, row_index);
+  SIDEDB_TRY(builder_.append_primary_key(primary_key_, cells_));
+  key_offsets_.assign(1, 0);
+  SIDEDB_TRY(builder_.append_map_keys(key_bytes_, key_offsets_, cells_, primary_key_));
+  for (size_t i = 0; i < keys_.size(); ++i)
+    keys_[i] = {key_bytes_.data() + key_offsets_[i], key_offsets_[i + 1] - key_offsets_[i]};
+  row_.clear();
+  builder_.append_row(row_, cells_);
   return Ok{};
 }
 
-Status RowCopier::cast_cells() {
+Status RowCopier::convert_cells() {
   SIDEDB_TRY(time_zone_);
   arena_.clear();
   for (size_t i = 0; i < cells_.size(); ++i) {
@@ -54,6 +55,10 @@ Status RowCopier::cast_cells() {
                      copy_.is_explicit_cast ? CastContext::kExplicit : CastContext::kAssignment, {*time_zone_}));
       cells_[i] = convert_value_to_cell(column.type, cast_values_[i], arena_);
     }
+  }
+  SIDEDB_TRY(builder_.compute_generated_cells(cells_, arena_));
+  for (size_t i = 0; i < cells_.size(); ++i) {
+    const Column& column = copy_.target->columns[i];
     if (column.is_not_null && is_null_cell(cells_[i])) return make_existing_null_error(*copy_.source, column);
   }
   return Ok{};

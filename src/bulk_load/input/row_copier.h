@@ -3,8 +3,8 @@
 
 #include "bulk_load/input/file_split.h"
 #include "catalog/table_copy.h"
+#include "sql/rows/row_builder.h"
 #include "types/datetime.h"
-#include "types/table_codec.h"
 
 namespace sidedb {
 
@@ -16,25 +16,27 @@ class RowCopier {
 
   // Its errors are those of the DDL statement.
   Status copy_row(std::string_view key, std::string_view row, uint64_t row_index);
-  // These are valid until the next call. The keys are in the order of the target's Table::list_maps().
+  // These are valid until the next call. The keys are those of RowBuilder::append_map_keys() for the target.
   std::span<const std::string_view> get_keys() const { return keys_; }
   std::string_view get_row() const { return row_; }
   // The sort memory of the record's entry in one of those maps.
   uint64_t estimate_entry_bytes(size_t map_index) const;
 
  private:
-  Status cast_cells();
+  Status convert_cells();
 
   const TableCopy& copy_;
   GenerationSeed seed_;
   Result<TimeZone> time_zone_;
   TableCodec source_codec_;
-  TableCodec target_codec_;
-  std::optional<KeyCodec> index_codec_;
+  RowBuilder builder_;
+  std::optional<IndexCodec> index_codec_;
   std::vector<Cell> cells_;
   std::vector<Value> cast_values_;  // by column; cells_ may view them
   CellArena arena_;
-  std::vector<std::string> key_buffers_;
+  std::string primary_key_;
+  std::string key_bytes_;
+  std::vector<size_t> key_offsets_;
   std::vector<std::string_view> keys_;
   std::string row_;
 };

@@ -78,8 +78,11 @@ Result<std::vector<std::string>> list_field_names(const InputFile& file, const T
     if (!options.json_keys.empty()) return file.header;
     return make_error(ErrorCode::kBadCopyFileFormat, "no record names the columns; pass --columns to load it anyway");
   }
-  const auto names = table.columns | std::views::transform(&Column::name);
-  return std::vector(names.begin(), names.end());
+  std::vector<std::string> names;
+  for (const Column& column : table.columns) {
+    if (!column.is_generated()) names.push_back(column.name);
+  }
+  return names;
 }
 
 Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table, std::span<const std::string> names,
@@ -88,6 +91,10 @@ Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table
   for (uint32_t i = 0; i < names.size(); ++i) {
     if (names[i].empty() || is_ignored_field(names[i], table, options)) continue;
     SIDEDB_ASSIGN(const Column* column, find_column(file, table, names[i]));
+    if (column->is_generated()) {
+      return Error{ErrorCode::kInvalidColumnReference, fmt::format("column \"{}\" is a generated column", column->name),
+                   "", "The load computes it. To skip the field, pass its name to --ignore-column."};
+    }
     if (!indexes.emplace(column->id, i).second) {
       return make_error(ErrorCode::kDuplicateColumn, "the header names column \"{}\" twice", column->name);
     }
@@ -101,7 +108,8 @@ void add_json_fields(const InputFile& file, const BindingOptions& options, RowLa
     if (is_ignored_field(key, *layout.table, options)) continue;
     // The file that has an unknown key reports it.
     const Result<const Column*> column = find_column(file, *layout.table, key);
-    if (column && fields.emplace((*column)->id, layout.field_names.size()).second) layout.field_names.push_back(key);
+    if (column && !(*column)->is_generated() && fields.emplace((*column)->id, layout.field_names.size()).second)
+      layout.field_names.push_back(key);
   }
 }
 
@@ -126,40 +134,48 @@ Result<Table> project_table(const Table& table, const FieldIndexes& fields, Load
   const auto is_in_primary_key = [&](ColumnId id) {
     return std::ranges::count(table.primary_key, id, &KeyColumn::column) > 0;
   };
-  const auto is_missing = [&](const KeyColumn& part) { return !fields.contains(part.column); };
+  const auto has_field = [&](ColumnId id) { return fields.contains(id); };
+  const auto is_assigned = [&](ColumnId id) {
+    return mode == LoadMode::kUpdate && has_field(id) && !is_in_primary_key(id);
+  };
   const auto is_updated = [&](ColumnId id) {
-    return mode == LoadMode::kUpdate && fields.contains(id) && !is_in_primary_key(id);
+    return is_assigned(id) || std::ranges::any_of(table.get_column(id).generation_columns, is_assigned);
   };
   if (table.primary_key.empty()) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "--mode update and delete find rows by their primary key, and table \"{}\" has none", table.name);
   }
-  if (const auto part = std::ranges::find_if(table.primary_key, is_missing); part != table.primary_key.end()) {
+  if (const auto part = std::ranges::find_if_not(table.primary_key, has_field, &KeyColumn::column);
+      part != table.primary_key.end()) {
     return make_error(ErrorCode::kBadCopyFileFormat, "the header lacks column \"{}\" of the primary key",
                       table.get_column(part->column).name);
   }
   Table projected = table;
   std::erase_if(projected.columns,
                 [&](const Column& column) { return !is_in_primary_key(column.id) && !is_updated(column.id); });
-  std::erase_if(projected.indexes, [&](const Index& index) {
-    return std::ranges::none_of(index.columns, is_updated, &KeyColumn::column);
-  });
+  std::erase_if(projected.indexes,
+                [&](const Index& index) { return std::ranges::none_of(index.list_read_columns(), is_updated); });
   // A check that also reads other columns needs the existing rows: see LoadConstraints.
   std::erase_if(projected.checks, [&](const CheckConstraint& check) {
     return mode == LoadMode::kDelete ||
-           !std::ranges::all_of(check.columns, [&](ColumnId id) { return fields.contains(id); });
+           std::ranges::any_of(check.columns, [&](ColumnId id) { return !is_in_primary_key(id) && !is_updated(id); });
   });
   if (mode == LoadMode::kUpdate && projected.columns.size() == table.primary_key.size()) {
     return make_error(ErrorCode::kBadCopyFileFormat, "--mode update needs a column outside the primary key");
   }
   // Its other value is known only at the publish, and a missing index entry would hide the row.
-  for (const Index& index : projected.indexes) {
-    const auto part = std::ranges::find_if(index.columns, is_missing);
-    if (part == index.columns.end()) continue;
+  const auto check_has_columns = [&](const std::vector<ColumnId>& columns, std::string_view owner) -> Status {
+    const auto missing =
+        std::ranges::find_if(columns, [&](ColumnId id) { return !is_in_primary_key(id) && !is_updated(id); });
+    if (missing == columns.end()) return Ok{};
     return make_error(ErrorCode::kFeatureNotSupported,
-                      "the header lacks column \"{}\"; --mode update must set all columns of index \"{}\" or none",
-                      table.get_column(part->column).name, index.name);
-  }
+                      "the header lacks column \"{}\"; --mode update must set all {} or none",
+                      table.get_column(*missing).name, owner);
+  };
+  for (const Column& column : projected.columns)
+    SIDEDB_TRY(check_has_columns(column.generation_columns, fmt::format("inputs of column \"{}\"", column.name)));
+  for (const Index& index : projected.indexes)
+    SIDEDB_TRY(check_has_columns(index.list_read_columns(), fmt::format("columns of index \"{}\"", index.name)));
   return projected;
 }
 
@@ -222,6 +238,7 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
       source.field_index = fields.at(column.id);
       continue;
     }
+    if (column.is_generated()) continue;
     SIDEDB_ASSIGN(source, bind_missing_column(column, options));
     if (is_json && read_options.columns.empty() && column.default_value.kind == DefaultKind::kNone &&
         !is_ignored(column)) {

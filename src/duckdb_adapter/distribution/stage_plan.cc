@@ -70,6 +70,7 @@ Routine decode_routine(duckdb::ClientContext& context, std::string_view bytes) {
 std::optional<PlanEnvironment> encode_plan_environment(const QueryRequest& request, std::span<const Routine> routines) {
   PlanEnvironment environment{request.text_options.time_zone.name(), request.text_options.extra_float_digits,
                               request.reads_exact_numerics};
+  environment.has_iso_intervals = request.text_options.has_iso_intervals;
   for (const Routine& routine : routines) {
     std::optional<std::string> expression = encode_routine_expression(*routine.expression);
     if (!expression) return std::nullopt;
@@ -110,6 +111,7 @@ StagePlan decode_stage_plan(duckdb::Binder& binder, std::string_view bytes, Quer
                            environment.time_zone));
   }
   request.text_options.extra_float_digits = environment.extra_float_digits;
+  request.text_options.has_iso_intervals = environment.has_iso_intervals;
   request.reads_exact_numerics = environment.reads_exact_numerics;
   for (const std::string& routine : environment.routines) routines.push_back(decode_routine(binder.context, routine));
 

@@ -14,6 +14,7 @@ struct PlanEnvironment {
   int32_t extra_float_digits = 0;
   bool reads_exact_numerics = false;
   std::vector<std::string> routines;
+  bool has_iso_intervals = false;
 };
 
 // Returns nullopt if a routine cannot be sent to another worker.

@@ -149,6 +149,7 @@ void ExpressionWriter::add_setting_dependencies(const Expression& node) const {
     const TypeId type = get_scalar_type(argument->type);
     if (type == kTimestampTz) request_.add_setting_dependency(kTimeZoneRules);
     if (is_float_type(type)) request_.add_setting_dependency("extra_float_digits");
+    if (type == kInterval) request_.add_setting_dependency("IntervalStyle");
   }
 }
 

@@ -123,7 +123,7 @@ class FromTranslator {
     Relation relation;
     if (!key_slots.empty()) relation.unique_keys.push_back(key_slots);
     for (const Index& index : table.indexes) {
-      if (index.is_unique) relation.unique_keys.push_back(list_slots(index.columns));
+      if (index.is_unique && index.is_plain()) relation.unique_keys.push_back(list_slots(index.columns));
     }
     for (const Column& column : table.columns) {
       relation.columns.push_back(

@@ -25,6 +25,7 @@ Task<Result<SplitSample>> sample_table_split(TaskResources& resources, PageClien
       for (const auto& [key, version] : batch.rows) {
         if (!copier.copy_row(key, version.row, probe * split.estimated_row_count / probe_count)) continue;
         for (size_t i = 0; i < sample.keys.size(); ++i) {
+          if (copier.get_keys()[i].empty()) continue;
           const uint64_t split_bytes = copier.estimate_entry_bytes(i) * split.estimated_row_count;
           sample.keys[i].push_back(
               {std::string(copier.get_keys()[i]), split_bytes / (probe_count * batch.rows.size())});

@@ -33,7 +33,8 @@ StaleEntryFinder::StaleEntryFinder(const Table& table, size_t index_position, st
                                    KeyPartition partition)
     : codec_(table),
       absent_cells_(table.columns.size()),
-      index_position_(index_position),
+      index_codec_(table, table.indexes[index_position]),
+      starts_with_column_(table.indexes[index_position].columns.front().expression.empty()),
       replicas_(std::move(replicas)),
       lsn_(lsn),
       partition_(partition),
@@ -41,11 +42,13 @@ StaleEntryFinder::StaleEntryFinder(const Table& table, size_t index_position, st
       row_counts_(replicas_.size()) {
   std::set<ColumnId> columns;
   for (const KeyColumn& part : table.primary_key) columns.insert(part.column);
-  for (const KeyColumn& part : table.indexes[index_position].columns) columns.insert(part.column);
+  for (const ColumnId column : table.indexes[index_position].list_read_columns()) columns.insert(column);
   scan_columns_.assign(columns.begin(), columns.end());
   for (const ColumnId column : columns) column_indexes_.push_back(table.get_column_index(column));
-  first_scan_column_ =
-      std::ranges::find(scan_columns_, table.indexes[index_position].columns.front().column) - scan_columns_.begin();
+  if (starts_with_column_) {
+    first_scan_column_ =
+        std::ranges::find(scan_columns_, table.indexes[index_position].columns.front().column) - scan_columns_.begin();
+  }
   for (const ShardView& replica : replicas_) {
     begin_prefixes_.push_back(get_sort_prefix(replica.range.begin));
     end_prefixes_.push_back(replica.range.end.empty() ? UINT64_MAX : get_sort_prefix(replica.range.end));
@@ -77,14 +80,14 @@ Cell StaleEntryFinder::get_cell(const DecodedColumn& column, size_t scan_column,
 
 void StaleEntryFinder::select_rows(const DecodedColumn& first_column, size_t row_count,
                                    std::vector<uint32_t>& rows) const {
-  const KeyPartFormat& format = codec_.get_index_codec(index_position_).get_parts().front().format;
+  const KeyPartFormat& format = index_codec_.get_key_codec().get_parts().front().format;
   rows.resize(row_count);
   size_t selected_count = 0;
   std::string part;
   for (size_t row = 0; row < row_count; ++row) {
     const Cell cell = get_cell(first_column, first_scan_column_, row);
     bool is_selected = true;  // so that the codec reports a forbidden NULL
-    if (format.is_nullable || !is_null_cell(cell)) {
+    if (starts_with_column_ && (format.is_nullable || !is_null_cell(cell))) {
       part.clear();
       append_key_part(part, format, cell);
       // The bounds of the entry's prefix, whatever follows the part.
@@ -121,8 +124,8 @@ Status StaleEntryFinder::add_rows(const ScanBatch& batch) {
       primary_key.clear();
       index_key.clear();
       SIDEDB_TRY(codec_.append_primary_key(primary_key, cells));
-      SIDEDB_TRY(codec_.append_index_key(index_key, index_position_, cells, primary_key));
-      add_current_key(index_key, keys);
+      SIDEDB_TRY(index_codec_.append_entry(index_key, cells, primary_key));
+      if (!index_key.empty()) add_current_key(index_key, keys);
     }
     current_keys_.add_bloom_keys(keys.list_keys());
     keys.clear_keys();

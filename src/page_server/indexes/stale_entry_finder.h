@@ -2,9 +2,9 @@
 // of their index keys, so an error of the filter can only leave a stale entry, never select a current one.
 #pragma once
 
+#include "sql/rows/row_builder.h"
 #include "storage/scan/scan_batch.h"
 #include "storage/shard/shard_view.h"
-#include "types/table_codec.h"
 
 namespace sidedb {
 
@@ -60,7 +60,8 @@ class StaleEntryFinder {
 
   TableCodec codec_;
   std::vector<Cell> absent_cells_;  // what a reader sees for a column that a row does not store
-  size_t index_position_;
+  IndexCodec index_codec_;
+  bool starts_with_column_;  // otherwise the index starts with an expression
   std::vector<ShardView> replicas_;
   Lsn lsn_;
   KeyPartition partition_;

@@ -24,7 +24,7 @@ LoadFootprint::LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadCo
     table.has_checked_merges = load_.begin.mode == LoadMode::kUpdate && constraints.get_tables().contains(id);
     for (const Index& index : catalog.find_table(id)->indexes) {
       if (!index.is_unique) continue;
-      for (const KeyColumn& part : index.columns) table.unique_columns.push_back(part.column);
+      std::ranges::copy(index.list_read_columns(), std::back_inserter(table.unique_columns));
     }
   }
   const auto add_guard = [&](MapId map, ClaimKind kind) { guards_[map] = std::max(guards_[map], kind); };

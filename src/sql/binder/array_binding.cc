@@ -51,7 +51,15 @@ Result<ExpressionPointer> ExpressionBinder::bind_subscripts(const PgQuery__AIndi
   const bool is_slice =
       std::ranges::any_of(subscripts, [](const ParseNode* node) { return node->a_indices->is_slice; });
   if (type.id == TypeId::kJsonb && !is_slice) return bind_jsonb_subscripts(std::move(container), subscripts);
-  if (type.id == TypeId::kName) return make_unsupported_error("a subscript of type name");
+  if (type.id == TypeId::kName) {
+    const Result<std::string> index = is_slice ? "" : get_constant_text(*subscripts[0]->a_indices->uidx);
+    if (subscripts.size() != 1 || !index || *index != "0")
+      return make_unsupported_error("a subscript of type name other than 0");
+    SIDEDB_ASSIGN(container,
+                  make_resolved_call("left", {container, make_constant({TypeId::kInteger}, Value::make_integer(1))},
+                                     CallSyntax::kFunction));
+    return context_.coerce_expression(std::move(container), {TypeId::kInternalChar}, CastContext::kExplicit);
+  }
   if (!is_array_type(type.id)) {
     return make_error(ErrorCode::kDatatypeMismatch, "type {} does not support {}", format_type_name(type.id),
                       is_slice ? "slices" : "subscripting");

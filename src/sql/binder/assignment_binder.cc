@@ -40,14 +40,19 @@ Result<ExpressionPointer> bind_assigned_value(ClauseBinder& binder, const ParseN
 }
 
 bool is_key_column(const Table& table, ColumnId column) {
-  const auto contains_column = [&](const std::vector<KeyColumn>& key) {
-    return std::ranges::count(key, column, &KeyColumn::column) > 0;
+  const auto reads_column = [&](const Index& index) {
+    return std::ranges::count(index.columns, column, &KeyColumn::column) > 0 ||
+           std::ranges::count(index.expression_columns, column) > 0;
+  };
+  const auto is_derived_key = [&](const Column& generated) {
+    return std::ranges::count(generated.generation_columns, column) > 0 && is_key_column(table, generated.id);
   };
   const auto is_constrained_by = [&](const ForeignKey& foreign_key) {
     return std::ranges::count(foreign_key.columns, column) > 0;
   };
-  return contains_column(table.primary_key) || std::ranges::any_of(table.indexes, contains_column, &Index::columns) ||
-         std::ranges::any_of(table.pending_indexes, contains_column, &Index::columns) ||
+  return std::ranges::count(table.primary_key, column, &KeyColumn::column) > 0 ||
+         std::ranges::any_of(table.indexes, reads_column) || std::ranges::any_of(table.pending_indexes, reads_column) ||
+         std::ranges::any_of(table.columns, is_derived_key) ||
          std::ranges::any_of(table.foreign_keys, is_constrained_by);
 }
 
@@ -55,7 +60,8 @@ bool is_key_column(const Table& table, ColumnId column) {
 
 Error make_identity_error(const Column& column, std::string message) {
   return {ErrorCode::kGeneratedAlways, std::move(message),
-          fmt::format("Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name)};
+          fmt::format("Column \"{}\" is {}.", column.name,
+                      column.is_generated() ? "a generated column" : "an identity column defined as GENERATED ALWAYS")};
 }
 
 Result<ExpressionPointer> coerce_to_column(BindContext& context, ExpressionPointer value, const Column& column) {
@@ -108,7 +114,7 @@ Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& s
     ExpressionPointer& value = assignments.column_values[column_index];
     if (value) return make_error(ErrorCode::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
     SIDEDB_ASSIGN(value, bind_assigned_value(binder, *target.val, current_source));
-    if (value && column.identity == IdentityKind::kAlways) {
+    if (value && (column.identity == IdentityKind::kAlways || column.is_generated())) {
       return make_identity_error(column, fmt::format("column \"{}\" can only be updated to DEFAULT", column.name));
     }
     SIDEDB_ASSIGN(value, value ? coerce_to_column(context, value, column) : bind_column_default(context, column));

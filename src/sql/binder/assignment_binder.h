@@ -6,7 +6,7 @@
 
 namespace sidedb {
 
-// For a value given to a column that is GENERATED ALWAYS AS IDENTITY.
+// For a value given to a column that is GENERATED ALWAYS.
 Error make_identity_error(const Column& column, std::string message);
 
 Result<ExpressionPointer> coerce_to_column(BindContext& context, ExpressionPointer value, const Column& column);

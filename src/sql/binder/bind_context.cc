@@ -132,7 +132,7 @@ TableReference& BindContext::add_table_reference(std::shared_ptr<const Table> ta
   constexpr size_t kBytesPerColumn = 64;
   constexpr size_t kBytesPerKey = 512;
   Computation::count_allocation(table->columns.size() * kBytesPerColumn + (table->indexes.size() + 1) * kBytesPerKey);
-  TableCodec codec(*table);
+  RowBuilder codec(*table);
   TableReference& reference = plan_.table_references.emplace_back(
       TableReference{std::move(table), std::move(name), plan_.table_references.size(), std::move(codec)});
   add_lock(reference.table->id, &reference);
@@ -179,6 +179,12 @@ Result<ExpressionPointer> BindContext::apply_inferred_type(ExpressionPointer exp
 }
 
 Status BindContext::check_parameter_types() const {
+  // Only the values of the literals show whether such an index applies.
+  for (const TableReference& reference : plan_.table_references) {
+    if (options_.has_extracted_literals && !std::ranges::all_of(reference.table->indexes, &Index::is_plain) &&
+        !reference.column_slots.empty())
+      return make_unsupported_error("a parameter in place of a literal that an index may contain");
+  }
   const auto untyped = std::ranges::find(plan_.parameter_types, TypeId::kUnknown);
   if (untyped != plan_.parameter_types.end()) {
     return make_error(ErrorCode::kIndeterminateDatatype, "could not determine data type of parameter ${}",

@@ -192,6 +192,16 @@ Result<ExpressionPointer> ExpressionBinder::bind_cast(const PgQuery__TypeCast& c
   SIDEDB_ASSIGN(const SqlType type, resolve_type(*cast.type_name, context_.get_catalog(), context_.get_search_path()));
   if (cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type.id) && !is_vector_type(type.id))
     return bind_array_constructor(*cast.arg->a_array_expr, type);
+  if (cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_vector_type(type.id)) {
+    SIDEDB_ASSIGN(ExpressionPointer array,
+                  bind_array_constructor(*cast.arg->a_array_expr, {get_array_type(get_element_type(type.id))}));
+    SIDEDB_ASSIGN(ExpressionPointer text,
+                  make_resolved_call("array_to_string",
+                                     {std::move(array), make_constant({TypeId::kText}, Value::make_string(" ")),
+                                      make_constant({TypeId::kText}, Value::make_string("NULL"))},
+                                     CallSyntax::kFunction));
+    return context_.coerce_expression(std::move(text), type, CastContext::kExplicit);
+  }
   SIDEDB_ASSIGN(ExpressionPointer argument, bind_expression(*cast.arg));
   return context_.coerce_expression(std::move(argument), type, CastContext::kExplicit);
 }

@@ -9,6 +9,7 @@
 #include "sql/executor/modification_nodes.h"
 #include "sql/executor/prefetch_node.h"
 #include "sql/offload/offload_nodes.h"
+#include "sql/planner/index_matching.h"
 
 namespace sidedb {
 namespace {
@@ -127,11 +128,11 @@ class InsertBinder {
       if (column.identity != IdentityKind::kNone &&
           statement_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
         continue;
-      if (column.identity == IdentityKind::kAlways &&
-          statement_.override != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
+      if (column.is_generated() || (column.identity == IdentityKind::kAlways &&
+                                    statement_.override != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE)) {
         Error error = make_identity_error(
             column, fmt::format("cannot insert a non-DEFAULT value into column \"{}\"", column.name));
-        error.hint = "Use OVERRIDING SYSTEM VALUE to override.";
+        if (!column.is_generated()) error.hint = "Use OVERRIDING SYSTEM VALUE to override.";
         return error;
       }
       row[column_indexes_[i]] = std::move(value);
@@ -188,14 +189,13 @@ class InsertBinder {
     }
   }
 
-  // Sets the arbiters of clause to the unique keys for which is_arbiter(name, columns) holds. Returns false if there is
-  // none.
+  // Sets the arbiters of clause to the unique keys for which is_arbiter(name, codec) holds; codec is null for the
+  // primary key. Returns false if there is none.
   bool select_arbiters(ConflictClause& clause, const auto& is_arbiter) const {
-    clause.is_primary_key_arbiter =
-        !table_.primary_key.empty() && is_arbiter(table_.primary_key_name, table_.primary_key);
+    clause.is_primary_key_arbiter = !table_.primary_key.empty() && is_arbiter(table_.primary_key_name, nullptr);
     for (size_t i = 0; i < table_.indexes.size(); ++i) {
       const Index& index = table_.indexes[i];
-      if (index.is_unique && is_arbiter(index.is_constraint ? index.name : "", index.columns))
+      if (index.is_unique && is_arbiter(index.is_constraint ? index.name : "", &target_.codec.get_index_codec(i)))
         clause.arbiter_indexes.push_back(i);
     }
     return clause.is_primary_key_arbiter || !clause.arbiter_indexes.empty();
@@ -220,18 +220,30 @@ class InsertBinder {
       }
       return Ok{};
     }
-    SIDEDB_TRY(check_supported_fields(target->base, {"index_elems", "conname"}));
+    SIDEDB_TRY(check_supported_fields(target->base, {"index_elems", "conname", "where_clause"}));
     if (*target->conname != '\0') return bind_conflict_constraint(target->conname, clause);
-    std::set<ColumnId> columns;
+    ExpressionBinder binder(context_, {"index expressions", {&target_}});
+    std::set<size_t> column_indexes;
+    ExpressionList expressions;
     for (const ParseNode* node : SIDEDB_NODE_LIST(*target, index_elems)) {
-      SIDEDB_TRY(check_supported_fields(node->index_elem->base, {"name"}));
+      SIDEDB_TRY(check_supported_fields(node->index_elem->base, {"name", "expr"}));
+      if (node->index_elem->expr != nullptr) {
+        SIDEDB_ASSIGN(expressions.emplace_back(), binder.bind_expression(*node->index_elem->expr));
+        continue;
+      }
       SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table_, node->index_elem->name));
-      columns.insert(table_.columns[column_index].id);
+      column_indexes.insert(column_index);
     }
-    const auto has_columns = [&](std::string_view, const std::vector<KeyColumn>& key) {
-      std::set<ColumnId> key_columns;
-      for (const KeyColumn& key_column : key) key_columns.insert(key_column.column);
-      return key_columns == columns;
+    SIDEDB_ASSIGN(const ExpressionPointer predicate, binder.bind_predicate(target->where_clause));
+    const auto has_columns = [&](std::string_view, const IndexCodec* index) {
+      const IndexMatcher matcher(target_, index);
+      std::set<size_t> named_parts = column_indexes;
+      for (const ExpressionPointer& expression : expressions)
+        named_parts.insert(matcher.find_column_index(*expression).value_or(SIZE_MAX));
+      std::set<size_t> key_parts;
+      const KeyCodec& key = index != nullptr ? index->get_key_codec() : target_.codec.get_primary_key_codec();
+      for (const KeyCodec::Part& part : key.get_parts()) key_parts.insert(part.column_index);
+      return key_parts == named_parts && matcher.is_predicate_implied(split_conjuncts(predicate));
     };
     if (select_arbiters(clause, has_columns)) return Ok{};
     return Error{ErrorCode::kInvalidColumnReference,

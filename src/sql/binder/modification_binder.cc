@@ -29,7 +29,8 @@ bool may_reveal_old_values(const Table& table, const RowAssignments& assignments
     return value && value->volatility == Volatility::kVolatile;
   };
   const auto is_assigned = [&](const KeyColumn& key_column) {
-    return assignments.column_values[table.get_column_index(key_column.column)] != nullptr;
+    return assignments.column_values[table.get_column_index(key_column.column)] != nullptr ||
+           table.get_column(key_column.column).is_generated();
   };
   return !table.checks.empty() || (assignments.changes_keys && has_constraints(table)) ||
          std::ranges::any_of(table.primary_key, is_assigned) ||

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/expression_binder.h"
 #include "sql/functions/record_functions.h"
 #include "types/record.h"
 
@@ -150,6 +151,23 @@ Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& 
     SIDEDB_ASSIGN(const Target* column, find_column(columns, name));
     if (column != nullptr) return import_value(context, scope, *owner, reference_column(context, *column));
   }
+  if (name == "tableoid" && !candidates.empty()) {
+    auto [owner, columns, range] = candidates.front();
+    if (range == nullptr && owner->names->ranges.size() == 1) range = &owner->names->ranges.front();
+    if (range != nullptr && range->system_table_oid != 0) {
+      // The first column of a system table is NULL only if an outer join has found no row.
+      ExpressionPointer has_row =
+          make_builtin_call(kIsNotNullFunction,
+                            {import_value(context, scope, *owner, reference_column(context, range->columns.front()))});
+      constexpr SqlType kType{TypeId::kOid};
+      return make_expression(
+          {.kind = ExpressionKind::kCase,
+           .type = kType,
+           .arguments = {std::move(has_row), make_constant(kType, Value::make_integer(range->system_table_oid)),
+                         make_constant(kType, Value())}});
+    }
+  }
+  if (reference.n_fields > 1 && name == "count") return make_unsupported_error("a call of count in attribute notation");
   const Result<ScopedColumns> row = resolve_range(scope, {"", std::string(name)});
   if (reference.n_fields > 1 || !row) return make_missing_column_error(name, !candidates.empty());
   return import_row(*row);

@@ -38,7 +38,18 @@ Result<FromItem> bind_with_query_reference(BindContext& context, const NameScope
   return item;
 }
 
-// The source is null if name is that of neither a WITH query nor a system relation.
+// The source is null unless name denotes a sequence.
+Result<FromItem> bind_sequence_state(BindContext& context, const QualifiedName& name) {
+  const Sequence* sequence = find_relation(context.get_catalog(), name, context.get_search_path()).sequence;
+  if (sequence == nullptr) return FromItem();
+  context.bind_sequence(*sequence);
+  const std::string query =
+      fmt::format("SELECT last_value, 0::int8 AS log_cnt, is_called FROM pg_get_sequence_data({}::oid::regclass)",
+                  compute_oid(sequence->get_object_id()));
+  return bind_view_query(context, query, nullptr);
+}
+
+// The source is null unless name is that of a WITH query, a system relation or a sequence.
 Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope& scope, const QualifiedName& name) {
   for (const NameScope* owner = &scope; owner != nullptr && name.schema_name.empty(); owner = owner->parent) {
     const auto definition = std::ranges::find(owner->with_queries, name.name, &WithQuery::name);
@@ -50,7 +61,8 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
   };
   if (view != nullptr && std::ranges::any_of(view->relations, has_name)) return FromItem();
   const SystemRelation* relation = find_system_relation(context.get_catalog(), name, context.get_search_path());
-  if (relation == nullptr) return FromItem();
+  if (relation == nullptr)
+    return scope.get_root().relation_uses == nullptr ? bind_sequence_state(context, name) : FromItem();
   if (scope.get_root().relation_uses != nullptr && find_system_relation(context.get_catalog(), name, {}) != relation) {
     return make_unsupported_error(fmt::format("an unqualified relation of {} in a view", relation->schema_name));
   }
@@ -85,6 +97,8 @@ Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, con
   if (item.source) {
     SIDEDB_TRY(item.names.apply_alias(relation.alias, name.name));
     if (relation.alias == nullptr) item.names.ranges[0].schema_name = name.schema_name;
+    if (const auto* system = std::get_if<SystemSource>(&item.source->definition))
+      item.names.ranges[0].system_table_oid = system->relation->oid;
     return item;
   }
   const NameScope& root = scope.get_root();

@@ -30,6 +30,7 @@ struct RangeVariable {
   // The fields of the whole row, if they differ from columns: a table's row ignores column aliases, and inside a view
   // it has the table's current columns.
   std::optional<std::vector<Target>> row_fields;
+  uint32_t system_table_oid = 0;  // its tableoid, if it is a table of pg_catalog
 };
 
 // Those of one item, or of several.

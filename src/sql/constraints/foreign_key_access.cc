@@ -100,12 +100,13 @@ ForeignKeyAccess::ForeignKeyAccess(std::shared_ptr<const TableConstraints> child
   const std::vector<Index>& parent_indexes = get_parent().table->indexes;
   for (size_t i = 0; i < parent_indexes.size(); ++i) {
     if (parent_indexes[i].get_object_id() == definition.referenced_index) {
-      parent_key_ = {parent_indexes[i].id, &get_parent().codec.get_index_codec(i)};
+      parent_key_ = {parent_indexes[i].id, &get_parent().codec.get_index_codec(i).get_key_codec()};
     }
   }
   const Table& table = *get_child().table;
   for (size_t i = 0; i < table.indexes.size(); ++i) {
-    const KeyCodec& codec = get_child().codec.get_index_codec(i);
+    if (!table.indexes[i].is_plain()) continue;
+    const KeyCodec& codec = get_child().codec.get_index_codec(i).get_key_codec();
     if (count_leading_parts(table, definition.columns, codec) >
         count_leading_parts(table, definition.columns, *child_key_.codec)) {
       child_key_ = {table.indexes[i].id, &codec};

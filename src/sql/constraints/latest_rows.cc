@@ -37,13 +37,13 @@ Task<Status> record_range_read(ExecutionContext& context, MapId table, MapId map
   co_return Ok{};
 }
 
-Task<Result<RowPointer>> read_row_at(EngineSession& engine, MapId map, std::string_view key, Lsn lsn) {
+Task<Result<RowPointer>> read_row_at(ReadAccess& engine, MapId map, std::string_view key, Lsn lsn) {
   KeyRange range{std::string(key), make_next_key(key)};
   SIDEDB_CO_ASSIGN(const RowBatch batch, co_await engine.read_latest_range(map, std::move(range), 1, lsn));
   co_return batch.rows.empty() ? RowPointer() : batch.rows.front().row;
 }
 
-Task<Status> read_latest_indexed_rows(EngineSession& engine, MapId table, const KeyCodec& index_codec,
+Task<Status> read_latest_indexed_rows(ReadAccess& engine, MapId table, const KeyCodec& index_codec,
                                       std::span<KeyedRow> entries) {
   RowKeyList row_keys;
   for (KeyedRow& entry : entries) {

@@ -19,10 +19,10 @@ Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange ra
 Task<Status> record_range_read(ExecutionContext& context, MapId table, MapId map, const KeyCodec& codec, KeyRange keys);
 
 // The row of key at lsn, which is the position of an earlier read of the statement.
-Task<Result<RowPointer>> read_row_at(EngineSession& engine, MapId map, std::string_view key, Lsn lsn);
+Task<Result<RowPointer>> read_row_at(ReadAccess& engine, MapId map, std::string_view key, Lsn lsn);
 
 // Replaces each of the entries of an index of table by its newest row, which may be null or have other values.
-Task<Status> read_latest_indexed_rows(EngineSession& engine, MapId table, const KeyCodec& index_codec,
+Task<Status> read_latest_indexed_rows(ReadAccess& engine, MapId table, const KeyCodec& index_codec,
                                       std::span<KeyedRow> entries);
 
 }  // namespace sidedb

@@ -23,7 +23,7 @@ Result<std::string> normalize_collations(std::string text) {
 }  // namespace
 
 RowExpressions::RowExpressions(std::shared_ptr<const Table> table) {
-  TableCodec codec(*table);
+  RowBuilder codec(*table);
   std::string name = table->name;
   plan_.table_references.push_back(TableReference{std::move(table), std::move(name), 0, std::move(codec)});
 }

@@ -45,9 +45,9 @@ Result<std::shared_ptr<const TableConstraints>> TableConstraints::get_instance(
 }
 
 TableConstraints::TableConstraints(const std::shared_ptr<const Table>& table) : expressions_(table) {
-  for (const Index& index : table->indexes) indexes_.push_back({&index, KeyCodec(*table, index.name, index.columns)});
+  for (const Index& index : table->indexes) indexes_.push_back({&index, IndexCodec(*table, index)});
   for (const Index& index : table->pending_indexes) {
-    indexes_.push_back({&index, KeyCodec(*table, index.name, index.columns), true});
+    indexes_.push_back({&index, IndexCodec(*table, index), true});
   }
 }
 
@@ -78,7 +78,7 @@ Task<Status> TableConstraints::prepare_write(ExecutionContext& context, const Ke
     if (!queue || !queue->has_serializable_savepoint() || index.is_pending) continue;
     SIDEDB_CO_ASSIGN(const IndexValue value, compute_index_value(index, new_row.row));
     if (!value.must_be_unique) continue;
-    SIDEDB_CO_TRY(co_await record_range_read(context, get_table().id, index.definition->id, index.codec,
+    SIDEDB_CO_TRY(co_await record_range_read(context, get_table().id, index.definition->id, index.codec.get_key_codec(),
                                              make_prefix_range(value.prefix)));
   }
   if (!has_foreign_key_events(get_table())) co_return Ok{};
@@ -106,9 +106,8 @@ Result<TableConstraints::IndexValue> TableConstraints::compute_index_value(const
   if (!row) return value;
   CellList cells;
   SIDEDB_TRY(get_reference().decode_row(*row, cells));
-  SIDEDB_TRY(index.codec.append_key(value.prefix, cells));
-  value.must_be_unique =
-      index.definition->is_unique && !(index.definition->are_nulls_distinct && index.codec.has_null(cells));
+  SIDEDB_ASSIGN(const IndexValueKind kind, index.codec.append_value(value.prefix, cells));
+  value.must_be_unique = kind == IndexValueKind::kUnique;
   return value;
 }
 
@@ -117,7 +116,8 @@ Task<Result<KeyedRow>> TableConstraints::find_row_with_value(ExecutionContext& c
                                                              std::string_view ignored_key) const {
   KeyedRow result;
   const auto find_row = [&](std::span<KeyedRow> entries) -> Task<Result<Flow>> {
-    SIDEDB_CO_TRY(co_await read_latest_indexed_rows(context.get_engine(), get_table().id, index.codec, entries));
+    SIDEDB_CO_TRY(
+        co_await read_latest_indexed_rows(context.get_engine(), get_table().id, index.codec.get_key_codec(), entries));
     for (KeyedRow& entry : entries) {
       SIDEDB_CO_ASSIGN(const IndexValue row_value, compute_index_value(index, entry.row));
       if (row_value.prefix != prefix || entry.key == ignored_key) continue;
@@ -163,7 +163,7 @@ Error TableConstraints::make_duplicate_error(const SessionState& session, size_t
   CellList cells;
   const Status status = get_reference().decode_row(*row, cells);
   return status ? make_unique_error(get_table(), index.definition->name,
-                                    may_read_table(session, get_table()) ? index.codec.format_key(cells) : "")
+                                    may_read_table(session, get_table()) ? index.codec.format_value(cells) : "")
                 : status.get_error();
 }
 
@@ -186,8 +186,9 @@ Task<Status> TableConstraints::prepare_index_write(ExecutionContext& context, si
     SIDEDB_CO_TRY(co_await check_value_is_unique(context, index_position, new_value.prefix, new_row));
   }
   if (!index.is_pending) co_return Ok{};
-  if (old_row.row) SIDEDB_CO_TRY(session.engine.write_row(map, old_value.prefix + old_row.key, nullptr));
-  if (new_row.row) SIDEDB_CO_TRY(session.engine.write_row(map, new_value.prefix + new_row.key, RowPointer("")));
+  if (!old_value.prefix.empty()) SIDEDB_CO_TRY(session.engine.write_row(map, old_value.prefix + old_row.key, nullptr));
+  if (!new_value.prefix.empty())
+    SIDEDB_CO_TRY(session.engine.write_row(map, new_value.prefix + new_row.key, RowPointer("")));
   co_return Ok{};
 }
 

@@ -42,12 +42,12 @@ class TableConstraints {
  private:
   struct MaintainedIndex {
     const Index* definition = nullptr;
-    KeyCodec codec;
+    IndexCodec codec;
     bool is_pending = false;
   };
   // The index columns of a row, encoded.
   struct IndexValue {
-    std::string prefix;
+    std::string prefix;  // empty if the row has no entry
     bool must_be_unique = false;
   };
 

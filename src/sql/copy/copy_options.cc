@@ -199,10 +199,14 @@ Result<CopyOptions> read_input_options(const PgQuery__CopyStmt& statement, const
       return make_error(ErrorCode::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
                         get_string(*node), table.name);
     }
+    if (column->is_generated())
+      return make_error(ErrorCode::kInvalidColumnReference, "column \"{}\" is a generated column", column->name);
     columns.push_back({column->name, column->type});
   }
   if (statement.n_attlist == 0) {
-    for (const Column& column : table.columns) columns.push_back({column.name, column.type});
+    for (const Column& column : table.columns) {
+      if (!column.is_generated()) columns.push_back({column.name, column.type});
+    }
   }
   if (columns.empty()) return make_unsupported_error("COPY into a table without columns");
   SIDEDB_ASSIGN(CopyOptions options, OptionReader(statement, std::move(columns)).read_options());

@@ -9,28 +9,49 @@
 namespace sidedb {
 namespace {
 
-Result<std::string> write_source_query(const ParsedStatement& statement) {
+// The select list of a COPY without column names, which omits generated columns. Only a query shows the catalog on
+// both endpoints.
+Task<Result<std::string>> write_stored_columns(SessionHandler& session, std::string relation, ResultWriter& writer) {
+  const std::string query = fmt::format(
+      "SELECT coalesce(string_agg(quote_ident(attname), ', ' ORDER BY attnum) FILTER (WHERE attgenerated = ''), '') "
+      "FROM pg_catalog.pg_attribute WHERE attrelid = to_regclass({}) AND attnum > 0 AND NOT attisdropped "
+      "HAVING bool_or(attgenerated <> '')",
+      quote_literal(relation));
+  Portal portal;
+  SIDEDB_CO_ASSIGN(portal.statement, co_await session.prepare_statement(query, {}));
+  ValueRows rows;
+  MemoryCharge memory;
+  SIDEDB_CO_TRY(co_await collect_rows(session, portal, writer, kNoRowLimit, rows, memory));
+  co_return rows.empty() ? "*" : rows[0][0].get_string();
+}
+
+Task<Result<WireStatementPointer>> prepare_source_query(SessionHandler& session, const ParsedStatement& statement,
+                                                        ResultWriter& writer) {
   const PgQuery__CopyStmt& copy = *statement.get_node().copy_stmt;
   if (copy.relation == nullptr) {
-    SIDEDB_ASSIGN(const std::string_view query, get_inner_query_text(statement));
-    return std::string(query);
+    SIDEDB_CO_ASSIGN(const std::string_view query, get_inner_query_text(statement));
+    co_return co_await session.prepare_statement(query, {});
   }
+  const std::string_view schema_name = copy.relation->schemaname;
+  const std::string relation =
+      (schema_name.empty() ? "" : quote_identifier(schema_name) + ".") + quote_identifier(copy.relation->relname);
   std::vector<std::string> targets;
   for (const ParseNode* node : SIDEDB_NODE_LIST(copy, attlist)) targets.push_back(quote_identifier(get_string(*node)));
-  if (targets.empty()) targets = {"*"};
-  const std::string_view schema_name = copy.relation->schemaname;
-  return fmt::format("SELECT {} FROM {}{}", fmt::join(targets, ", "),
-                     schema_name.empty() ? "" : quote_identifier(schema_name) + ".",
-                     quote_identifier(copy.relation->relname));
+  if (targets.empty()) {
+    const std::string locking_query = "SELECT * FROM " + relation;
+    SIDEDB_CO_TRY(co_await session.prepare_statement(locking_query, {}));
+    SIDEDB_CO_ASSIGN(targets.emplace_back(), co_await write_stored_columns(session, relation, writer));
+  }
+  const std::string query = fmt::format("SELECT {} FROM {}", fmt::join(targets, ", "), relation);
+  co_return co_await session.prepare_statement(query, {});
 }
 
 }  // namespace
 
 Task<Result<ExecutionResult>> copy_to_client(SessionHandler& session, const ParsedStatement& statement,
                                              ResultWriter& writer) {
-  SIDEDB_CO_ASSIGN(const std::string query, write_source_query(statement));
   Portal portal;
-  SIDEDB_CO_ASSIGN(portal.statement, co_await session.prepare_statement(query, {}));
+  SIDEDB_CO_ASSIGN(portal.statement, co_await prepare_source_query(session, statement, writer));
   if (!portal.statement->returns_rows)
     co_return Error{ErrorCode::kFeatureNotSupported, "COPY query must have a RETURNING clause"};
   if (const size_t parameter_count = portal.statement->parameter_types.size(); parameter_count > 0) {

@@ -9,6 +9,7 @@
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
+#include "sql/ddl/table_expressions.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -18,6 +19,7 @@ namespace {
 Task<Status> fill_column(DdlContext& context, ObjectId table, ColumnId id) {
   const std::shared_ptr<const Table> definition = context.get_table(table);
   const Column& column = definition->get_column(id);
+  if (column.is_generated()) co_return co_await rewrite_table(context, *definition);
   const CatalogPointer catalog = context.get_catalog();
   RowExpressions expressions(definition);
   BindContext bind_context(*catalog, {}, expressions.get_plan());
@@ -45,12 +47,24 @@ class ColumnEditor {
   // expression is null for DROP DEFAULT.
   Status set_default(const ParseNode* expression) const {
     if (is_identity()) return make_column_error(ErrorCode::kSyntaxError, "is an identity column");
+    if (column_.is_generated()) return make_column_error(ErrorCode::kSyntaxError, "is a generated column");
     ColumnDefault default_value;
     if (expression != nullptr) {
       SIDEDB_ASSIGN(default_value, build_column_default(context_, column_, *expression));
     }
     SIDEDB_TRY(context_.edit_column(id_, column_.id, [&](Column& column) { column.default_value = default_value; }));
     return resolve_default_objects(context_, id_, column_.id);
+  }
+
+  Status drop_expression(bool if_exists) const {
+    if (!column_.is_generated()) {
+      return context_.fail_unless_skipped(
+          make_column_error(ErrorCode::kObjectNotInPrerequisiteState, "is not a stored generated column"), if_exists);
+    }
+    return context_.edit_column(id_, column_.id, [](Column& column) {
+      column.generation_expression.clear();
+      column.generation_columns.clear();
+    });
   }
 
   Task<Status> set_not_null() const {
@@ -86,7 +100,7 @@ class ColumnEditor {
     constexpr ErrorCode kCode = ErrorCode::kObjectNotInPrerequisiteState;
     if (!column_.is_not_null) return make_column_error(kCode, "must be declared NOT NULL before identity can be added");
     if (is_identity()) return make_column_error(kCode, "is already an identity column");
-    if (column_.default_value.kind != DefaultKind::kNone)
+    if (column_.default_value.kind != DefaultKind::kNone || column_.is_generated())
       return make_column_error(kCode, "already has a default value");
     return add_column_sequence(context_, id_, column_.id, &identity);
   }
@@ -140,6 +154,8 @@ Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__Alte
   const bool is_skipped = command.missing_ok != 0 && definition.find_column(declaration.column.name) != nullptr;
   const Result<ColumnId> column = append_column(definition, std::move(declaration.column));
   if (!column) co_return context.fail_unless_skipped(column.get_error(), is_skipped);
+  if (declaration.generation_expression != nullptr)
+    SIDEDB_CO_TRY(set_generation_expression(context, definition, *column, *declaration.generation_expression));
   SIDEDB_CO_TRY(context.change_catalog(PutTable{std::move(definition)}));
   if (declaration.has_sequence) SIDEDB_CO_TRY(add_column_sequence(context, table, *column, declaration.identity));
   SIDEDB_CO_TRY(resolve_default_objects(context, table, *column));
@@ -154,6 +170,8 @@ Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__Al
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
       co_return editor.set_default(command.def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      co_return editor.drop_expression(command.missing_ok != 0);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
       co_return co_await editor.set_not_null();
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:

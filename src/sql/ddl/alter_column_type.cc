@@ -9,8 +9,10 @@
 #include "sql/ddl/row_validation.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
+#include "sql/ddl/table_expressions.h"
 #include "sql/parser/expression_text.h"
 #include "sql/parser/quoting.h"
+#include "sql/system/builtin_objects.h"
 #include "sql/system/expression_printer.h"
 
 namespace sidedb {
@@ -127,6 +129,10 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   if (!list_dependent_views(*context.get_catalog(), table, column.id).empty()) {
     co_return Error{ErrorCode::kFeatureNotSupported, "cannot alter type of a column used by a view or rule"};
   }
+  if (find_dependent_column(original, column.id) != nullptr)
+    co_return Error{ErrorCode::kFeatureNotSupported, "cannot alter type of a column used by a generated column"};
+  if (column.is_generated() && definition.raw_default != nullptr)
+    co_return make_unsupported_error("USING in a type change of a generated column");
   RowExpressions expressions(context.get_table(table));
   Table new_table = *expressions.get_reference().table;
   Column& new_column = new_table.columns[new_table.get_column_index(column.id)];
@@ -136,6 +142,21 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   ColumnConversion conversion{column.id, &expressions};
   SIDEDB_CO_ASSIGN(conversion.value, bind_conversion(context, expressions, new_column, definition.raw_default));
   SIDEDB_CO_ASSIGN(new_column.default_value, convert_default(context, column, new_column));
+  if (column.is_generated()) {
+    SIDEDB_CO_ASSIGN(const ParsedExpression parsed, parse_expression(column.generation_expression));
+    SIDEDB_CO_TRY(set_generation_expression(context, new_table, column.id, parsed.get_node()));
+  }
+  // A narrower type may have rounded a generated value, and an expression may have other results for the new type.
+  bool changes_expression = column.is_generated();
+  for (Index& index : new_table.indexes) {
+    for (KeyColumn& part : index.columns) {
+      if (part.column == column.id && get_operator_class_oid(new_column.type.id, part.operator_class) == 0)
+        part.operator_class.clear();
+    }
+    if (column.type.id == new_column.type.id || std::ranges::count(index.expression_columns, column.id) == 0) continue;
+    SIDEDB_CO_TRY(update_expression_types(context, new_table, index));
+    changes_expression = true;
+  }
   std::vector<KeyColumn> key_columns = new_table.primary_key;
   for (const Index& index : new_table.indexes) std::ranges::copy(index.columns, std::back_inserter(key_columns));
   if (std::ranges::count(key_columns, column.id, &KeyColumn::column) > 0)
@@ -151,7 +172,7 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   const Expression& source =
       conversion.value->kind == ExpressionKind::kCast ? *conversion.value->arguments[0] : *conversion.value;
   const bool is_cast_of_column = source.kind == ExpressionKind::kSlot && source.index == 0;
-  const bool keeps_values = is_cast_of_column && is_widening(column.type, new_column.type) &&
+  const bool keeps_values = !changes_expression && is_cast_of_column && is_widening(column.type, new_column.type) &&
                             is_widening(column.type, conversion.value->type);
   // Loaders print floats exactly.
   const bool rounds_floats = depends_on_float_digits(*conversion.value) &&

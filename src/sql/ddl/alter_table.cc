@@ -33,6 +33,7 @@ Pass get_pass(const PgQuery__AlterTableCmd& command) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
       return Pass::kDrop;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
       return command.def == nullptr ? Pass::kDrop : Pass::kOther;

@@ -86,7 +86,8 @@ Status read_column_constraints(const DdlContext& context, const PgQuery__ColumnD
       declaration.has_sequence = column.is_not_null = true;
       declaration.identity = &constraint;
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
-      return make_unsupported_error("a GENERATED column");
+      ++default_count;
+      declaration.generation_expression = constraint.raw_expr;
     } else {
       declaration.constraints.push_back({&constraint, {definition.colname}, constraint.conname});
     }
@@ -203,12 +204,17 @@ Result<ColumnDefault> rebuild_column_default(const DdlContext& context, const Co
   return result;
 }
 
-bool does_default_use_sequence(const Catalog& catalog, const Column& column, SequenceId sequence) {
-  if (column.default_value.kind != DefaultKind::kExpression) return column.default_value.sequence == sequence;
+std::vector<SequenceId> list_default_sequences(const Catalog& catalog, const Column& column) {
+  if (column.default_value.kind == DefaultKind::kSequence) return {column.default_value.sequence};
   Plan plan;
   BindContext context(catalog, {}, plan);
-  return bind_column_default(context, column) &&
-         std::ranges::any_of(plan.sequences, [&](const auto& dependency) { return dependency.first == sequence; });
+  if (column.default_value.kind != DefaultKind::kExpression || !bind_column_default(context, column)) return {};
+  const auto sequences = std::views::keys(plan.sequences);
+  return {sequences.begin(), sequences.end()};
+}
+
+bool does_default_use_sequence(const Catalog& catalog, const Column& column, SequenceId sequence) {
+  return std::ranges::count(list_default_sequences(catalog, column), sequence) > 0;
 }
 
 Status check_independent_of_time_zone(const Expression& in_session_zone, const Expression& in_utc) {

@@ -11,6 +11,7 @@ struct ColumnDeclaration {
   bool has_sequence = false;
   const PgQuery__Constraint* identity = nullptr;  // null for a serial column
   std::vector<ConstraintDeclaration> constraints;
+  const ParseNode* generation_expression = nullptr;
 };
 
 Result<ColumnDeclaration> read_column_declaration(const DdlContext& context, const PgQuery__ColumnDef& definition);
@@ -28,6 +29,7 @@ Result<ColumnDefault> rebuild_column_default(const DdlContext& context, const Co
 // Follows build_column_default() once the default is in the catalog, because it may name its own table. See
 // sql/system/object_literals.h.
 Status resolve_default_objects(const DdlContext& context, ObjectId table, ColumnId column);
+std::vector<SequenceId> list_default_sequences(const Catalog& catalog, const Column& column);
 bool does_default_use_sequence(const Catalog& catalog, const Column& column, SequenceId sequence);
 
 // The catalog's expressions are bound in UTC. Fails if that changes the meaning of one that was bound in the session's

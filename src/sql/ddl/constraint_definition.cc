@@ -1,5 +1,6 @@
 #include "sql/ddl/constraint_definition.h"
 
+#include <absl/strings/str_join.h>
 #include <algorithm>
 
 #include "sql/ddl/column_definition.h"
@@ -8,6 +9,7 @@
 #include "sql/ddl/table_building.h"
 #include "sql/parser/expression_text.h"
 #include "sql/system/object_literals.h"
+#include "sql/system/system_catalog.h"
 
 namespace sidedb {
 namespace {
@@ -17,9 +19,16 @@ using NameKind = DdlContext::NameKind;
 // PostgreSQL's limit.
 constexpr size_t kMaximumKeyColumns = 32;
 
+Status check_key_size(size_t column_count) {
+  if (column_count <= kMaximumKeyColumns) return Ok{};
+  return make_error(ErrorCode::kTooManyColumns, "cannot use more than {} columns in an index", kMaximumKeyColumns);
+}
+
 Result<std::vector<ColumnId>> resolve_key_columns(const Table& table, const ConstraintDeclaration& declaration) {
   const PgQuery__Constraint& node = *declaration.node;
-  SIDEDB_TRY(check_supported_fields(node.base, {"contype", "conname", "keys", "nulls_not_distinct", "options"}));
+  SIDEDB_TRY(
+      check_supported_fields(node.base, {"contype", "conname", "keys", "nulls_not_distinct", "options", "including"}));
+  if (declaration.is_primary_key() && node.n_including > 0) return make_unsupported_error("INCLUDE in a primary key");
   if (declaration.is_deferrable) return make_unsupported_error("a DEFERRABLE unique or primary key");
   std::vector<ColumnId> columns;
   for (const std::string_view name : declaration.column_names) {
@@ -48,6 +57,8 @@ Task<Status> add_unique_constraint(DdlContext& context, ObjectId table, const Co
   SIDEDB_CO_ASSIGN(const std::vector<ColumnId> columns, resolve_key_columns(*definition, declaration));
   for (const ColumnId column : columns)
     SIDEDB_CO_TRY(append_key_column(index.columns, definition->get_column(column), false));
+  for (const ParseNode* name : SIDEDB_NODE_LIST(*declaration.node, including))
+    SIDEDB_CO_TRY(append_included_column(*definition, get_string(*name), index));
   SIDEDB_CO_TRY(set_storage_options(index.hints, SIDEDB_NODE_LIST(*declaration.node, options)));
   SIDEDB_CO_TRY(assign_index_name(context, *definition, index));
   co_return co_await build_index(context, table, std::move(index));
@@ -62,7 +73,9 @@ Status convert_index_to_constraint(DdlContext& context, ObjectId table, const Co
   const auto index = std::ranges::find(definition.indexes, index_name, &Index::name);
   if (index == definition.indexes.end()) return context.make_missing_error({"", std::string(index_name)}, "index");
   if (!index->is_unique) return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a unique index", index_name);
-  if (std::ranges::any_of(index->columns, &KeyColumn::is_descending))
+  if (!index->is_plain())
+    return make_error(ErrorCode::kWrongObjectType, "index \"{}\" is partial or contains expressions", index_name);
+  if (std::ranges::any_of(index->columns, [](const auto& part) { return part.is_descending || part.is_null_smallest; }))
     return make_error(ErrorCode::kWrongObjectType, "index \"{}\" does not have default sorting behavior", index_name);
   if (index->is_constraint) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "index \"{}\" is already associated with a constraint",
@@ -181,7 +194,7 @@ Status set_primary_key(const DdlContext& context, Table& table, std::span<const 
                       table.name);
   }
   table.primary_key_name =
-      name.empty() ? context.generate_name(table, {}, "pkey", NameKind::kKeyConstraint) : std::string(name);
+      name.empty() ? context.generate_name(table, "", "pkey", NameKind::kKeyConstraint) : std::string(name);
   if (name == table.name) return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
   SIDEDB_TRY(context.check_relation_name_unused({table.schema_name, table.primary_key_name}));
   SIDEDB_TRY(check_constraint_name_unused(table, table.primary_key_name));
@@ -202,11 +215,18 @@ Status set_primary_key(const DdlContext& context, Table& table, const Constraint
 
 Status assign_index_name(const DdlContext& context, const Table& table, Index& index) {
   if (index.name.empty()) {
-    index.name = context.generate_name(table, list_key_columns(index.columns), index.is_constraint ? "key" : "idx",
-                                       index.is_constraint ? NameKind::kKeyConstraint : NameKind::kRelation);
+    index.name = context.generate_name(
+        table, absl::StrJoin(list_index_column_names(table, index.columns, index.included_columns), "_"),
+        index.is_constraint ? "key" : "idx", index.is_constraint ? NameKind::kKeyConstraint : NameKind::kRelation);
   }
   SIDEDB_TRY(context.check_relation_name_unused({table.schema_name, index.name}));
   return index.is_constraint ? check_constraint_name_unused(table, index.name) : Ok{};
+}
+
+Status append_included_column(const Table& table, std::string_view name, Index& index) {
+  SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table, name));
+  index.included_columns.push_back(table.columns[column_index].id);
+  return check_key_size(index.columns.size() + index.included_columns.size());
 }
 
 Status check_key_type(TypeId type) {
@@ -216,11 +236,8 @@ Status check_key_type(TypeId type) {
 
 Status append_key_column(std::vector<KeyColumn>& key, const Column& column, bool is_descending) {
   SIDEDB_TRY(check_key_type(column.type.id));
-  if (key.size() == kMaximumKeyColumns) {
-    return make_error(ErrorCode::kTooManyColumns, "cannot use more than {} columns in an index", kMaximumKeyColumns);
-  }
   key.push_back({column.id, !column.is_not_null, is_descending});
-  return Ok{};
+  return check_key_size(key.size());
 }
 
 }  // namespace sidedb

@@ -38,6 +38,7 @@ Status assign_index_name(const DdlContext& context, const Table& table, Index& i
 Status check_key_type(TypeId type);
 // Appends column to the columns of a primary key or an index.
 Status append_key_column(std::vector<KeyColumn>& key, const Column& column, bool is_descending);
+Status append_included_column(const Table& table, std::string_view name, Index& index);
 // Fails unless the columns on both sides can be compared.
 Status check_foreign_key_types(const Table& child, const ForeignKey& foreign_key, const Table& parent);
 

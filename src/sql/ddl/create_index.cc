@@ -5,31 +5,56 @@
 #include "sql/ddl/staged_building.h"
 #include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
+#include "sql/ddl/table_expressions.h"
+#include "sql/system/builtin_objects.h"
 
 namespace sidedb {
 namespace {
 
-// Under the C collation they order strings as the default operator classes do.
-constexpr std::string_view kPatternOperatorClasses[] = {"text_pattern_ops", "varchar_pattern_ops",
-                                                        "bpchar_pattern_ops"};
+void add_expression_columns(const ImmutableExpression& expression, Index& index) {
+  for (const ColumnId column : expression.columns) {
+    if (std::ranges::count(index.expression_columns, column) == 0) index.expression_columns.push_back(column);
+  }
+}
 
-Status append_index_column(const Table& table, const PgQuery__IndexElem& element, Index& index) {
-  SIDEDB_TRY(check_supported_fields(element.base, {"name", "ordering", "nulls_ordering", "opclass", "collation"}));
-  SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table, element.name));
-  const Column& column = table.columns[column_index];
+// Returns the type of the new part.
+Result<TypeId> append_column_or_expression(const DdlContext& context, const Table& table,
+                                           const PgQuery__IndexElem& element, Index& index) {
   const bool is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
-  if (element.nulls_ordering ==
-      (is_descending ? PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_LAST : PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST)) {
-    return make_unsupported_error("ASC NULLS FIRST or DESC NULLS LAST in an index");
+  const auto append_column = [&](const Column& column) -> Result<TypeId> {
+    SIDEDB_TRY(append_key_column(index.columns, column, is_descending));
+    return column.type.id;
+  };
+  if (element.expr == nullptr) {
+    SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table, element.name));
+    return append_column(table.columns[column_index]);
   }
-  if (element.n_collation > 0) SIDEDB_TRY(check_column_collation(SIDEDB_NODE_LIST(element, collation), column.type.id));
-  if (element.n_opclass > 0) {
-    SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(element, opclass)));
-    if (!is_string_type(column.type.id) || std::ranges::count(kPatternOperatorClasses, name) == 0) {
-      return make_unsupported_error(fmt::format("operator class \"{}\"", name));
-    }
-  }
-  return append_key_column(index.columns, column, is_descending);
+  SIDEDB_ASSIGN(const auto expression, build_immutable_expression(context, table, *element.expr, "index expressions"));
+  if (element.expr->node_case == PG_QUERY__NODE__NODE_COLUMN_REF)
+    return append_column(table.get_column(expression.columns.front()));
+  SIDEDB_TRY(check_column_type(expression.type.id));
+  SIDEDB_TRY(append_column({.type = expression.type}));
+  index.columns.back().expression = expression.text;
+  index.columns.back().expression_type = {expression.type.id};
+  add_expression_columns(expression, index);
+  return expression.type.id;
+}
+
+Status append_index_column(const DdlContext& context, const Table& table, const PgQuery__IndexElem& element,
+                           Index& index) {
+  SIDEDB_TRY(
+      check_supported_fields(element.base, {"name", "expr", "ordering", "nulls_ordering", "opclass", "collation"}));
+  SIDEDB_ASSIGN(const TypeId type, append_column_or_expression(context, table, element, index));
+  KeyColumn& part = index.columns.back();
+  part.is_null_smallest = element.nulls_ordering == (part.is_descending ? PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_LAST
+                                                                        : PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST);
+  if (element.n_collation > 0) SIDEDB_TRY(check_column_collation(SIDEDB_NODE_LIST(element, collation), type));
+  if (element.n_opclass == 0) return Ok{};
+  SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(element, opclass)));
+  const uint32_t oid = get_operator_class_oid(type, name);
+  if (oid == 0) return make_unsupported_error(fmt::format("operator class \"{}\"", name));
+  if (oid != get_operator_class_oid(type)) part.operator_class = name;
+  return Ok{};
 }
 
 // nullopt, after a notice, if IF NOT EXISTS applies.
@@ -39,7 +64,17 @@ Result<std::optional<Index>> build_index_definition(const DdlContext& context, c
               .is_unique = statement.unique != 0,
               .are_nulls_distinct = statement.nulls_not_distinct == 0};
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, index_params))
-    SIDEDB_TRY(append_index_column(table, *node->index_elem, index));
+    SIDEDB_TRY(append_index_column(context, table, *node->index_elem, index));
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, index_including_params)) {
+    SIDEDB_TRY(check_supported_fields(node->index_elem->base, {"name"}));
+    SIDEDB_TRY(append_included_column(table, node->index_elem->name, index));
+  }
+  if (statement.where_clause != nullptr) {
+    SIDEDB_ASSIGN(const auto predicate, build_immutable_expression(context, table, *statement.where_clause,
+                                                                   "index predicates", {{TypeId::kBoolean}}));
+    index.predicate = predicate.text;
+    add_expression_columns(predicate, index);
+  }
   SIDEDB_TRY(set_storage_options(index.hints, SIDEDB_NODE_LIST(statement, options)));
   const Status status = assign_index_name(context, table, index);
   if (status) return std::optional(std::move(index));
@@ -86,9 +121,9 @@ Task<Status> define_and_build_index(DdlContext& context, const PgQuery__IndexStm
 }  // namespace
 
 Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement) {
-  SIDEDB_CO_TRY(
-      check_supported_fields(statement.base, {"idxname", "relation", "access_method", "index_params", "if_not_exists",
-                                              "unique", "nulls_not_distinct", "concurrent", "options"}));
+  SIDEDB_CO_TRY(check_supported_fields(
+      statement.base, {"idxname", "relation", "access_method", "index_params", "if_not_exists", "unique",
+                       "nulls_not_distinct", "concurrent", "options", "where_clause", "index_including_params"}));
   if (std::string_view(statement.access_method) != "btree") {
     co_return make_unsupported_error(fmt::format("index access method \"{}\"", statement.access_method));
   }

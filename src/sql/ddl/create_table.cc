@@ -7,6 +7,7 @@
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
+#include "sql/ddl/table_expressions.h"
 
 namespace sidedb {
 namespace {
@@ -17,6 +18,7 @@ enum LikeOption : uint16_t {
   kCompression = 2,
   kConstraints = 4,
   kDefaults = 8,
+  kGenerated = 16,
   kIdentity = 32,
   kIndexes = 64,
   kStorage = 256
@@ -49,11 +51,15 @@ class TableCreator {
     SIDEDB_ASSIGN(ColumnDeclaration declaration, read_column_declaration(context_, *element.column_def));
     SIDEDB_ASSIGN(const ColumnId column, append_column(table_, std::move(declaration.column)));
     if (declaration.has_sequence) sequence_columns_.emplace_back(column, declaration.identity);
+    if (declaration.generation_expression != nullptr)
+      generated_columns_.emplace_back(column, declaration.generation_expression);
     std::ranges::move(declaration.constraints, std::back_inserter(constraints_));
     return Ok{};
   }
 
   Task<Status> add_to_catalog() {
+    for (const auto& [column, expression] : generated_columns_)
+      SIDEDB_CO_TRY(set_generation_expression(context_, table_, column, *expression));
     sort_constraints(constraints_);
     constraints_ = merge_repeated_keys(std::move(constraints_));
     for (const ConstraintDeclaration& constraint : constraints_) {
@@ -99,14 +105,19 @@ class TableCreator {
       column.hints.statistics_target = -1;
       column.identity = IdentityKind::kNone;
       column.absent_value = {};
+      if (!like.includes(kGenerated)) column.generation_expression.clear();
+      if (!column.is_generated()) column.generation_columns.clear();
       SIDEDB_TRY(append_column(table_, std::move(column)));
+    }
+    for (Column& column : std::span(table_.columns).last(relation.table ? relation.table->columns.size() : 0)) {
+      for (ColumnId& input : column.generation_columns) input = map_column(like, input);
     }
     if (relation.table) like_clauses_.push_back(like);
     return Ok{};
   }
 
   ColumnId map_column(const LikeClause& like, ColumnId column) const {
-    return table_.find_column(like.source->get_column(column).name)->id;
+    return column ? table_.find_column(like.source->get_column(column).name)->id : column;
   }
 
   std::vector<KeyColumn> map_key(const LikeClause& like, std::vector<KeyColumn> key) const {
@@ -143,6 +154,8 @@ class TableCreator {
       index.object_id = {};
       index.hints = {index.hints.storage_options};
       index.columns = map_key(like, index.columns);
+      for (ColumnId& column : index.expression_columns) column = map_column(like, column);
+      for (ColumnId& column : index.included_columns) column = map_column(like, column);
       if (!like.includes(kComments)) index.comment = index.constraint_comment = "";
       SIDEDB_CO_TRY(assign_index_name(context_, *context_.get_table(id_), index));
       SIDEDB_CO_TRY(co_await build_index(context_, id_, std::move(index)));
@@ -154,6 +167,7 @@ class TableCreator {
   Table table_;  // the columns and the primary key
   const ObjectId id_;
   std::vector<std::pair<ColumnId, const PgQuery__Constraint*>> sequence_columns_;
+  std::vector<std::pair<ColumnId, const ParseNode*>> generated_columns_;
   std::vector<ConstraintDeclaration> constraints_;
   std::vector<LikeClause> like_clauses_;
 };

@@ -227,6 +227,13 @@ Status DdlContext::check_relation_name_unused(const QualifiedName& name) const {
 
 std::string DdlContext::generate_name(const Table& table, std::span<const ColumnId> columns, std::string_view suffix,
                                       NameKind kind) const {
+  std::vector<std::string_view> names;
+  for (const ColumnId column : columns) names.push_back(table.get_column(column).name);
+  return generate_name(table, absl::StrJoin(names, "_"), suffix, kind);
+}
+
+std::string DdlContext::generate_name(const Table& table, std::string_view column_names, std::string_view suffix,
+                                      NameKind kind) const {
   const CatalogPointer catalog = get_catalog();
   const auto is_taken = [&](const std::string& name) {
     const auto has_name = [&](const auto& entry) {
@@ -235,9 +242,7 @@ std::string DdlContext::generate_name(const Table& table, std::span<const Column
     return (kind != NameKind::kConstraint && find_relation(*catalog, {table.schema_name, name})) ||
            (kind != NameKind::kRelation && std::ranges::any_of(catalog->tables, has_name));
   };
-  const std::string joined_names = absl::StrJoin(list_index_column_names(table, columns), "_");
   std::string_view table_name = table.name;
-  std::string_view column_names = joined_names;
   for (size_t attempt = 0;;) {
     std::string name = fmt::format("{}{}{}_{}{}", table_name, column_names.empty() ? "" : "_", column_names, suffix,
                                    attempt == 0 ? "" : std::to_string(attempt));
@@ -257,12 +262,17 @@ Result<QualifiedName> read_member_relation_name(ParseNodeList name_parts) {
 }
 
 bool does_index_fit(const Index& index, const Table& previous, const Table& table) {
-  const auto is_unchanged = [&](const KeyColumn& part) {
-    const auto column = std::ranges::find(table.columns, part.column, &Column::id);
-    return column != table.columns.end() && column->type == previous.get_column(part.column).type &&
-           (column->is_not_null || part.is_nullable);
+  const auto is_unchanged = [&](ColumnId id) {
+    const auto column = std::ranges::find(table.columns, id, &Column::id);
+    // The running build has the text of its expressions.
+    return column != table.columns.end() && column->type == previous.get_column(id).type &&
+           (index.is_plain() || column->name == previous.get_column(id).name);
   };
-  return table.id == previous.id && std::ranges::all_of(index.columns, is_unchanged);
+  const auto can_encode_null = [&](const KeyColumn& part) {
+    return part.is_nullable || table.get_column(part.column).is_not_null;
+  };
+  return table.id == previous.id && std::ranges::all_of(index.list_read_columns(), is_unchanged) &&
+         std::ranges::all_of(index.columns, can_encode_null);
 }
 
 std::optional<RelationKind> find_relation_kind(PgQuery__ObjectType type) {

@@ -82,6 +82,8 @@ class DdlContext {
   // An unused name as PostgreSQL chooses it, such as "orders_customer_id_idx".
   std::string generate_name(const Table& table, std::span<const ColumnId> columns, std::string_view suffix,
                             NameKind kind) const;
+  std::string generate_name(const Table& table, std::string_view column_names, std::string_view suffix,
+                            NameKind kind) const;
 
  private:
   Task<Status> lock_map(MapId map, TableLockMode mode);

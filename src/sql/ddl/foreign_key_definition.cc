@@ -31,7 +31,8 @@ Status resolve_referenced_key(const Table& parent, const PgQuery__Constraint& no
   };
   const bool is_primary_key = has_columns(parent.primary_key);
   for (const Index& index : parent.indexes) {
-    if (!index.is_unique || !has_columns(index.columns) || (is_primary_key && !index.is_older_than_primary_key))
+    if (!index.is_unique || !index.is_plain() || !has_columns(index.columns) ||
+        (is_primary_key && !index.is_older_than_primary_key))
       continue;
     foreign_key.referenced_index = index.get_object_id();
     return Ok{};
@@ -74,6 +75,14 @@ Result<ForeignKey> build_foreign_key(const DdlContext& context, const Table& chi
 }  // namespace
 
 Status check_foreign_key_types(const Table& child, const ForeignKey& foreign_key, const Table& parent) {
+  const auto assigns_columns = [](ReferentialAction action) {
+    return action == ReferentialAction::kSetNull || action == ReferentialAction::kSetDefault;
+  };
+  if ((foreign_key.on_update == ReferentialAction::kCascade || assigns_columns(foreign_key.on_update) ||
+       assigns_columns(foreign_key.on_delete)) &&
+      std::ranges::any_of(foreign_key.columns, [&](ColumnId id) { return child.get_column(id).is_generated(); })) {
+    return Error{ErrorCode::kSyntaxError, "invalid action for foreign key constraint containing generated column"};
+  }
   const auto is_text = [](TypeId type) { return type == TypeId::kText || type == TypeId::kVarchar; };
   for (size_t i = 0; i < foreign_key.columns.size(); ++i) {
     const Column& column = child.get_column(foreign_key.columns[i]);

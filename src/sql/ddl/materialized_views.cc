@@ -29,7 +29,7 @@ Result<std::string_view> remove_data_clause(std::string_view statement_text) {
 Task<Result<uint64_t>> store_view_result(DdlContext& context, Table table) {
   View source = *make_defining_view(table);
   source.id = ObjectId(context.get_next_id());
-  source.name = context.generate_name(table, {}, "source", DdlContext::NameKind::kRelation);
+  source.name = context.generate_name(table, "", "source", DdlContext::NameKind::kRelation);
   SIDEDB_CO_TRY(context.change_catalog(PutView{source}));
   const std::string text =
       fmt::format("TABLE {}.{}", quote_identifier(source.schema_name), quote_identifier(source.name));

@@ -7,6 +7,7 @@
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
+#include "sql/ddl/table_expressions.h"
 #include "sql/system/object_literals.h"
 
 namespace sidedb {
@@ -218,9 +219,15 @@ Task<Status> ObjectDropper::drop_constraint(ObjectId table, std::string name) {
 }
 
 Task<Status> ObjectDropper::drop_column(ObjectId table, ColumnId column) {
-  const std::shared_ptr<const Table> definition = context_.get_table(table);
+  std::shared_ptr<const Table> definition = context_.get_table(table);
   const std::string description =
       fmt::format("column {} of table {}", definition->get_column(column).name, definition->name);
+  while (const Column* generated = find_dependent_column(*definition, column)) {
+    SIDEDB_CO_TRY(
+        require_cascade(description, fmt::format("column {} of table {}", generated->name, definition->name)));
+    SIDEDB_CO_TRY(co_await drop_column(table, generated->id));
+    definition = context_.get_table(table);
+  }
   const auto has_column = [&](const std::vector<ColumnId>& columns) { return std::ranges::count(columns, column) > 0; };
   const auto constrains_column = [&](const auto& constraint) { return has_column(constraint.columns); };
   const auto references_column = [&](const ForeignKey& key) { return has_column(key.referenced_columns); };
@@ -234,7 +241,8 @@ Task<Status> ObjectDropper::drop_column(ObjectId table, ColumnId column) {
   SIDEDB_CO_TRY(co_await drop_foreign_keys(table, constrains_column));
   SIDEDB_CO_TRY(co_await drop_referencing_keys(table, references_column, description));
   for (const Index& index : definition->indexes) {
-    if (has_column(list_key_columns(index.columns))) SIDEDB_CO_TRY(co_await drop_index(table, index.get_object_id()));
+    if (has_column(index.list_read_columns()) || has_column(index.included_columns))
+      SIDEDB_CO_TRY(co_await drop_index(table, index.get_object_id()));
   }
   if (has_column(list_key_columns(definition->primary_key))) SIDEDB_CO_TRY(co_await drop_primary_key(table));
   SIDEDB_CO_TRY(context_.edit_table(table, [&](Table& edited) {

@@ -6,6 +6,7 @@
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/schema_statements.h"
+#include "sql/ddl/table_expressions.h"
 #include "sql/parser/expression_text.h"
 
 namespace sidedb {
@@ -57,13 +58,14 @@ Status rename_column(const DdlContext& context, const CatalogRelation& relation,
   SIDEDB_TRY(edit_relation_column(context, relation, old_name, [&](Column& column) { column.name = new_name; }));
   SIDEDB_TRY(check_column_name_unused(relation.get_qualified_name().name,
                                       relation.view ? relation.view->columns : relation.table->columns, new_name));
-  if (relation.view || relation.table->checks.empty()) return Ok{};
-  std::vector<CheckConstraint> checks = relation.table->checks;
+  if (relation.view) return Ok{};
+  Table table = *context.get_table(relation.get_object_id());
   const auto map_name = [&](std::string_view name) { return std::string(name == old_name ? new_name : name); };
-  for (CheckConstraint& check : checks) {
-    SIDEDB_ASSIGN(check.expression, map_column_names(check.expression, map_name));
+  const std::vector<std::string*> expressions = list_column_expressions(table);
+  for (std::string* expression : expressions) {
+    SIDEDB_ASSIGN(*expression, map_column_names(*expression, map_name));
   }
-  return context.edit_table(relation.get_object_id(), [&](Table& table) { table.checks = checks; });
+  return expressions.empty() ? Ok{} : context.change_catalog(PutTable{std::move(table)});
 }
 
 Status rename_constraint(const DdlContext& context, const CatalogRelation& relation, std::string_view old_name,

@@ -13,10 +13,10 @@ namespace {
 BulkDdlService& get_service(const DdlContext& context) { return *context.get_session().engine.get_bulk_ddl_service(); }
 
 // Fails if two rows have the value that prefix encodes, at one position. Entries of index may be stale.
-Task<Status> check_value_is_unique(EngineSession& engine, const Table& table, const Index& index,
+Task<Status> check_value_is_unique(ReadAccess& engine, const Table& table, const Index& index,
                                    const std::string& prefix) {
   constexpr size_t kEntryLimit = 16;
-  const KeyCodec codec(table, index.name, index.columns);
+  const IndexCodec codec(table, index);
   const TableCodec table_codec(table);
   std::vector<Cell> cells(table.columns.size());
   size_t row_count = 0;
@@ -29,9 +29,9 @@ Task<Status> check_value_is_unique(EngineSession& engine, const Table& table, co
       if (!row) continue;
       std::string value;
       SIDEDB_CO_TRY(table_codec.decode_row(*row, cells));
-      SIDEDB_CO_TRY(codec.append_key(value, cells));
+      SIDEDB_CO_TRY(codec.append_value(value, cells));
       if (value == prefix && ++row_count == 2) {
-        co_return make_existing_duplicate_error(table, index.name, codec.format_key(cells));
+        co_return make_existing_duplicate_error(table, index.name, codec.format_value(cells));
       }
     }
     range = std::move(entries.remaining);
@@ -178,23 +178,28 @@ Task<Status> stage_rewritten_table(DdlContext& context, Table definition, bool i
                .primary_key = definition.primary_key,
                .primary_key_name = definition.primary_key_name,
                .schema_name = ""};
-  for (const Column& column : definition.columns)
+  for (const Column& column : definition.columns) {
     layout.columns.push_back({column.id, column.name, column.type, column.is_not_null});
-  for (const Index& index : definition.indexes) layout.indexes.push_back({{}, index.name, index.columns});
+    layout.columns.back().generation_expression = column.generation_expression;
+  }
+  for (const Index& index : definition.indexes) {
+    layout.indexes.push_back({.name = index.name,
+                              .columns = index.columns,
+                              .predicate = index.predicate,
+                              .expression_columns = index.expression_columns});
+  }
   TableCopy copy{.source = context.get_table(definition.object_id),
                  .is_explicit_cast = is_explicit_cast,
                  .time_zone_name = context.get_time_zone_name()};
   SIDEDB_CO_ASSIGN(copy.target, service.create_staging_table(definition.object_id, std::move(layout)));
   SIDEDB_CO_TRY(co_await service.copy_table(copy));
   definition.id = copy.target->id;
-  const auto is_cast = [&](const KeyColumn& part) {
-    return definition.get_column(part.column).type != copy.source->get_column(part.column).type;
-  };
+  const auto is_cast = [&](ColumnId id) { return definition.get_column(id).type != copy.source->get_column(id).type; };
   for (size_t i = 0; i < definition.indexes.size(); ++i) {
     Index& index = definition.indexes[i];
     index.object_id = index.get_object_id();
     index.id = copy.target->indexes[i].id;
-    if (index.is_unique && std::ranges::any_of(index.columns, is_cast))
+    if (index.is_unique && std::ranges::any_of(index.list_read_columns(), is_cast))
       SIDEDB_CO_TRY(co_await check_index_is_unique(context, definition, index));
   }
   service.keep_until_transaction_ends(copy.target);

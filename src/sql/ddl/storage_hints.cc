@@ -119,7 +119,8 @@ Status set_replica_identity(Table& table, const PgQuery__ReplicaIdentityStmt& id
   const std::string_view name = identity.name;
   const auto index = std::ranges::find(table.indexes, name, &Index::name);
   const auto is_not_null = [&](const KeyColumn& key) { return table.get_column(key.column).is_not_null; };
-  if (index != table.indexes.end() && !(index->is_unique && std::ranges::all_of(index->columns, is_not_null))) {
+  if (index != table.indexes.end() &&
+      !(index->is_unique && index->is_plain() && std::ranges::all_of(index->columns, is_not_null))) {
     return make_error(
         ErrorCode::kWrongObjectType,
         "index \"{}\" cannot be used as replica identity, because it is not unique or a column is nullable", name);

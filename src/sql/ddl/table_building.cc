@@ -12,18 +12,20 @@ namespace {
 Task<Status> fill_index(DdlContext& context, const Table& table, const Index& index) {
   EngineSession& engine = context.get_session().engine;
   const TableCodec table_codec(table);
-  const KeyCodec codec(table, index.name, index.columns);
+  const IndexCodec codec(table, index);
   CellList cells(table.columns.size());
   const auto write_entries = [&](std::span<KeyedRow> rows) -> Task<Result<Flow>> {
     for (const KeyedRow& row : rows) {
       std::string key;
       SIDEDB_CO_TRY(table_codec.decode_row(*row.row, cells));
-      SIDEDB_CO_TRY(codec.append_key(key, cells));
-      if (index.is_unique && !(index.are_nulls_distinct && codec.has_null(cells))) {
+      SIDEDB_CO_ASSIGN(const IndexValueKind kind, codec.append_value(key, cells));
+      if (kind == IndexValueKind::kNone) continue;
+      if (kind == IndexValueKind::kUnique) {
         Lsn lsn;
         SIDEDB_CO_ASSIGN(const RowBatch entries,
                          co_await engine.read_latest_range(index.id, make_prefix_range(key), 1, lsn));
-        if (!entries.rows.empty()) co_return make_existing_duplicate_error(table, index.name, codec.format_key(cells));
+        if (!entries.rows.empty())
+          co_return make_existing_duplicate_error(table, index.name, codec.format_value(cells));
       }
       SIDEDB_CO_TRY(engine.write_row(index.id, key + row.key, RowPointer("")));
     }
@@ -38,20 +40,21 @@ Task<Status> copy_rows(DdlContext& context, MapId source, const Table& table, co
   SessionState& session = context.get_session();
   ExecutionContext execution =
       conversion.value ? conversion.expressions->make_context(session) : ExecutionContext{.session = &session};
-  const TableCodec codec(table);
+  const RowBuilder codec(table);
   CellList cells(table.columns.size());
   CellArena arena;
   const auto write_rows = [&](std::span<KeyedRow> rows) -> Task<Result<Flow>> {
     for (const KeyedRow& row : rows) {
       SIDEDB_CO_TRY(codec.decode_row(*row.row, cells));
       Value value;
+      arena.clear();
       if (conversion.value) {
         SIDEDB_CO_TRY(conversion.expressions->get_reference().load_row(execution.frame, row));
         SIDEDB_CO_ASSIGN(value, co_await evaluate_expression(*conversion.value, execution));
-        arena.clear();
         cells[table.get_column_index(conversion.column)] =
             convert_value_to_cell(table.get_column(conversion.column).type, value, arena);
       }
+      SIDEDB_CO_TRY(codec.compute_generated_cells(cells, arena));
       for (size_t i = 0; i < cells.size(); ++i) {
         if (table.columns[i].is_not_null && is_null_cell(cells[i]))
           co_return make_existing_null_error(table, table.columns[i]);

@@ -12,6 +12,7 @@ Status add_candidate(const TableReference& reference, KeyedRow row, CandidateRow
   for (size_t i = 0; i < table.indexes.size(); ++i) {
     std::string entry_key;
     SIDEDB_TRY(reference.codec.append_index_key(entry_key, i, cells, row.key));
+    if (entry_key.empty()) continue;
     candidates[table.indexes[i].id].push_back({std::move(entry_key), RowPointer("")});
   }
   candidates[table.id].push_back(std::move(row));

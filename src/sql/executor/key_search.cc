@@ -115,7 +115,7 @@ Result<std::optional<KeyRange>> compute_key_range(const KeySearch& search, const
   const KeyPartFormat& format = search.bound_format;
   KeyRange range = make_prefix_range(prefix);
   if (!search.bounds.empty() && format.is_nullable &&
-      !restrict_range(range, prefix + encode_key_part(format, Value())->bytes, format.is_descending, false)) {
+      !restrict_range(range, prefix + encode_key_part(format, Value())->bytes, format.is_null_first(), false)) {
     return std::nullopt;
   }
   for (const KeyBound& bound : search.bounds) {

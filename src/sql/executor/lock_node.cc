@@ -16,8 +16,8 @@ Result<bool> have_equal_unique_keys(const TableReference& reference, std::string
     if (!reference.table->indexes[i].is_unique) continue;
     std::string key;
     std::string other_key;
-    SIDEDB_TRY(reference.codec.get_index_codec(i).append_key(key, cells));
-    SIDEDB_TRY(reference.codec.get_index_codec(i).append_key(other_key, other_cells));
+    SIDEDB_TRY(reference.codec.get_index_codec(i).append_value(key, cells));
+    SIDEDB_TRY(reference.codec.get_index_codec(i).append_value(other_key, other_cells));
     if (key != other_key) return false;
   }
   return true;

@@ -58,6 +58,7 @@ Task<Status> OriginalRows::record_write(const TableReference& reference, std::st
   for (size_t i = 0; i < table.indexes.size(); ++i) {
     std::string index_key;
     SIDEDB_CO_TRY(reference.codec.append_index_key(index_key, i, cells, key));
+    if (index_key.empty()) continue;
     SIDEDB_CO_TRY(context.count_buffered_bytes(sizeof(KeyedRow) + index_key.size()));
     rows_[table.indexes[i].id].try_emplace(std::move(index_key), "");
   }

@@ -3,7 +3,7 @@
 
 #include <set>
 #include "sql/executor/execution_context.h"
-#include "types/table_codec.h"
+#include "sql/rows/row_builder.h"
 
 namespace sidedb {
 
@@ -20,7 +20,7 @@ struct TableReference {
   std::shared_ptr<const Table> table;
   std::string name;      // the alias, if it has one
   size_t row_index = 0;  // in RowFrame::rows
-  TableCodec codec;
+  RowBuilder codec;
   std::vector<ColumnSlot> column_slots;  // in column order
   bool returns_written_rows = false;     // the statement has RETURNING
   bool is_scanned = false;

@@ -45,7 +45,11 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
     arena_.clear();
     writer.append_cell(column.id, convert_value_to_cell(column.type, *value, arena_));
   }
-  if (violated_column != nullptr) co_return make_null_value_error(*violated_column, buffer);
+  if (reference_.codec.has_generated_columns()) {
+    SIDEDB_CO_TRY(complete_row(buffer));
+  } else if (violated_column != nullptr) {
+    co_return make_null_value_error(*violated_column, buffer);
+  }
   RowPointer row = take_row(buffer);
   if (constraints_) {
     const Status status = co_await constraints_->check_row(context_, row);
@@ -53,6 +57,19 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
     SIDEDB_CO_TRY(status);
   }
   co_return row;
+}
+
+Status TableWriter::complete_row(std::string& row) {
+  const Computation computation(context_.session->control);
+  const std::string assigned_row = std::exchange(row, {});
+  arena_.clear();
+  SIDEDB_TRY(reference_.decode_row(assigned_row, cells_));
+  SIDEDB_TRY(reference_.codec.compute_generated_cells(cells_, arena_));
+  reference_.codec.append_row(row, cells_);
+  for (size_t i = 0; i < cells_.size(); ++i) {
+    if (table_.columns[i].is_not_null && is_null_cell(cells_[i])) return make_null_value_error(table_.columns[i], row);
+  }
+  return Ok{};
 }
 
 Error TableWriter::make_null_value_error(const Column& column, std::string_view row) {
@@ -150,7 +167,7 @@ Task<Result<bool>> TableWriter::frees_rejected_value(const KeyedRow& old_row, co
   SIDEDB_CO_ASSIGN(const std::vector<std::string> rejected_values, list_unique_values(rejected_row_));
   SIDEDB_CO_ASSIGN(const std::vector<std::string> old_values, list_unique_values(old_row.row));
   for (size_t i = 0; i < old_values.size(); ++i) {
-    if (old_values[i] != rejected_values[i]) continue;
+    if (old_values[i].empty() || old_values[i] != rejected_values[i]) continue;
     const Result<RowPointer> new_row = co_await build_row(assignments.column_values, &old_row.row);
     if (!new_row) co_return false;  // the statement fails in every order
     SIDEDB_CO_ASSIGN(const std::vector<std::string> new_values, list_unique_values(*new_row));
@@ -175,8 +192,8 @@ Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row
     SIDEDB_ASSIGN(const std::string old_key, compute_index_key(i, old_row, old_cells));
     SIDEDB_ASSIGN(const std::string new_key, compute_index_key(i, new_row, cells_));
     if (old_key == new_key) continue;
-    if (old_row.row) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, old_key, nullptr));
-    if (new_row.row) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, new_key, RowPointer("")));
+    if (!old_key.empty()) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, old_key, nullptr));
+    if (!new_key.empty()) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, new_key, RowPointer("")));
   }
   return Ok{};
 }

@@ -46,6 +46,8 @@ class TableWriter {
  private:
   // The encoded primary key and unique index values of row.
   Result<std::vector<std::string>> list_unique_values(const RowPointer& row);
+  // Computes the generated columns of row, and checks NOT NULL.
+  Status complete_row(std::string& row);
   Error make_null_value_error(const Column& column, std::string_view row);
   // For a violation whose detail shows row: a role without SELECT sees only the columns that it has assigned.
   Error hide_unreadable_columns(Error error, std::string_view row);

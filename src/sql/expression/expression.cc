@@ -56,7 +56,14 @@ Volatility get_own_volatility(const Expression& expression) {
   const bool depends_on_time_zone =
       expression.kind == ExpressionKind::kCast &&
       has_time_zone(expression.type.id) != has_time_zone(expression.arguments[0]->type.id);
-  return depends_on_time_zone || depends_on_float_digits(expression) ? Volatility::kStable : Volatility::kImmutable;
+  const bool depends_on_interval_style =
+      expression.kind == ExpressionKind::kCast &&
+      (expression.arguments[0]->type.id == TypeId::kInterval ||
+       get_element_type(expression.arguments[0]->type.id) == TypeId::kInterval) &&
+      (is_string_type(expression.type.id) || is_string_type(get_element_type(expression.type.id)));
+  return depends_on_time_zone || depends_on_interval_style || depends_on_float_digits(expression)
+             ? Volatility::kStable
+             : Volatility::kImmutable;
 }
 
 bool is_operation_on_constants(const Expression& expression) {

@@ -46,6 +46,13 @@ void register_comparisons(FunctionRegistry& registry, TypeId left, TypeId right)
 }  // namespace
 
 void register_comparison_functions(FunctionRegistry& registry) {
+  constexpr auto count_arguments = [](const FunctionCall& call) -> Result<Value> {
+    return Value::make_integer(
+        std::ranges::count(call.arguments, call.expression.function->name == "num_nulls", &Value::is_null));
+  };
+  for (const std::string_view name : {"num_nulls", "num_nonnulls"})
+    registry.add_function(
+        {name, {kAnyType}, TypeId::kInteger, count_arguments, Function::kAcceptsNull | Function::kVariadic});
   for (const TypeId type :
        {kBoolean, kSmallint, kInteger,   kBigint,      kNumeric,  kReal,  kDouble, kText, kChar,         kBytea,
         kUuid,    kDate,     kTimestamp, kTimestampTz, kInterval, kJsonb, kTime,   kOid,  kInternalChar, kAnyArray}) {

@@ -32,6 +32,7 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
     register_activity_functions(registry);
     register_advisory_lock_functions(registry);
     register_aggregate_functions(registry);
+    register_client_functions(registry);
     register_collecting_aggregates(registry);
     register_definition_functions(registry);
     register_lookup_functions(registry);

@@ -19,9 +19,12 @@ struct LoadColumns {
     types.push_back(type);
   }
 
-  // Returns false if the load has the column already.
+  // Returns false if the load has the column already. A generated column stands for its inputs.
   bool add_unchanged_column(const TableReference& target, ColumnId id) {
     const Column& column = target.table->get_column(id);
+    if (column.is_generated())
+      return std::ranges::count_if(column.generation_columns,
+                                   [&](ColumnId input) { return add_unchanged_column(target, input); }) > 0;
     if (has_column(column)) return false;
     select_list.push_back(quote_identifier(target.name) + "." + quote_identifier(column.name));
     names.push_back(column.name);
@@ -64,14 +67,20 @@ Result<LoadColumns> list_updated_columns(const PgQuery__UpdateStmt& statement, c
       return make_offload_refusal("a large UPDATE cannot change the primary key");
   }
   // Loaders build an index entry from all of its columns, and a further column may be part of a further index.
-  const auto is_written = [&](const KeyColumn& part) {
-    return columns.has_column(table.get_column(part.column)) &&
-           std::ranges::count(table.primary_key, part.column, &KeyColumn::column) == 0;
+  const auto is_input = [&](ColumnId id) {
+    return columns.has_column(table.get_column(id)) &&
+           std::ranges::count(table.primary_key, id, &KeyColumn::column) == 0;
+  };
+  const auto is_written = [&](ColumnId id) {
+    return is_input(id) || std::ranges::any_of(table.get_column(id).generation_columns, is_input);
   };
   for (bool has_grown = true; std::exchange(has_grown, false);) {
+    for (const Column& column : table.columns)
+      has_grown |= is_written(column.id) && columns.add_unchanged_column(target, column.id);
     for (const Index& index : table.indexes) {
-      if (std::ranges::none_of(index.columns, is_written)) continue;
-      for (const KeyColumn& part : index.columns) has_grown |= columns.add_unchanged_column(target, part.column);
+      const std::vector<ColumnId> read_columns = index.list_read_columns();
+      if (std::ranges::none_of(read_columns, is_written)) continue;
+      for (const ColumnId id : read_columns) has_grown |= columns.add_unchanged_column(target, id);
     }
   }
   return columns;
@@ -81,6 +90,10 @@ Result<LoadColumns> list_load_columns(const ParseNode& statement, const TableRef
   if (statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT)
     return list_inserted_columns(*statement.insert_stmt, target);
   if (target.table->primary_key.empty()) return make_offload_refusal("a large UPDATE or DELETE needs a primary key");
+  for (const KeyColumn& part : target.table->primary_key) {
+    if (target.table->get_column(part.column).is_generated())
+      return make_offload_refusal("a large UPDATE or DELETE needs a primary key without generated columns");
+  }
   if (statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT)
     return list_updated_columns(*statement.update_stmt, target);
   LoadColumns columns{.mode = LoadMode::kDelete};

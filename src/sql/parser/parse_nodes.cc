@@ -13,6 +13,12 @@ namespace {
 // The SQL names of node types and of fields. Those not listed are reported under the parser's name for them.
 constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
     {"CreateTrigStmt", "CREATE TRIGGER"},
+    {"AlterTSConfigurationStmt", "ALTER TEXT SEARCH CONFIGURATION"},
+    {"AlterTSDictionaryStmt", "ALTER TEXT SEARCH DICTIONARY"},
+    {"CompositeTypeStmt", "a composite type"},
+    {"CreatedbStmt", "CREATE DATABASE"},
+    {"DropdbStmt", "DROP DATABASE"},
+    {"DefineStmt", "creating an aggregate, operator, collation, base type or text search object"},
     {"CurrentOfExpr", "WHERE CURRENT OF"},
     {"NamedArgExpr", "named argument"},
     {"RangeTableSample", "TABLESAMPLE"},
@@ -110,12 +116,12 @@ Result<std::string_view> get_builtin_name(ParseNodeList name_parts) {
 }
 
 Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation) {
-  if (*relation.catalogname != '\0') return make_unsupported_error("a database-qualified name");
   return QualifiedName{relation.schemaname, relation.relname};
 }
 
 Result<QualifiedName> read_relation_name(ParseNodeList name_parts) {
-  if (name_parts.size() > 2) return make_unsupported_error("a database-qualified name");
+  if (name_parts.size() > 3) return Error{ErrorCode::kSyntaxError, "improper qualified name (too many dotted names)"};
+  if (name_parts.size() == 3) name_parts = name_parts.subspan(1);  // see check_database_qualifiers()
   return QualifiedName{name_parts.size() == 2 ? name_parts[0]->string->sval : "", name_parts.back()->string->sval};
 }
 

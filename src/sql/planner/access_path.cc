@@ -11,17 +11,21 @@ using OptionalCondition = std::optional<ColumnCondition>;
 
 class PathSelector {
  public:
-  PathSelector(const TableReference& reference, const AccessRequest& request)
+  PathSelector(const TableReference& reference, const AccessRequest& request, const IndexCodec* index = nullptr)
       : reference_(reference), request_(request), conjuncts_(request.conjuncts) {
+    const IndexMatcher matcher(reference, index);
     for (const ExpressionPointer& conjunct : conjuncts_)
-      conditions_.push_back(extract_column_condition(reference, *conjunct));
+      conditions_.push_back(extract_column_condition(matcher, *conjunct));
   }
 
   AccessPath choose_path() const {
     AccessPath best_path = build_path(std::nullopt);
     for (size_t i = 0; i < reference_.table->indexes.size(); ++i) {
       if (reference_.table->indexes[i].get_object_id().value > request_.newest_usable_index.value) continue;
-      AccessPath path = build_path(i);
+      const IndexCodec& index = reference_.codec.get_index_codec(i);
+      if (!IndexMatcher(reference_, &index).is_predicate_implied(conjuncts_)) continue;
+      AccessPath path =
+          index.get_expressions().empty() ? build_path(i) : PathSelector(reference_, request_, &index).build_path(i);
       if (compute_rank(path) > compute_rank(best_path)) best_path = std::move(path);
     }
     return best_path;
@@ -30,21 +34,27 @@ class PathSelector {
  private:
   using Parts = std::vector<KeyCodec::Part>;
 
-  std::tuple<bool, bool, size_t, bool, bool, bool> compute_rank(const AccessPath& path) const {
+  std::tuple<bool, bool, size_t, bool, bool, bool, bool> compute_rank(const AccessPath& path) const {
     const KeySearch& search = path.search;
     const bool has_bound =
         std::ranges::any_of(search.bounds, [](const KeyBound& bound) { return bound.value != nullptr; });
     // Reading a whole table through an index costs more than sorting it.
     const bool is_order_useful =
         !search.index_position || request_.has_limit || has_bound || !search.equalities.empty();
-    return {search.is_point_lookup, path.is_unique, search.equalities.size(),
-            search.reads_slots,     has_bound,      path.provides_order && is_order_useful};
+    return {search.is_point_lookup,
+            path.is_unique,
+            search.equalities.size(),
+            search.reads_slots,
+            has_bound,
+            search.index_position && reference_.codec.get_index_codec(*search.index_position).get_predicate(),
+            path.provides_order && is_order_useful};
   }
 
   Parts list_key_parts(std::optional<size_t> index_position) const {
     Parts parts;
     if (index_position) {
-      std::ranges::copy(reference_.codec.get_index_codec(*index_position).get_parts(), std::back_inserter(parts));
+      std::ranges::copy(reference_.codec.get_index_codec(*index_position).get_key_codec().get_parts(),
+                        std::back_inserter(parts));
     }
     std::ranges::copy(reference_.codec.get_primary_key_codec().get_parts(), std::back_inserter(parts));
     return parts;
@@ -125,7 +135,8 @@ class PathSelector {
       const std::optional<size_t> column_index = reference_.find_column_index(key.slot);
       if (column_index && has_single_value(*column_index)) continue;
       if (part == parts.end() || column_index != part->column_index) return std::nullopt;
-      if (part->format.is_nullable && key.are_nulls_first != key.is_descending) return std::nullopt;
+      if (part->format.is_nullable && (key.are_nulls_first != key.is_descending) != part->format.is_null_smallest)
+        return std::nullopt;
       const Direction key_direction =
           key.is_descending == part->format.is_descending ? Direction::kForward : Direction::kBackward;
       if (direction.value_or(key_direction) != key_direction) return std::nullopt;

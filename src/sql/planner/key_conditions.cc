@@ -12,8 +12,8 @@ using OptionalCondition = std::optional<ColumnCondition>;
 
 class ConditionExtractor {
  public:
-  explicit ConditionExtractor(const TableReference& reference) : reference_(reference) {
-    for (const ColumnSlot& column : reference.column_slots) own_slots_.insert(column.slot);
+  explicit ConditionExtractor(const IndexMatcher& matcher) : matcher_(matcher) {
+    for (const ColumnSlot& column : matcher.get_reference().column_slots) own_slots_.insert(column.slot);
   }
 
   OptionalCondition extract_condition(const Expression& conjunct) const {
@@ -52,7 +52,7 @@ class ConditionExtractor {
 
  private:
   std::optional<size_t> find_column_index(const Expression& expression) const {
-    return expression.kind == ExpressionKind::kSlot ? reference_.find_column_index(expression.index) : std::nullopt;
+    return matcher_.find_column_index(expression);
   }
 
   // A real column cannot hold every double precision value that it may be compared with.
@@ -117,14 +117,14 @@ class ConditionExtractor {
                             {make_constant(pattern.type, Value::make_string(range.end)), false, false}}};
   }
 
-  const TableReference& reference_;
+  const IndexMatcher& matcher_;
   SlotSet own_slots_;
 };
 
 }  // namespace
 
-std::optional<ColumnCondition> extract_column_condition(const TableReference& reference, const Expression& conjunct) {
-  return ConditionExtractor(reference).extract_condition(conjunct);
+std::optional<ColumnCondition> extract_column_condition(const IndexMatcher& matcher, const Expression& conjunct) {
+  return ConditionExtractor(matcher).extract_condition(conjunct);
 }
 
 }  // namespace sidedb

@@ -3,6 +3,7 @@
 
 #include "sql/executor/key_search.h"
 #include "sql/executor/table_reference.h"
+#include "sql/planner/index_matching.h"
 
 namespace sidedb {
 
@@ -19,7 +20,7 @@ struct ColumnCondition {
   std::vector<ColumnValue> following_columns;  // of a row comparison, which has one inclusive bound
 };
 
-// The values of the result read no column of reference.
-std::optional<ColumnCondition> extract_column_condition(const TableReference& reference, const Expression& conjunct);
+// The values of the result read no column of the matcher's table. An expression of its index counts as a column.
+std::optional<ColumnCondition> extract_column_condition(const IndexMatcher& matcher, const Expression& conjunct);
 
 }  // namespace sidedb

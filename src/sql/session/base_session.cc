@@ -4,6 +4,7 @@
 
 #include "sql/copy/copy_options.h"
 #include "sql/copy/copy_to.h"
+#include "sql/parser/database_qualifiers.h"
 #include "sql/session/cursors.h"
 #include "sql/session/plan_execution.h"
 #include "sql/session/prepared_statements.h"
@@ -92,6 +93,10 @@ Status BaseSession::parse_statement(std::string_view sql, std::span<const TypeId
     return Error{ErrorCode::kSyntaxError, "cannot insert multiple commands into a prepared statement"};
   }
   SIDEDB_TRY(check_statement_allowed(statement));
+  {
+    const DetachableSection section(sql.size());
+    SIDEDB_TRY(check_database_qualifiers(*statement.tree, connection_.get_startup_request().database));
+  }
   if (statement.get_node().node_case == PG_QUERY__NODE__NODE_COPY_STMT)
     return check_copy_statement(*statement.get_node().copy_stmt);
   if (statement.get_node().node_case == PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT) {

@@ -91,11 +91,11 @@ void generate_procedures(const SystemCatalog& /*catalog*/, SystemRowSink add_row
 
 constexpr std::string_view kOperatorClassColumns = R"(
     oid oid, opcmethod oid 403, opcname name, opcnamespace oid 11, opcowner oid 10, opcfamily oid 0, opcintype oid,
-    opcdefault bool t, opckeytype oid 0)";
+    opcdefault bool, opckeytype oid 0)";
 
 void generate_operator_classes(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
-  for (const auto& [oid, type] : list_operator_classes())
-    add_row({oid, fmt::format("{}_ops", type == TypeId::kAnyArray ? "array" : get_catalog_type_name(type)), type});
+  for (const OperatorClass& entry : list_operator_classes())
+    add_row({entry.oid, entry.get_name(), entry.type, entry.special_name.empty()});
 }
 
 constexpr std::string_view kCollationColumns = R"(

@@ -10,12 +10,32 @@ namespace {
 
 using enum TypeId;
 
-constexpr OperatorClass kOperatorClasses[] = {
-    {1978, kInteger},   {1979, kSmallint}, {1981, kOid},       {3122, kDate},        {3123, kDouble},
-    {3124, kBigint},    {3125, kNumeric},  {3126, kText},      {3127, kTimestampTz}, {3128, kTimestamp},
-    {10000, kAnyArray}, {10003, kBoolean}, {10004, kChar},     {10006, kBytea},      {10007, kInternalChar},
-    {10012, kReal},     {10028, kName},    {10022, kInterval}, {10038, kTime},       {10065, kUuid},
-    {10088, kJsonb}};
+constexpr OperatorClass kOperatorClasses[] = {{1978, kInteger},
+                                              {1979, kSmallint},
+                                              {1981, kOid},
+                                              {3122, kDate},
+                                              {3123, kDouble},
+                                              {3124, kBigint},
+                                              {3125, kNumeric},
+                                              {3126, kText},
+                                              {3127, kTimestampTz},
+                                              {3128, kTimestamp},
+                                              {10000, kAnyArray},
+                                              {10003, kBoolean},
+                                              {10004, kChar},
+                                              {10006, kBytea},
+                                              {10007, kInternalChar},
+                                              {10012, kReal},
+                                              {10028, kName},
+                                              {10022, kInterval},
+                                              {10038, kTime},
+                                              {10065, kUuid},
+                                              {10088, kJsonb},
+                                              // Under the C collation they order strings as the default classes do.
+                                              {4217, kText, "text_pattern_ops"},
+                                              {4218, kText, "varchar_pattern_ops"},
+                                              {4219, kChar, "bpchar_pattern_ops"},
+                                              {10044, kText, "varchar_ops"}};
 
 bool is_plain_array_type(TypeId type) { return is_array_type(type) && !is_vector_type(type); }
 
@@ -45,9 +65,18 @@ TypeProperties get_type_properties(TypeId type) {
 
 std::span<const OperatorClass> list_operator_classes() { return kOperatorClasses; }
 
-uint32_t get_operator_class_oid(TypeId type) {
+std::string OperatorClass::get_name() const {
+  if (!special_name.empty()) return std::string(special_name);
+  return fmt::format("{}_ops", type == kAnyArray ? "array" : get_catalog_type_name(type));
+}
+
+uint32_t get_operator_class_oid(TypeId type, std::string_view name) {
   const TypeId input_type = is_array_type(type) ? kAnyArray : type == kVarchar ? kText : type;
-  const auto* found = std::ranges::find(kOperatorClasses, input_type, &OperatorClass::type);
+  const auto* found = std::ranges::find_if(kOperatorClasses, [&](const OperatorClass& candidate) {
+    if (name.empty()) return candidate.type == input_type;
+    return candidate.get_name() == name &&
+           (candidate.type == input_type || (!candidate.special_name.empty() && is_string_type(type)));
+  });
   return found == std::end(kOperatorClasses) ? 0 : found->oid;
 }
 
@@ -61,9 +90,10 @@ std::span<const Function> list_procedures() {
       const auto add_conversion = [&](std::string_view suffix, TypeId source, TypeId target) {
         const auto [name, is_new] = conversion_names.insert(get_conversion_function_name(type, suffix));
         if (is_new) result.push_back({*name, {source}, target});
+        if (is_new && *name == "array_in") result.back().parameter_types = {source, kOid, kInteger};
       };
       const TypeId value_type = is_plain_array_type(type) ? kAnyArray : type;
-      add_conversion("in", kText, value_type);
+      add_conversion("in", kCStringType, value_type);
       add_conversion("out", value_type, kText);
       add_conversion("recv", kBytea, value_type);
       add_conversion("send", value_type, kBytea);

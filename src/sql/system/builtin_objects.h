@@ -7,6 +7,7 @@ namespace sidedb {
 
 constexpr uint32_t kDefaultCollationOid = 100;
 constexpr uint32_t kCCollationOid = 950;
+constexpr TypeId kCStringType{2275};  // only in the signatures of input functions
 
 // The columns of pg_type and pg_attribute with these names.
 struct TypeProperties {
@@ -20,10 +21,13 @@ TypeProperties get_type_properties(TypeId type);
 struct OperatorClass {
   uint32_t oid = 0;
   TypeId type = TypeId::kUnspecified;
+  std::string_view special_name;  // empty for the default class of type
+
+  std::string get_name() const;
 };
 std::span<const OperatorClass> list_operator_classes();
-// Zero if the type has none.
-uint32_t get_operator_class_oid(TypeId type);
+// The default one if name is empty. Zero if the type has no such class.
+uint32_t get_operator_class_oid(TypeId type, std::string_view name = "");
 
 // The rows of pg_proc in name order: the functions that SQL can call, and the names of the types' input and output
 // functions. An element's OID is its index plus one.

@@ -11,5 +11,7 @@ void register_lookup_functions(FunctionRegistry& registry);
 void register_privilege_functions(FunctionRegistry& registry);
 // Definitions, comments and sizes.
 void register_definition_functions(FunctionRegistry& registry);
+// Keywords, options and the state of sequences.
+void register_client_functions(FunctionRegistry& registry);
 
 }  // namespace sidedb

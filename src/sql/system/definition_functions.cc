@@ -41,10 +41,7 @@ Result<Value> get_index_definition(const FunctionCall& call) {
   const int64_t number = call.arguments.size() > 1 ? call.get_integer(1) : 0;
   if (number == 0)
     return Value::make_string(format_index_definition(get_system_catalog(call.context), *index, is_pretty(call)));
-  const std::span<const KeyColumn> columns = index->get_key_columns();
-  return Value::make_string(number < 0 || number > std::ssize(columns)
-                                ? ""
-                                : quote_identifier(index->table->get_column(columns[number - 1].column).name));
+  return Value::make_string(format_index_column(get_system_catalog(call.context), *index, number - 1, is_pretty(call)));
 }
 
 Result<Value> get_constraint_definition(const FunctionCall& call) {

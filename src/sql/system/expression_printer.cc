@@ -127,6 +127,9 @@ class ExpressionPrinter {
       case PG_QUERY__NODE__NODE_COLUMN_REF:
         return Fragment{quote_identifier(get_string(*node.column_ref->fields[0]))};
       case PG_QUERY__NODE__NODE_TYPE_CAST: {
+        if (const ParseNode& operand = *node.type_cast->arg;
+            operand.node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && operand.a_array_expr->n_elements == 0)
+          return Fragment{"ARRAY[]::" + format_type_with_modifier(bound.type)};
         SIDEDB_ASSIGN(Fragment fragment, print_node(*node.type_cast->arg));
         if (bound.type.id == kInterval && bound.type.modifier != -1) return make_unsupported_error(node);
         SIDEDB_TRY(add_cast(fragment, bound.type));
@@ -290,6 +293,8 @@ class ExpressionPrinter {
   bool is_pretty_;
 };
 
+}  // namespace
+
 std::string print_stored_expression(const SystemCatalog& catalog, const Table& table, const std::string& stored_text,
                                     SqlType type, bool is_pretty) {
   const std::string text = replace_oids_by_names(catalog, table, stored_text);
@@ -297,8 +302,6 @@ std::string print_stored_expression(const SystemCatalog& catalog, const Table& t
   if (result) return *std::move(result);
   return is_pretty ? text : fmt::format("({})", text);
 }
-
-}  // namespace
 
 std::string print_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check,
                         bool is_pretty) {
@@ -313,7 +316,7 @@ Result<std::string> normalize_check(const SystemCatalog& catalog, const Table& t
 
 std::string print_default(const SystemCatalog& catalog, const Table& table, const Column& column, bool is_pretty) {
   const ColumnDefault& definition = column.default_value;
-  std::string text = definition.expression;
+  std::string text = column.is_generated() ? column.generation_expression : definition.expression;
   if (const RelationEntry* sequence = catalog.find_relation(compute_oid(ObjectId(definition.sequence.value))))
     return fmt::format("nextval({}::regclass)", quote_literal(catalog.format_relation_name(*sequence)));
   // The text may depend on the time zone of the session that wrote it.

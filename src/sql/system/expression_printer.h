@@ -6,6 +6,8 @@
 
 namespace sidedb {
 
+std::string print_stored_expression(const SystemCatalog& catalog, const Table& table, const std::string& stored_text,
+                                    SqlType type, bool is_pretty);
 std::string print_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check, bool is_pretty);
 // The normal form, in which every literal and conversion has its type; kFeatureNotSupported if there is no rule for it.
 Result<std::string> normalize_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check);

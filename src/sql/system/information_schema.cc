@@ -24,7 +24,8 @@ FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind IN
            OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"columns", R"(
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
-       attnum::int AS ordinal_position, pg_get_expr(adbin, adrelid)::varchar AS column_default,
+       attnum::int AS ordinal_position,
+       CASE attgenerated WHEN '' THEN pg_get_expr(adbin, adrelid) END::varchar AS column_default,
        CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar(3) AS is_nullable,
        CASE typcategory WHEN 'A' THEN 'ARRAY' ELSE format_type(atttypid, NULL) END::varchar AS data_type,
        CASE WHEN typcategory = 'S' AND atttypmod >= 0 THEN atttypmod - 4 END AS character_maximum_length,
@@ -52,7 +53,8 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar AS identity_generation,
        seqstart::varchar AS identity_start, seqincrement::varchar AS identity_increment,
        seqmax::varchar AS identity_maximum, seqmin::varchar AS identity_minimum, 'NO'::varchar(3) AS identity_cycle,
-       'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
+       CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END::varchar AS is_generated,
+       CASE attgenerated WHEN 's' THEN pg_get_expr(adbin, adrelid) END::varchar AS generation_expression,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar(3) AS is_updatable
 FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace JOIN pg_attribute ON attrelid = pg_class.oid
      JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum

@@ -6,6 +6,12 @@
 
 namespace sidedb {
 
+// The column or expression at position, which counts from 0; empty if there is none.
+std::string format_index_column(const SystemCatalog& catalog, const RelationEntry& index, size_t position,
+                                bool is_pretty);
+// With the OID of an index, for make_expression_reference().
+constexpr ColumnId kIndexExpressions{1};
+constexpr ColumnId kIndexPredicate{2};
 std::string format_index_definition(const SystemCatalog& catalog, const RelationEntry& index, bool is_pretty);
 std::string format_constraint_definition(const SystemCatalog& catalog, const ConstraintEntry& constraint,
                                          bool is_pretty);

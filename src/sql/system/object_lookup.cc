@@ -1,5 +1,6 @@
 #include "sql/system/object_lookup.h"
 
+#include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
 #include "catalog/privileges.h"
@@ -14,9 +15,17 @@ namespace {
 
 using enum TypeId;
 
-constexpr std::pair<TypeId, std::string_view> kPseudoTypeNames[] = {
-    {kAnyType, "\"any\""},         {kAnyArray, "anyarray"},           {kAnyElement, "anyelement"},
-    {kAnyNonArray, "anynonarray"}, {kAnyCompatible, "anycompatible"}, {kAnyCompatibleArray, "anycompatiblearray"}};
+constexpr std::pair<TypeId, std::string_view> kPseudoTypeNames[] = {{kAnyType, "\"any\""},
+                                                                    {kAnyArray, "anyarray"},
+                                                                    {kAnyElement, "anyelement"},
+                                                                    {kAnyNonArray, "anynonarray"},
+                                                                    {kAnyCompatible, "anycompatible"},
+                                                                    {kAnyCompatibleArray, "anycompatiblearray"},
+                                                                    {kCStringType, "cstring"},
+                                                                    {TypeId{2279}, "trigger"},
+                                                                    {TypeId{2281}, "internal"},
+                                                                    {TypeId{3838}, "event_trigger"},
+                                                                    {kVoid, "void"}};
 
 Result<uint32_t> resolve_schema(const SystemCatalog& catalog, std::string_view name) {
   if (const SchemaEntry* schema = catalog.find_schema(name)) return schema->oid;
@@ -77,7 +86,8 @@ Result<uint32_t> resolve_signature(std::string_view text) {
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(signature, objname)));
   std::vector<TypeId> types;
   for (const ParseNode* node : SIDEDB_NODE_LIST(signature, objargs)) {
-    SIDEDB_ASSIGN(const SqlType type, resolve_type(*node->type_name));
+    const bool is_cstring = get_string(*SIDEDB_NODE_LIST(*node->type_name, names).back()) == "cstring";
+    SIDEDB_ASSIGN(const SqlType type, is_cstring ? SqlType{kCStringType} : resolve_type(*node->type_name));
     types.push_back(type.id);
   }
   for (const Function& procedure : find_named_procedures(name)) {
@@ -101,6 +111,11 @@ std::string format_type_oid(const SystemCatalog& catalog, int64_t oid) {
 Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId reference_type, std::string_view name) {
   if (reference_type == kRegtype) return resolve_type_text(catalog, name);
   if (reference_type == kRegprocedure) return resolve_signature(name);
+  if (reference_type == kRegclass && !parse_qualified_name(name)) {
+    const std::string& database = catalog.get_session().connection.get_startup_request().database;
+    if (!absl::ConsumePrefix(&name, quote_identifier(database) + "."))
+      absl::ConsumePrefix(&name, fmt::format("\"{}\".", database));
+  }
   SIDEDB_ASSIGN(const QualifiedName parsed, parse_qualified_name(name));
   if (reference_type == kRegclass) {
     if (const Schema* schema = catalog.get_catalog().find_schema(parsed.schema_name)) {

@@ -1,6 +1,7 @@
 // The tables of pg_catalog that describe relations and their parts.
 #include <algorithm>
 
+#include "sql/ddl/column_definition.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/object_definitions.h"
 #include "sql/system/role_catalogs.h"
@@ -48,7 +49,7 @@ void generate_class(const SystemCatalog& catalog, const RelationEntry& relation,
 constexpr std::string_view kAttributeColumns = R"(
     attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, attcacheoff int4 -1, atttypmod int4,
     attndims int2, attbyval bool, attalign char, attstorage char, attcompression char, attnotnull bool,
-    atthasdef bool, atthasmissing bool f, attidentity char, attgenerated char '', attisdropped bool,
+    atthasdef bool, atthasmissing bool f, attidentity char, attgenerated char, attisdropped bool,
     attislocal bool t, attinhcount int2 0, attcollation oid, attstattarget int2, attacl _aclitem NULL,
     attoptions _text NULL, attfdwoptions _text NULL, attmissingval _text NULL)";
 
@@ -66,7 +67,7 @@ void add_column_row(const RelationEntry& relation, const Column& column, SystemR
            is_array_type(type) && relation.kind != ClassKind::kView ? 1 : 0, properties.is_by_value,
            properties.alignment, hints.storage != 0 ? hints.storage : properties.storage, hints.compression,
            column.is_not_null, has_default_expression(column), kIdentityCodes[static_cast<size_t>(column.identity)],
-           false, get_collation_oid(column),
+           column.is_generated() ? 's' : '\0', false, get_collation_oid(column),
            hints.statistics_target < 0 ? Value() : Value::make_integer(hints.statistics_target)});
 }
 
@@ -85,7 +86,7 @@ void generate_attributes(const SystemCatalog& /*catalog*/, const RelationEntry& 
   int number = 0;
   for (const auto& [name, type_oid, size] : kSystemColumns) {
     add_row({relation.oid, name, type_oid, size, --number, -1, 0, size == 4, size == 4 ? 'i' : 's', 'p', '\0', true,
-             false, '\0', false, 0, nullptr});
+             false, '\0', '\0', false, 0, nullptr});
   }
   // The type of a dropped column is not kept, so its storage properties are those of text.
   auto column = relation.table->columns.begin();
@@ -95,17 +96,23 @@ void generate_attributes(const SystemCatalog& /*catalog*/, const RelationEntry& 
       continue;
     }
     add_row({relation.oid, format_dropped_column_name(number), 0, -1, number, -1, 0, false, 'i', 'x', '\0', false,
-             false, '\0', true, 0, nullptr});
+             false, '\0', '\0', true, 0, nullptr});
   }
+}
+
+constexpr uint32_t kPgAttrdefOid = 2604;
+
+uint32_t compute_default_oid(const Table& table, const Column& column) {
+  constexpr uint32_t kOidsPerTable = 2048;  // exceeds every column number
+  return compute_oid({}) + table.get_object_id().value * kOidsPerTable + column.id.value;
 }
 
 void generate_defaults(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
   if (!relation.is_user_table()) return;
-  constexpr uint32_t kOidsPerTable = 2048;  // exceeds every column number
   for (const Column& column : relation.table->columns) {
     if (!has_default_expression(column)) continue;
-    const uint32_t oid = compute_oid({}) + relation.table->get_object_id().value * kOidsPerTable + column.id.value;
-    add_row({oid, relation.oid, column.id.value, make_expression_reference(relation.oid, column.id)});
+    add_row({compute_default_oid(*relation.table, column), relation.oid, column.id.value,
+             make_expression_reference(relation.oid, column.id)});
   }
 }
 
@@ -113,28 +120,34 @@ constexpr std::string_view kIndexColumns = R"(
     indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool,
     indisprimary bool, indisexclusion bool f, indimmediate bool t, indisclustered bool, indisvalid bool t,
     indcheckxmin bool f, indisready bool t, indislive bool t, indisreplident bool, indkey int2vector,
-    indcollation oidvector, indclass oidvector, indoption int2vector, indexprs pg_node_tree NULL,
-    indpred pg_node_tree NULL)";
+    indcollation oidvector, indclass oidvector, indoption int2vector, indexprs pg_node_tree, indpred pg_node_tree)";
 
 void add_index_row(const RelationEntry& relation, SystemRowSink add_row) {
-  constexpr int64_t kDescendingWithNullsFirst = 3;
+  constexpr int64_t kDescending = 1;
+  constexpr int64_t kNullsFirst = 2;
   std::vector<int64_t> numbers;
   std::vector<int64_t> collations;
   std::vector<int64_t> classes;
   std::vector<int64_t> options;
   for (const KeyColumn& key : relation.get_key_columns()) {
-    const Column& column = relation.table->get_column(key.column);
+    const Column column = key.column ? relation.table->get_column(key.column) : Column{.type = key.expression_type};
     numbers.push_back(key.column.value);
     collations.push_back(get_collation_oid(column));
-    classes.push_back(get_operator_class_oid(column.type.id));
-    options.push_back(key.is_descending ? kDescendingWithNullsFirst : 0);
+    classes.push_back(get_operator_class_oid(column.type.id, key.operator_class));
+    options.push_back((key.is_descending ? kDescending : 0) |
+                      (key.is_descending != key.is_null_smallest ? kNullsFirst : 0));
   }
+  for (const ColumnId column : relation.get_included_columns()) numbers.push_back(column.value);
   const bool is_primary = relation.index == nullptr;
-  add_row({relation.oid, compute_oid(relation.table->get_object_id()), numbers.size(), numbers.size(),
+  const bool has_expression = std::ranges::count(numbers, 0) > 0;
+  const bool is_partial = !is_primary && !relation.index->predicate.empty();
+  add_row({relation.oid, compute_oid(relation.table->get_object_id()), numbers.size(), options.size(),
            relation.is_unique_index(), !is_primary && !relation.index->are_nulls_distinct, is_primary,
            relation.get_index_hints().is_clustered, relation.get_index_hints().is_replica_identity,
            make_integer_array(TypeId::kInt2Vector, numbers), make_integer_array(TypeId::kOidVector, collations),
-           make_integer_array(TypeId::kOidVector, classes), make_integer_array(TypeId::kInt2Vector, options)});
+           make_integer_array(TypeId::kOidVector, classes), make_integer_array(TypeId::kInt2Vector, options),
+           has_expression ? make_expression_reference(relation.oid, kIndexExpressions) : Value(),
+           is_partial ? make_expression_reference(relation.oid, kIndexPredicate) : Value()});
 }
 
 void generate_indexes(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
@@ -245,12 +258,22 @@ void add_rule_dependencies(const View& view, SystemRowSink add_row) {
   }
 }
 
+// pg_dump needs them to create a sequence before the default that uses it.
+void add_default_dependencies(const Catalog& catalog, const Table& table, SystemRowSink add_row) {
+  for (const Column& column : table.columns) {
+    if (!has_default_expression(column)) continue;
+    for (const SequenceId sequence : list_default_sequences(catalog, column))
+      add_row({kPgAttrdefOid, compute_default_oid(table, column), kPgClassOid, compute_oid(ObjectId(sequence.value)), 0,
+               'n'});
+  }
+}
+
 void generate_dependencies(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
   const auto add_owner = [&](const Table& table, ColumnId column, char type) {
     add_row({kPgClassOid, relation.oid, kPgClassOid, compute_oid(table.get_object_id()), column.value, type});
   };
   if (relation.index != nullptr && !relation.index->is_constraint) {
-    for (const KeyColumn& key : relation.index->columns) add_owner(*relation.table, key.column, 'a');
+    for (const ColumnId column : relation.index->list_read_columns()) add_owner(*relation.table, column, 'a');
   }
   if (relation.system != nullptr || relation.kind == ClassKind::kIndex) return;
   add_row({kPgClassOid, relation.oid, kPgNamespaceOid, catalog.find_schema(relation.schema_name)->oid, 0, 'n'});
@@ -259,6 +282,7 @@ void generate_dependencies(const SystemCatalog& catalog, const RelationEntry& re
   } else if (relation.table != nullptr) {
     for (const ConstraintEntry& constraint : list_constraints(*relation.table))
       add_constraint_dependencies(constraint, add_row);
+    add_default_dependencies(catalog.get_catalog(), *relation.table, add_row);
   } else if (const auto owner = catalog.get_catalog().find_table(relation.sequence->owner_table)) {
     const auto column = std::ranges::find(owner->columns, relation.sequence->owner_column, &Column::id);
     if (column != owner->columns.end())
@@ -272,7 +296,7 @@ std::vector<SystemRelation> define_relation_catalogs() {
   return {
       {kPgClassOid, "pg_class", kClassColumns, nullptr, generate_class, "oid"},
       {1249, "pg_attribute", kAttributeColumns, nullptr, generate_attributes, "attrelid"},
-      {2604, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree", nullptr, generate_defaults,
+      {kPgAttrdefOid, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree", nullptr, generate_defaults,
        "adrelid"},
       {2610, "pg_index", kIndexColumns, nullptr, generate_indexes, "indrelid"},
       {kPgConstraintOid, "pg_constraint", kConstraintColumns, nullptr, generate_constraints, "conrelid"},

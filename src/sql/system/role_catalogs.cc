@@ -135,6 +135,12 @@ uint32_t get_owner_oid(const SystemCatalog& catalog, const std::optional<NamedOb
   return (object ? get_object_access(get_access(catalog), object->id).owner : kAdministratorRole).value;
 }
 
+Value make_default_access_list(const SystemCatalog& catalog, ObjectKind kind, RoleId owner) {
+  Grants grants{{owner, get_all_privileges(kind)}};
+  if (kind == ObjectKind::kDatabase) grants[kPublicRole] = kConnectPrivilege | kTemporaryPrivilege;
+  return format_grants(get_access(catalog), grants, owner);
+}
+
 Value make_access_list(const SystemCatalog& catalog, const std::optional<NamedObject>& object) {
   if (!object) return {};
   const auto& [owner, grants] = get_object_access(get_access(catalog), object->id);

@@ -13,6 +13,8 @@ std::optional<NamedObject> find_secured_object(const SystemCatalog& catalog, con
 // The values of columns such as relowner and relacl.
 uint32_t get_owner_oid(const SystemCatalog& catalog, const std::optional<NamedObject>& object);
 Value make_access_list(const SystemCatalog& catalog, const std::optional<NamedObject>& object);
+// As acldefault().
+Value make_default_access_list(const SystemCatalog& catalog, ObjectKind kind, RoleId owner);
 
 // pg_roles, pg_auth_members, pg_default_acl and pg_shdepend.
 std::vector<SystemRelation> define_role_catalogs();

@@ -4,6 +4,8 @@
 
 #include "catalog/materialized_view.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/parser/column_name.h"
+#include "sql/parser/expression_text.h"
 #include "sql/parser/quoting.h"
 #include "types/array.h"
 
@@ -67,25 +69,36 @@ std::vector<Column> RelationEntry::list_columns() const {
     add_column("log_cnt", {TypeId::kBigint});
     add_column("is_called", {TypeId::kBoolean});
   } else if (kind == ClassKind::kIndex) {
-    const std::vector<ColumnId> ids = list_column_ids(get_key_columns());
-    const std::vector<std::string> names = list_index_column_names(*table, ids);
+    std::vector<ColumnId> ids = list_column_ids(get_key_columns());
+    std::ranges::copy(get_included_columns(), std::back_inserter(ids));
+    const std::vector<std::string> names = list_index_column_names(*table, get_key_columns(), get_included_columns());
     for (size_t i = 0; i < ids.size(); ++i) {
-      add_column(names[i], table->get_column(ids[i]).type);
-      columns.back().hints = table->get_column(ids[i]).hints;
+      add_column(names[i], ids[i] ? table->get_column(ids[i]).type : get_key_columns()[i].expression_type);
+      if (ids[i]) columns.back().hints = table->get_column(ids[i]).hints;
       columns.back().hints.statistics_target = -1;
     }
   }
   return columns;
 }
 
-std::vector<std::string> list_index_column_names(const Table& table, std::span<const ColumnId> columns) {
+std::vector<std::string> list_index_column_names(const Table& table, std::span<const KeyColumn> key,
+                                                 std::span<const ColumnId> included_columns) {
   std::vector<std::string> names;
-  for (const ColumnId column : columns) {
-    std::string name = table.get_column(column).name;
-    for (int number = 1; std::ranges::count(names, name) != 0; ++number)
-      name = fmt::format("{}{}", table.get_column(column).name, number);
+  const auto add_name = [&](const std::string& stem) {
+    std::string name = stem;
+    for (int number = 1; std::ranges::count(names, name) != 0; ++number) name = fmt::format("{}{}", stem, number);
     names.push_back(std::move(name));
+  };
+  for (const KeyColumn& part : key) {
+    if (part.column) {
+      add_name(table.get_column(part.column).name);
+      continue;
+    }
+    const Result<ParsedExpression> parsed = parse_expression(part.expression);
+    const std::string name = parsed ? choose_column_name(parsed->get_node()) : "expr";
+    add_name(name == "?column?" ? "expr" : name);
   }
+  for (const ColumnId column : included_columns) add_name(table.get_column(column).name);
   return names;
 }
 

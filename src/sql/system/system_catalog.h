@@ -53,7 +53,10 @@ struct RelationEntry {
   bool is_user_table() const { return kind == ClassKind::kTable && table != nullptr; }
   // Zero unless it is a user's table or view.
   uint32_t get_row_type_oid() const;
-  // These three require an index.
+  // These four require an index.
+  std::span<const ColumnId> get_included_columns() const {
+    return index != nullptr ? index->included_columns : std::span<const ColumnId>();
+  }
   std::span<const KeyColumn> get_key_columns() const { return index != nullptr ? index->columns : table->primary_key; }
   const IndexHints& get_index_hints() const { return index != nullptr ? index->hints : table->primary_key_hints; }
   bool is_unique_index() const { return index == nullptr || index->is_unique; }
@@ -65,7 +68,8 @@ struct RelationEntry {
 };
 
 // The names of an index's columns, in which a repeated column gets a number.
-std::vector<std::string> list_index_column_names(const Table& table, std::span<const ColumnId> columns);
+std::vector<std::string> list_index_column_names(const Table& table, std::span<const KeyColumn> key,
+                                                 std::span<const ColumnId> included_columns);
 
 // A row of pg_constraint. With none of index, check and foreign_key, it is the primary key.
 struct ConstraintEntry {

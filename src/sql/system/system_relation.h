@@ -48,6 +48,7 @@ bool may_name_system_catalog(const QualifiedName& name);
 
 // The parts of list_system_relations(), without their parsed columns.
 std::vector<SystemRelation> define_builtin_catalogs();
+std::vector<SystemRelation> define_client_catalogs();
 std::vector<SystemRelation> define_empty_catalogs();
 std::vector<SystemRelation> define_information_schema_views();
 std::vector<SystemRelation> define_relation_catalogs();

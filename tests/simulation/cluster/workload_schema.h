@@ -8,7 +8,7 @@
 #include "simulation/cluster/history.h"
 #include "simulation/cluster/protocol_events.h"
 #include "simulator/event_queue.h"
-#include "types/table_codec.h"
+#include "sql/rows/row_builder.h"
 
 namespace sidedb {
 
@@ -64,7 +64,7 @@ inline std::string make_padding(int64_t value) {
 // One row's encodings, which are the same in all the tables.
 struct EncodedRow {
   EncodedRow(int64_t key_value, int64_t value) {
-    static const TableCodec codec(make_table(0, MapId(1)));
+    static const RowBuilder codec(make_table(0, MapId(1)));
     const std::string padding = make_padding(value);
     const Cell cells[] = {Cell::make_integer(key_value), Cell::make_integer(value), Cell::make_bytes(padding),
                           Cell::make_integer(key_value)};

@@ -12,7 +12,7 @@
 #include "runtime/rpc.h"
 #include "runtime/wall_clock.h"
 #include "simulator/simulation.h"
-#include "types/table_codec.h"
+#include "sql/rows/row_builder.h"
 
 namespace sidedb {
 namespace {
@@ -188,7 +188,7 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
   }
 
   void check_rows() {
-    const TableCodec codec(*table);
+    const RowBuilder codec(*table);
     const std::vector<KeyedRow> rows = read_map(table->id);
     ASSERT_EQ(rows.size(), kRowCount);
     std::vector<std::string> expected_index_keys;

@@ -1,5 +1,5 @@
 // A sweep races with transactions that make stale entries current again.
-#include "types/table_codec.h"
+#include "sql/rows/row_builder.h"
 #include "unit/page_server/page_server_cluster.h"
 
 namespace sidedb {
@@ -66,7 +66,7 @@ class IndexSweepTest : public testing::Test, public PageServerCluster {
       .columns = {{ColumnId(1), "key", {TypeId::kBigint}, true}, {ColumnId(2), "value", {TypeId::kBigint}, true}},
       .primary_key = {{ColumnId(1)}},
       .indexes = {{kIndex, "index", {{ColumnId(2)}}}}};
-  const TableCodec codec_{table_};
+  const RowBuilder codec_{table_};
 };
 
 TEST_F(IndexSweepTest, EntryThatIsWrittenAgainDuringOrAfterASweepIsKept) {

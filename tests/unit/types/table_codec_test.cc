@@ -103,10 +103,12 @@ TEST_F(TableCodecTest, IndexKeyEndsWithPrimaryKey) {
   std::string primary_key;
   std::string index_key;
   ASSERT_TRUE(codec.append_primary_key(primary_key, cells));
-  ASSERT_TRUE(codec.append_index_key(index_key, 0, cells, primary_key));
-  EXPECT_EQ(*codec.extract_primary_key(0, index_key), primary_key);
-  EXPECT_EQ(get_sqlstate(codec.extract_primary_key(0, index_key.substr(0, 6))), "XX001");
-  EXPECT_EQ(codec.get_index_codec(0).format_key(cells), "(name, price)=(x, 1.50)");
+  const KeyCodec index_codec(table, "", table.indexes[0].columns);
+  ASSERT_TRUE(index_codec.append_key(index_key, cells));
+  index_key += primary_key;
+  EXPECT_EQ(*index_codec.get_key_suffix(index_key), primary_key);
+  EXPECT_EQ(get_sqlstate(index_codec.get_key_suffix(index_key.substr(0, 6))), "XX001");
+  EXPECT_EQ(index_codec.format_key(cells), "(name, price)=(x, 1.50)");
 }
 
 TEST_F(TableCodecTest, RefusesNullAndOversizedKeys) {
@@ -114,9 +116,10 @@ TEST_F(TableCodecTest, RefusesNullAndOversizedKeys) {
   const std::string name(kMaximumKeyBytes, 'a');
   cells = {Cell::make_null(), Cell::make_bytes(name), Cell::make_null()};
   std::string key;
-  EXPECT_TRUE(codec.get_index_codec(0).has_null(cells));
+  const KeyCodec index_codec(table, "", table.indexes[0].columns);
+  EXPECT_TRUE(index_codec.has_null(cells));
   EXPECT_EQ(get_sqlstate(codec.append_primary_key(key, cells)), "23502");
-  EXPECT_EQ(get_sqlstate(codec.append_index_key(key, 0, cells, "")), "54000");
+  EXPECT_EQ(get_sqlstate(index_codec.append_key(key, cells)), "54000");
 }
 
 }  // namespace

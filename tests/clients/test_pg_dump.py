@@ -1,0 +1,34 @@
+"""pg_dump reads a cluster, and PostgreSQL restores its output."""
+
+from support.cluster import run_program
+
+SCHEMA = """
+CREATE SCHEMA freight; COMMENT ON SCHEMA freight IS 'all tables';
+CREATE TABLE freight.customers (id serial PRIMARY KEY, name text UNIQUE, tags text[] DEFAULT '{}');
+CREATE TABLE freight.bookings (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, customer_id int REFERENCES freight.customers ON DELETE CASCADE,
+    unused int, price numeric(8, 2) CHECK (price > 0), gross numeric GENERATED ALWAYS AS (price * 1.21) STORED);
+ALTER TABLE freight.bookings DROP unused; COMMENT ON COLUMN freight.bookings.price IS 'in euros';
+CREATE UNIQUE INDEX ON freight.customers (lower(name) DESC NULLS LAST) WHERE id > 0;
+CREATE SEQUENCE freight.unused_numbers START 7; GRANT SELECT ON freight.bookings TO PUBLIC;
+INSERT INTO freight.customers (name) VALUES (E'tab\\tname'), (NULL);
+INSERT INTO freight.bookings (customer_id, price) SELECT 1, n FROM generate_series(1, 100) n;
+"""
+
+
+def dump_database(url):
+    output = run_program("pg_dump", url, "--no-owner").stdout
+    return [line for line in output.splitlines() if line and not line.startswith(("--", "\\restrict", "\\unrestrict"))]
+
+
+def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postgres):
+    url = cluster.get_status()["primary_url"]
+    with postgres.connect() as reference:
+        for connection in (administrator, reference):
+            connection.execute(SCHEMA)
+        assert dump_database(url) == dump_database(postgres.url)
+        administrator.execute("CREATE VIEW freight.totals AS SELECT sum(gross) FROM freight.bookings")
+        reference.execute("DROP SCHEMA freight CASCADE")
+        run_program("psql", postgres.url, "-v", "ON_ERROR_STOP=1", input="\n".join(dump_database(url)))
+        for query in ["TABLE freight.totals", "INSERT INTO freight.bookings DEFAULT VALUES RETURNING id"]:
+            assert reference.execute(query).fetchall() == administrator.execute(query).fetchall()
