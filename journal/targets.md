@@ -80,7 +80,20 @@ Next steps, in order:
 
 ## Real size
 
-Not measured since a3b7a83.
+The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. That run has not been made. These are single runs of
+`bench/measure_growth.py` on a busy machine, at de55e42 or, for shards and tables, its next change of the flusher.
+
+| Target | State | Next |
+| --- | --- | --- |
+| [Footers](segment-metadata.md) within the budget; 120 GB served within 3 s | Bounded; that start is not measured | Measure it, and the cost for a row miss |
+| [Index sweeps](index-sweep.md): one scan, in proportion to the change | Missed: 11.7 scans on 12 servers | Fix the prototype, which takes one |
+| [Shuffle](shuffle-bookkeeping.md) and checkpoints linear | Memory is; time and traffic are not | Run at 20,000 splits, and resume four loads |
+| [Shards](shard-cost.md): 1.3 times the cost at 3,300 | 1.32 times the CPU time and writes at 5,970 | Merge small shards |
+| 10,000 tables restart in 5 s | Missed: 8.4 s | A change of one replica copies the list of all |
+| [First row](mass-deletes.md) in 10 ms after 24 million deletes | 8.2 ms, once they are merged | Skip before the merge, and in scans |
+| [128 page servers](log-fan-out.md): parse once; the primary within 1.25 times | Parsed once, with no gain shown; 0.97 times the CPU time | Measure at 30,000 bookings/s, with packets |
+| [Seals by shard](seals-by-shard.md); scrubbing resumes | Built and tested | Benchmarks |
+| The night's expected answers and input bounded | Not started | |
 
 ## Backup, revert and history
 
