@@ -97,7 +97,17 @@ The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, besid
 
 ## Backup, revert and history
 
-Not measured since a3b7a83.
+Only the foundations exist: the [object store](object-store.md) and [retention holds](retention-holds.md). Nothing is measured.
+
+| Target, in the order of the next steps | State |
+| --- | --- |
+| Continuous backup: a commit is restorable within 10 s, and a load within 60 s | Not built; [designed](backup-design.md) |
+| Restore to any position and cluster shape, at 1 GB/s for each page server | Not built; designed |
+| Revert a load of the last 24 hours | Not built |
+| Read the past by time or by load | Only by the LSN of a hold that was created beforehand |
+| Staged loads with a preview | Not built |
+| Volume snapshots across a load recover to the position before its publish | Not built |
+| With backup on, the night keeps its latency and four fifths of its bulk rates; space levels off over 30 refreshes | Not measured |
 
 ## Applications
 
