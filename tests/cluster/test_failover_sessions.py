@@ -248,3 +248,12 @@ def test_a_switchover_to_an_unavailable_node_changes_nothing(cluster, connect):
             assert switch_primary(cluster, "--to", name, check=False).returncode != 0
         assert read_value(session, "SELECT 1") == 1
     cluster.start_node(standby)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.DatabaseError, reason="the new primary does not find the role")
+def test_a_session_of_the_administrator_keeps_its_role(cluster, connect):
+    connection = connect()
+    connection.execute("CREATE ROLE assumed")
+    connection.execute("SET ROLE assumed")
+    replace_primary(cluster)
+    assert read_value(connection, "SELECT current_user") == "assumed"
