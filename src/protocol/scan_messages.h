@@ -19,6 +19,7 @@ struct FindFirstRow {
   std::string query;
   std::string time_zone_name = "UTC";
   int32_t extra_float_digits = 1;
+  bool has_iso_intervals = false;
 };
 
 }  // namespace sidedb

@@ -61,8 +61,9 @@ Task<Result<FindFirstRow::Response>> find_first_row(ScanServices services, FindF
   }
   if (request.tables.size() > 1) co_await services.snapshots.refresh_row_counts(snapshot->get_catalog());
   const Semaphore::Permit thread = co_await services.query_threads.acquire();
-  QueryRequest query_request{
-      tree, std::make_shared<RedefinedTables>(snapshot, request.tables), {time_zone, request.extra_float_digits}};
+  QueryRequest query_request{tree,
+                             std::make_shared<RedefinedTables>(snapshot, request.tables),
+                             {time_zone, request.extra_float_digits, request.has_iso_intervals}};
   query_request.get_setting = [](std::string_view name) -> Result<std::string> {
     return make_error(ErrorCode::kFeatureNotSupported, "only the session has the value of parameter \"{}\"", name);
   };

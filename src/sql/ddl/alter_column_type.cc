@@ -174,10 +174,13 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   const bool is_cast_of_column = source.kind == ExpressionKind::kSlot && source.index == 0;
   const bool keeps_values = !changes_expression && is_cast_of_column && is_widening(column.type, new_column.type) &&
                             is_widening(column.type, conversion.value->type);
-  // Loaders print floats exactly.
-  const bool rounds_floats = depends_on_float_digits(*conversion.value) &&
-                             context.get_session().connection.get_settings().get_text_options().extra_float_digits <= 0;
-  if (is_cast_of_column && conversion.value->type == new_column.type && !rounds_floats) {
+  // Loaders print floats exactly, and intervals in the default style.
+  const TextOptions& text_options = context.get_session().connection.get_settings().get_text_options();
+  const bool rounds_floats = depends_on_float_digits(*conversion.value) && text_options.extra_float_digits <= 0;
+  const bool prints_iso_intervals =
+      text_options.has_iso_intervals &&
+      (column.type.id == TypeId::kInterval || get_element_type(column.type.id) == TypeId::kInterval);
+  if (is_cast_of_column && conversion.value->type == new_column.type && !rounds_floats && !prints_iso_intervals) {
     conversion.loader_cast = conversion.value->cast_context;
   }
   if (keeps_values) {

@@ -31,7 +31,8 @@ Task<Result<ScanOutcome>> try_scan(DdlContext& context, std::vector<Table> table
   FindFirstRow request{.tables = std::move(tables),
                        .query = std::move(query),
                        .time_zone_name = context.get_time_zone_name(),
-                       .extra_float_digits = session.connection.get_settings().get_text_options().extra_float_digits};
+                       .extra_float_digits = session.connection.get_settings().get_text_options().extra_float_digits,
+                       .has_iso_intervals = session.connection.get_settings().get_text_options().has_iso_intervals};
   auto row = co_await session.engine.get_bulk_ddl_service()->find_first_row(std::move(request));
   if (row) co_return ScanOutcome{true, *std::move(row)};
   if (session.interruption) co_return *session.interruption;
