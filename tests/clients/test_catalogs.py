@@ -64,6 +64,7 @@ def test_each_system_relation_has_the_columns_that_it_declares(reference, endpoi
     with psycopg.connect(endpoint_url) as connection, reference.connect() as expected:
         relations = dict(connection.execute(query).fetchall())
         expected_relations = dict(expected.execute(query).fetchall())
+        expected_relations["pg_catalog.pg_stat_activity"].append("node")
         assert set(relations) - set(expected_relations) == {"information_schema._not_null_constraints"}
         for name, columns in relations.items():
             assert [column.name for column in connection.execute(f"TABLE {name}").description] == columns
