@@ -82,6 +82,35 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [What is left in the tail](latency-tail.md)
 - [Where privileges are checked](privilege-checks.md)
 - [The whole-cluster simulation](cluster-simulation.md)
+- [Continuous backup and restore: the design](backup-design.md)
+- [Build time](build-time.md)
+- [Bulk scheduling](bulk-scheduling.md)
+- [The cluster version](cluster-version.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [Replacing a primary that runs but does not serve](degraded-primary.md)
+- [Building DuckDB from source](duckdb-from-source.md)
+- [The order of `keep-newer` extracts](extract-order.md)
+- [Electing a standby before the lease ends](fast-failover.md)
+- [Offloading large statements](large-statements.md)
+- [The log's fan-out to many page servers](log-fan-out.md)
+- [Waits on the log path](log-path-latency.md)
+- [Reads after a mass delete](mass-deletes.md)
+- [Where the night's time goes](night-roofline.md)
+- [The disk reads of scans and merges in the night](night-scan-reads.md)
+- [The object store](object-store.md)
+- [What an operator can see and end](operator-visibility.md)
+- [Independent checks of the promises](promise-checks.md)
+- [Why refreshes stayed at 283,000 rows/s](refresh-trace.md)
+- [Choosing a replica by its latency](replica-choice.md)
+- [Retention holds](retention-holds.md)
+- [One row builder](row-builder.md)
+- [A seal survives a change of replicas](seals-by-shard.md)
+- [Segment footers on demand](segment-metadata.md)
+- [Sessions that outlive the primary](sessions-across-failover.md)
+- [The cost of a shard](shard-cost.md)
+- [A load's bookkeeping at 1.2 billion rows](shuffle-bookkeeping.md)
+- [Targets and measured state](targets.md)
+- [Write flow control](write-flow-control.md)
 
 ## Bugs
 
@@ -324,3 +353,22 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A view of a whole row depended on every column](bug-whole-row-view-dependency.md)
 - [RANGE frames with an offset in months differed near the end of a month](bug-window-frame-month-offset.md)
 - [Invalid window frames had the wrong SQLSTATE](bug-window-frame-sqlstate.md)
+- [An accepted loss kept a load's rows and forgot its label](bug-accepted-loss-forgets-labels.md)
+- [DROP INDEX CONCURRENTLY reported success at a cancel or timeout](bug-concurrent-index-drop-hides-timeout.md)
+- [A node of a copied directory joined the running original](bug-copy-joins-original.md)
+- [An earlier extract lost its columns to a later update](bug-extract-loses-columns.md)
+- [An extract restored deleted rows in a table that had replaced its own](bug-extract-of-replaced-table.md)
+- [A grant showed values that were overwritten before it](bug-grant-shows-overwritten-values.md)
+- [Nodes could disagree about time zones](bug-host-time-zone-rules.md)
+- [A repeated `keep-newer` load overwrote the commits since its first run](bug-keep-newer-retry.md)
+- [Three wrong loads that only a notice or the manual excused](bug-load-excused-by-a-notice.md)
+- [A failed extract emptied or truncated a table](bug-load-failed-extract.md)
+- [A CR in the first record merged all lines of a text file](bug-load-mixed-line-terminators.md)
+- [The next CREATE TABLE replaced a table that a load had filled](bug-loaded-table-id-reused.md)
+- [The migration guide exported only the stored columns of plain tables](bug-migration-exports-plain-tables.md)
+- [Offloaded writes that differed from the primary's](bug-offloaded-write-differences.md)
+- [An aggregate over an ordered window partition returned another partition's value](bug-ordered-window-partition.md)
+- [A load was published after all replicas had lost its files](bug-publish-without-files.md)
+- [The recheck after a row lock chose other rows than PostgreSQL](bug-recheck-imitates-planner.md)
+- [A scan COPY wrote in a read-only session](bug-scan-copy-ignores-read-only.md)
+- [A row that a SCROLL cursor fetched again ignored a SET](bug-scroll-refetch-ignores-set.md)
