@@ -4,7 +4,16 @@ Each section has the targets of one area of work, what was last measured and on 
 
 ## No known lost data or wrong answer; the build
 
-Not measured since a3b7a83.
+| Target | State |
+| --- | --- |
+| The 18 known bugs in data, results and privileges | Each has a fix and a test. A second model tried to break all but the time zone and build fixes, and found four gaps, which are closed |
+| What remains of them | A `keep-newer` run that cannot record its position exits with 1; a retry that ignores this, or follows a kill before that record, takes a later position. CSV accepts mixed LF and CRLF. A cursor that cannot restart omits a row that a load changed. An earlier `delete` extract loses to a later `update` of all columns. A publish checks its files' sizes, not their bytes |
+| Data of all three releases opens | Tested in CI |
+| Cluster version; retention holds | Landed. Holds have had no independent test |
+| Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
+| CI in 15 minutes with warm caches | Not shown. See [build time](build-time.md) |
+| Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
+| `make demo` and a night of 20 million rows | On 4ef1f9b, one run each: no wrong answer and no failed transaction. Ratios of 1.42 and 1.64; the night refreshed 291,000 rows/s and scanned 28 million |
 
 ## The night
 
@@ -156,4 +165,12 @@ Next: "Not done" in [large-statements.md](large-statements.md), then export and 
 
 ## Independent checks and the manual
 
-Not measured since a3b7a83.
+[Promise checks](promise-checks.md) has the runs up to e458858: no violation in 189,737 operations under 198 faults. Holds, generated columns, and partial and
+expression indexes came later, and are the first to check next, above all with large statements.
+
+These replaced or adapted tests have had no second review: `test_row_rechecks.py` and the `LATERAL` cases of `test_concurrent_sessions.py`; `test_refetch_*`; the tests that
+now turn offloading off; the storage, fuzz and simulation tests that use `SegmentFile`; the `node` column in `test_catalogs.py`; and the hook in `duckdb_library_test.cc`.
+Index builds now compare their built entries with the mapped entries instead of the input records, which is a weaker check.
+
+The lesser known issues have left the README. It still lacks a night's chart and the figures beside PostgreSQL. Most older pages are not rewritten,
+and `docs/benchmarks.md` has the figures of 0.3.0 and earlier.
