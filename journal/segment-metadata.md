@@ -31,3 +31,6 @@ counts as having no replaced bytes in `estimate_replaced_bytes`.
 ## Scrubbing
 
 The scrubber visits files in name order, and stores the last name after each MiB. A restart continues there. The log nodes' scrubber starts over.
+
+Saving so often in every pass made an idle server write for ever, which the random fault test found: it waits until the page servers stop writing. Only a
+process's first pass does so now, and later ones save after each 256 MiB.

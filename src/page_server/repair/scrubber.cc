@@ -9,8 +9,10 @@ constexpr uint64_t kScrubBytesPerMillisecond = 8 << 10;
 // A segment that took long has competed with other bulk work, so the pause after it grows, up to this factor.
 constexpr int kMaximumPauseFactor = 6;
 constexpr int kPausePerScrubbingTime = 20;
-// A restart repeats the verification of about this many bytes.
-constexpr uint64_t kBytesPerSavedPosition = 1 << 20;
+// A restart repeats the verification of about this many bytes. The first pass of a process saves often, so that a
+// server that keeps restarting makes progress. Later ones save rarely, so that a small idle server writes nothing.
+constexpr uint64_t kFirstPassSaveIntervalBytes = 1 << 20;
+constexpr uint64_t kLaterPassSaveIntervalBytes = 256 << 20;
 
 // Blocks. Empty if no pass is unfinished, or if the file is damaged.
 std::string read_scrub_position(DataDirectory& directory) {
@@ -54,7 +56,7 @@ Task<bool> scrub_segment(ReplicaStore& store, DataDirectory& directory, Executor
 Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool,
                       StagedSegmentLister list_staged_segments) {
   std::string saved_position = co_await run_blocking(pool, [&] { return read_scrub_position(directory); });
-  for (;;) {
+  for (uint64_t save_interval_bytes = kFirstPassSaveIntervalBytes;; save_interval_bytes = kLaterPassSaveIntervalBytes) {
     co_await sleep_for(std::chrono::milliseconds(store.get_config().settings.scrub_interval_ms));
     co_await checkpointer.verify_checkpoint();
     const auto segments = list_segments(store, co_await list_staged_segments());
@@ -67,7 +69,7 @@ Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointe
       const Duration pause = segment->get_summary().size_bytes / kScrubBytesPerMillisecond * 1ms;
       const Duration scrubbing_time = get_monotonic_time() - start_time;
       unsaved_bytes += std::exchange(segment, nullptr)->get_summary().size_bytes;
-      if (unsaved_bytes >= kBytesPerSavedPosition) {
+      if (unsaved_bytes >= save_interval_bytes) {
         unsaved_bytes = 0;
         saved_position = file_name;
         co_await save_scrub_position(directory, pool, saved_position);
