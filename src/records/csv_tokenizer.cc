@@ -56,6 +56,14 @@ Status check_quote_placement(std::string_view field, const TextSyntax& syntax) {
   return error;
 }
 
+Error make_unquoted_terminator_error(char character) {
+  Error error =
+      make_error(ErrorCode::kBadCopyFileFormat, "unquoted {} found in data; all lines must end as the first one does",
+                 character == '\n' ? "newline" : "carriage return");
+  error.hint = "Quote the field if the character is part of its value. Otherwise convert the file, as with dos2unix.";
+  return error;
+}
+
 TextField make_field(std::span<char> field, size_t quote_count, std::string_view null_text, char quote, char escape) {
   const std::string_view text(field.data(), field.size());
   if (quote_count == 0) return {text, text == null_text};
@@ -117,12 +125,12 @@ Result<std::span<const TextField>> CsvTokenizer::read_record() {
       if (is_end_of_text) return make_error(ErrorCode::kBadCopyFileFormat, "unterminated CSV quoted field");
       line_offset_ += character == terminator;
     } else if (character != delimiter && character != terminator) [[unlikely]] {
-      if (character == '\n' || position + 1 == text.size() || text[position + 1] != '\n') {
-        return make_error(ErrorCode::kBadCopyFileFormat,
-                          "unquoted {} found in data; all lines must end as the first one does",
-                          character == '\n' ? "newline" : "carriage return");
+      if (!syntax_.has_crlf_terminator || position + 1 == text.size() || text[position + 1] != '\n') {
+        return make_unquoted_terminator_error(character);
       }
       has_carriage_return = true;
+    } else if (character == terminator && syntax_.has_crlf_terminator && !has_carriage_return && !is_end_of_text) {
+      return make_unquoted_terminator_error(character);
     } else {
       if (field_count == fields_.size()) [[unlikely]] {
         if (field_count == kMaximumFieldCount) return make_field_count_error();

@@ -30,7 +30,7 @@ struct TextSyntax {
   char escape = '"';
   QuotePlacement quote_placement = QuotePlacement::kAnywhere;  // the others require escape to equal quote
   bool trims_null_text = false;                                // for kText: spaces may surround null_text
-  bool has_crlf_terminator = false;                            // for kText: a CR precedes each line_terminator
+  bool has_crlf_terminator = false;                            // for kCsv and kText: a CR precedes each line_terminator
 };
 
 // A view.

@@ -33,6 +33,10 @@ def make_text_case(contents, expected):
     return Case("remark text", {"a.txt": contents}, ["--format=text", "--no-header"], expected)
 
 
+def make_csv_case(contents, expected):
+    return Case("a text", {"a.csv": contents}, [], expected)
+
+
 KEY_ONLY = "SELECT 1 AS id"
 FIRST_MEBIBYTE = ('{"ID": 1' + " " * 1000 + "}\n") * 1100
 CASES = {
@@ -89,6 +93,12 @@ CASES = {
     "text_with_cr_at_end_of_value": make_text_case("a\nb\r\n", "line 2: literal carriage return"),
     "text_with_lf_in_crlf_file": make_text_case("a\r\nb\nc\r\n", "line 2: literal newline"),
     "text_with_cr_terminators": make_text_case("a\rb\\nc\r", ['("b\nc")', "(a)"]),
+    "csv_with_cr_at_end_of_value": make_csv_case("a\nb\nc\r\n", "a.csv, line 3: unquoted carriage return"),
+    "csv_with_lf_in_crlf_file": make_csv_case("a\r\nb\r\nc\nd\r\n", "a.csv, line 3: unquoted newline"),
+    "csv_with_cr_in_crlf_file": make_csv_case("a\r\nb\r\r\n", "a.csv, line 2: unquoted carriage return"),
+    "csv_with_crlf_in_cr_file": make_csv_case("a\rb\r\nc\r", "a.csv, line 3: unquoted newline"),
+    "csv_with_quoted_lf_in_crlf_file": make_csv_case('a\r\n"b\nc"\r\nd', ['("b\nc")', "(d)"]),
+    "csv_with_quoted_crlf_in_lf_file": make_csv_case('a\n"b\r\nc"\nd\n', ['("b\r\nc")', "(d)"]),
     "skipped_lines_with_cr": Case("a text", {"a": "ti\rtle\nb\nc\n"}, ["--skip-lines=2", "--no-header"], "ambiguous"),
     "skipped_lines_with_lf": Case("a text", {"a": "title\nb\rc\rd\r"}, ["--skip-lines=2", "--no-header"], "ambiguous"),
     "json_with_cr_in_first_record": Case("a int", {"a.jsonl": '{"a":1}\r{"a":2}\n{"a":3}\n'}, [], "one JSON object"),

@@ -10,9 +10,9 @@ namespace {
 using Record = std::vector<std::optional<std::string>>;
 using Records = std::vector<Record>;
 
-Result<Records> tokenize_text(std::string text) {
+Result<Records> tokenize_text(std::string text, bool has_crlf_terminator = false) {
   Records records;
-  CsvTokenizer tokenizer(TextSyntax{});
+  CsvTokenizer tokenizer(TextSyntax{.has_crlf_terminator = has_crlf_terminator});
   for (tokenizer.start_text(text); !tokenizer.is_at_end();) {
     SIDEDB_ASSIGN(const auto fields, tokenizer.read_record());
     Record& record = records.emplace_back();
@@ -24,12 +24,12 @@ Result<Records> tokenize_text(std::string text) {
 }
 
 // Fields full of delimiters, quotes and line terminators, quoted whole or from the middle.
-std::pair<std::string, Records> generate_csv(uint64_t seed, size_t record_count) {
+std::pair<std::string, Records> generate_csv(uint64_t seed, size_t record_count, bool has_crlf_terminator) {
   std::mt19937_64 random(seed);
   std::string text = "a,b,c";
   Records records(record_count);
   for (Record& record : records) {
-    text += random() % 2 == 0 ? "\n" : "\r\n";
+    text += has_crlf_terminator ? "\r\n" : "\n";
     for (size_t i = 0; i < 3; ++i) {
       if (i > 0) text += ',';
       std::optional<std::string>& field = record.emplace_back();
@@ -49,7 +49,7 @@ std::pair<std::string, Records> generate_csv(uint64_t seed, size_t record_count)
 TEST(CsvTokenizerTest, FollowsPostgresqlQuotingRules) {
   EXPECT_EQ(*tokenize_text("a,,\"\", b \n"), (Records{{"a", std::nullopt, "", " b "}}));
   EXPECT_EQ(*tokenize_text("\"a\"\"b\",\"\"\"\",x\"y,\"z\n"), (Records{{"a\"b", "\"", "xy,z"}}));
-  EXPECT_EQ(*tokenize_text("\"a\r\nb\",\r\n\\N,NULL"), (Records{{"a\r\nb", std::nullopt}, {"\\N", "NULL"}}));
+  EXPECT_EQ(*tokenize_text("\"a\r\nb\",\r\n\\N,NULL", true), (Records{{"a\r\nb", std::nullopt}, {"\\N", "NULL"}}));
   EXPECT_EQ(*tokenize_text("a,"), (Records{{"a", std::nullopt}}));
   EXPECT_EQ(*tokenize_text(""), Records{});
 }
@@ -57,6 +57,8 @@ TEST(CsvTokenizerTest, FollowsPostgresqlQuotingRules) {
 TEST(CsvTokenizerTest, RejectsMalformedText) {
   EXPECT_THAT(tokenize_text("a,\"b\nc"), fails_with(ErrorCode::kBadCopyFileFormat, "unterminated"));
   EXPECT_THAT(tokenize_text("a\rb\n"), fails_with(ErrorCode::kBadCopyFileFormat, "carriage return"));
+  EXPECT_THAT(tokenize_text("a\nb\r\n"), fails_with(ErrorCode::kBadCopyFileFormat, "carriage return"));
+  EXPECT_THAT(tokenize_text("a\r\nb\n", true), fails_with(ErrorCode::kBadCopyFileFormat, "newline"));
   EXPECT_THAT(tokenize_text("a\r"), fails_with(ErrorCode::kBadCopyFileFormat, "carriage return"));
 }
 
@@ -70,16 +72,16 @@ TEST(CsvTokenizerTest, CountsQuotedLines) {
 
 TEST(CsvTokenizerTest, ReadsGeneratedRecords) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
-    auto [text, records] = generate_csv(seed, seed % 20);
+    auto [text, records] = generate_csv(seed, seed % 20, seed % 3 == 0);
     records.insert(records.begin(), {"a", "b", "c"});
-    ASSERT_EQ(*tokenize_text(text), records) << "seed " << seed;
+    ASSERT_EQ(*tokenize_text(text, seed % 3 == 0), records) << "seed " << seed;
   }
 }
 
 using CsvSplitTest = LoaderFixture;
 
 TEST_F(CsvSplitTest, SplitsOfAnySizeCoverEachRecordOnce) {
-  const auto [text, expected_records] = generate_csv(1, 60);
+  const auto [text, expected_records] = generate_csv(1, 60, true);
   const auto file = open_file(write_file("input.csv", text));
   size_t wrong_guess_count = 0;
   for (uint64_t split_bytes = 1; split_bytes < 2 * text.size(); split_bytes += 1 + split_bytes / 8) {
@@ -95,7 +97,7 @@ TEST_F(CsvSplitTest, SplitsOfAnySizeCoverEachRecordOnce) {
         range.starts_in_quotes = is_in_quotes;
         split = *read_split(*file, {}, range);
       }
-      std::ranges::move(*tokenize_text(split.bytes.substr(split.records_offset)), std::back_inserter(records));
+      std::ranges::move(*tokenize_text(split.bytes.substr(split.records_offset), true), std::back_inserter(records));
       is_in_quotes ^= first_summary.has_odd_quote_count;
       line_count += first_summary.line_count;
     }
