@@ -16,8 +16,8 @@ constexpr ErrorReason kLoadFilesMissing{"confirm_load"};
 using MissingRanges = std::map<MapId, std::vector<KeyRange>>;
 
 // On the foreground address. Returns the ranges of the server's replicas, joining ones too, that could not adopt the
-// load, in a catalog at or after minimum_lsn. It checks that the files exist, and neither reads nor fetches any.
-// kLoadAborted if the load is not open.
+// load, in a catalog at or after minimum_lsn. It neither reads nor fetches a segment, so one that has changed since its
+// verification counts as missing until a PrepareLoad. kLoadAborted if the load is not open.
 struct ConfirmLoad {
   static constexpr std::string_view kMethod = "page_server.confirm_load";
   using Response = MissingRanges;

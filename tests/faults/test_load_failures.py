@@ -24,8 +24,25 @@ from faults.scenario import (
     wait_for_recovery,
 )
 
+
+def overwrite_byte(path):
+    """Keeps the inode, the size and the modification time."""
+    attributes = path.stat()
+    assert flip_byte(path, random.Random(1))
+    os.utime(path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
+
+
+def replace_with_damaged_copy(path):
+    """The file that the page server has open stays intact."""
+    copy_path = shutil.copy2(path, path.with_suffix(".copy"))
+    overwrite_byte(copy_path)
+    copy_path.replace(path)
+
+
 FILE_LOSSES = pytest.mark.parametrize(
-    "lose_file", [os.unlink, lambda path: os.truncate(path, 0)], ids=["deleted", "truncated"]
+    "lose_file",
+    [os.unlink, lambda path: os.truncate(path, 0), overwrite_byte, replace_with_damaged_copy],
+    ids=["deleted", "truncated", "overwritten", "replaced"],
 )
 
 
@@ -273,6 +290,37 @@ def test_a_load_is_not_published_if_all_replicas_lose_its_files_after_the_last_c
         connection.execute("CREATE TABLE marker ()")  # makes all earlier records durable
     if get_load_state(cluster, "new") == "published":
         pytest.fail("the load was published without its files")
+
+
+def test_uploads_that_are_overwritten_while_all_replicas_are_down_are_built_again(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2")
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        for name in ["page-1", "page-2"]:
+            cluster.kill_node(name)
+        for path in list_new_segments(cluster, old_files, "page-*"):
+            with path.open("r+b") as file:
+                file.write(b"overwritten")  # a restart reads only the footer
+        for name in ["page-1", "page-2"]:
+            cluster.start_node(name)
+        blocker.rollback()
+        wait_for_load(load)
+    assert_rows(cluster, NEW_ROWS)
+
+
+def test_intact_uploads_with_new_change_times_are_not_built_again(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2")
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        for loader in cluster.list_nodes("loader"):
+            cluster.kill_node(loader["name"])
+        for path in list_new_segments(cluster, old_files, "page-*"):
+            path.touch()
+        blocker.rollback()
+        wait_for_load(load)
+    assert_rows(cluster, NEW_ROWS)
 
 
 def test_replaced_replicas_keep_the_seal_but_must_get_the_files(create_cluster):

@@ -5,13 +5,28 @@ namespace {
 
 constexpr Duration kApplyTimeout = 1s;
 
+// Blocks, but reads nothing.
+bool is_segment_verified(DataDirectory& directory, const SegmentFile& segment) {
+  const Result<FileStamp> stamp = directory.get_file_system().get_file_stamp(segment.get_path());
+  return stamp && directory.get_verified_files().is_verified(get_file_name(segment), *stamp);
+}
+
 }  // namespace
 
-Status check_staged_segment(DataDirectory& directory, const SegmentFile& segment) {
-  SIDEDB_ASSIGN(const auto file,
-                directory.get_file_system().open_file(segment.get_path(), OpenMode::kRead, Caching::kDirect));
-  SIDEDB_ASSIGN(const uint64_t size_bytes, file->get_size());
-  return segment.check_identity(size_bytes, 0);
+Status mark_segment_as_verified(DataDirectory& directory, const SegmentFile& segment) {
+  SIDEDB_ASSIGN(const FileStamp stamp, directory.get_file_system().get_file_stamp(segment.get_path()));
+  directory.get_verified_files().add_file(get_file_name(segment), stamp);
+  return Ok{};
+}
+
+Status verify_staged_segment(DataDirectory& directory, const SegmentFile& segment) {
+  const std::string file_name = get_file_name(segment);
+  // The stamp precedes the reads, so that a concurrent write invalidates it.
+  SIDEDB_ASSIGN(const FileStamp stamp, directory.get_file_system().get_file_stamp(segment.get_path()));
+  if (directory.get_verified_files().is_verified(file_name, stamp)) return Ok{};
+  SIDEDB_TRY(directory.verify_segment(segment));
+  directory.get_verified_files().add_file(file_name, stamp);
+  return Ok{};
 }
 
 Task<Result<MissingRanges>> LoadConfirmationService::confirm_load(ConfirmLoad request) {
@@ -22,7 +37,7 @@ Task<Result<MissingRanges>> LoadConfirmationService::confirm_load(ConfirmLoad re
   const PreparedLoadPointer prepared = prepared_loads_.find_manifest(request.load, request.manifest_hash);
   const std::set<std::string> damaged_files = store_.get_damaged_staged_files();
   const auto is_intact = [&](const SegmentPointer& segment) {
-    return !damaged_files.contains(get_file_name(*segment)) && check_staged_segment(directory_, *segment).is_ok();
+    return !damaged_files.contains(get_file_name(*segment)) && is_segment_verified(directory_, *segment);
   };
   const auto can_adopt_load = [&](const Replica& replica) {
     const Result<SortedRun> run = prepared->make_run(replica.map, replica.contents.range, {});

@@ -8,8 +8,11 @@
 
 namespace sidedb {
 
-// Blocks, but reads nothing. kUndefinedFile or kDataCorrupted unless a restart would find a file of segment's size.
-Status check_staged_segment(DataDirectory& directory, const SegmentFile& segment);
+// Records that SegmentReceiver has just verified segment. Blocks.
+Status mark_segment_as_verified(DataDirectory& directory, const SegmentFile& segment);
+// Reads the file of segment only if it has changed since its last verification. kUndefinedFile or kDataCorrupted unless
+// a restart would find it intact. Blocks.
+Status verify_staged_segment(DataDirectory& directory, const SegmentFile& segment);
 
 // Belongs to the apply loop.
 class LoadConfirmationService {

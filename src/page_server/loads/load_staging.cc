@@ -227,8 +227,11 @@ Task<Status> LoadStaging::finish_upload(FinishUpload request) {
   if (staged->segments.contains(file_name)) co_return check_object_summary(*staged->segments.at(file_name), object);
   staged->file_names.insert(file_name);
   const Semaphore::Permit pool_permit = co_await pool_slots_.acquire();
-  const Result<SegmentPointer> segment = co_await run_blocking(pool_, [&] {
-    return upload.receiver.finish_segment({file_name, object.size_bytes, object.footer_hash}, &object);
+  const Result<SegmentPointer> segment = co_await run_blocking(pool_, [&]() -> Result<SegmentPointer> {
+    const StoredSegment stored{file_name, object.size_bytes, object.footer_hash};
+    SIDEDB_ASSIGN(SegmentPointer received, upload.receiver.finish_segment(stored, &object));
+    SIDEDB_TRY(mark_segment_as_verified(directory_, *received));
+    return received;
   });
   if (segment) add_segment(*staged, *segment);
   update_upload_bytes(*staged, upload);
@@ -330,15 +333,23 @@ Result<std::vector<const LoadObject*>> LoadStaging::list_required_objects(const 
 
 Task<Status> LoadStaging::fetch_missing_objects(StagedLoad& staged, LoadId load,
                                                 std::span<const LoadObject* const> objects) {
-  const std::map<std::string, SegmentPointer> segments = staged.segments;
-  co_await run_blocking(pool_, [&] {
-    for (const auto& [file_name, segment] : segments) {
-      const Status status = check_staged_segment(directory_, *segment);
-      if (status.has_error(ErrorCode::kUndefinedFile) || status.has_error(ErrorCode::kDataCorrupted))
-        store_.report_damaged_file(file_name, status.get_error().message);
+  std::vector<SegmentPointer> segments;
+  for (const LoadObject* object : objects) {
+    const auto entry = staged.segments.find(make_object_file_name(load, object->name));
+    if (entry != staged.segments.end()) segments.push_back(entry->second);
+  }
+  SIDEDB_CO_TRY(co_await run_blocking(pool_, [&]() -> Status {
+    for (const SegmentPointer& segment : segments) {
+      const Status status = verify_staged_segment(directory_, *segment);
+      if (status.has_error(ErrorCode::kUndefinedFile) || status.has_error(ErrorCode::kDataCorrupted) ||
+          status.has_error(ErrorCode::kFeatureNotSupported)) {
+        store_.report_damaged_file(get_file_name(*segment), status.get_error().message);
+      } else if (!status) {
+        return Error{ErrorCode::kUnavailable, status.get_error().message};
+      }
     }
     return Ok{};
-  });
+  }));
   const auto damaged_files = co_await run_on_loop(
       apply_loop_, [&]() -> Task<std::set<std::string>> { co_return store_.get_damaged_staged_files(); });
   std::optional<std::vector<const NodeConfig*>> peers;
@@ -371,7 +382,7 @@ Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const Lo
     if (segment.has_error(ErrorCode::kTimeout)) std::erase(responsive_peers, peer);
     if (!segment) continue;
     add_segment(staged, *segment);
-    co_return Ok{};
+    co_return co_await run_blocking(pool_, [&] { return mark_segment_as_verified(directory_, **segment); });
   }
   co_return Error{ErrorCode::kUndefinedFile, fmt::format("no reachable page server has {}", file_name),
                   std::to_string(object.name.task)};
@@ -418,6 +429,7 @@ Task<> LoadStaging::collect_load(LoadId load, StagedLoadPointer staged) {
   const Status status = co_await run_blocking(pool_, [&]() -> Status {
     if (!is_published) prepared_loads_.remove_load(load);
     staged->segments.clear();
+    directory_.get_verified_files().remove_files(file_names);
     for (const auto& [name, upload] : staged->uploads) SIDEDB_TRY(upload->receiver.discard_parts());
     // No replica uses the files of an aborted load, so they can go even while a full disk prevents checkpoints.
     return is_published || is_missed ? Ok{} : directory_.remove_files(file_names);

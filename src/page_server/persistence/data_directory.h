@@ -14,6 +14,7 @@
 
 #include "common/cluster_config.h"
 #include "page_server/persistence/monitored_file_system.h"
+#include "page_server/persistence/verified_files.h"
 #include "protocol/load_manifest.h"
 #include "storage/segment/segment_file_sink.h"
 #include "storage/shard/compaction.h"
@@ -80,6 +81,9 @@ class DataDirectory {
     return check_free_space(size_bytes + config_.settings.memory_bytes);
   }
 
+  // Has only the segments of open loads.
+  VerifiedFiles& get_verified_files() { return verified_files_; }
+
  private:
   Status check_identity();
   uint64_t get_reserved_metadata_bytes() const { return config_.settings.memory_bytes / 8; }
@@ -89,6 +93,7 @@ class DataDirectory {
   std::string segment_directory_;
   MonitoredFileSystem file_system_;
   PageCache page_cache_;
+  VerifiedFiles verified_files_;
 };
 
 // The files of a run that is being written. Not thread-safe.
