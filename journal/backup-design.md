@@ -50,3 +50,19 @@ Object ids stay, and map ids change as in a rewrite.
 - Restored labels and extracts have the source's LSNs. Set `rewrite_lsn`, so that an earlier `--since` is refused.
 - Deleting unreferenced segments races with an image that has just found them present. They must not run together.
 - After an accepted loss the archive may be ahead of the log. `LogReader::confirm_follower` detects that.
+- The hidden key of a loaded row contains the load's id (`append_hidden_key`), which is an LSN. A restored cluster reuses
+  LSNs, so a later load could generate the key of a restored row, and skipping terms does not prevent that. `RowCopier`
+  assigns new hidden keys and derives the index entries. A restore through it would avoid both collisions, and the archive
+  would need no index maps.
+- `ProposeChange` refuses DDL and `ChangeAccess`, and only a session creates staging tables. Restore needs its own RPCs on the
+  primary, to create them and to append the last record.
+- If that record consists of ordinary changes, its `PutSequence`s must come first, in ascending order: a new sequence's id
+  must exceed `last_object_id`, which tables, views and schemas raise. That fails in a cluster whose earlier tables were
+  dropped.
+- A `CreateHold` without tables skips staging tables. Index builds and rewrites publish into those, so the hold of a base
+  must include them.
+
+## What the design needs from other components
+
+- Changes of log membership must keep `LogReader::read_batch` contiguous, and `confirm_follower` able to detect a lost suffix.
+- Shard merges must keep the history of held positions, as splits do.
