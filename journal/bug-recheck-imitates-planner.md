@@ -18,7 +18,8 @@ About 5% of generated joins with `LATERAL` items still differed.
 | The node buffers the rows of the first fetch | Otherwise every `SELECT` with a change in its second row would fail |
 | A restart keeps the locks, and first locks the remaining rows | Each restart then makes progress. Releasing them could starve a statement over many hot rows (reasoned only) |
 | Session advisory locks and `set_config` forbid a restart | The locks are counted, so a second attempt would leak one |
-| A load's change makes a statement that cannot restart omit the row | Loads must not fail transactions, and PostgreSQL omits a row that was deleted and inserted again. The engine compares the row before and after each publish, so an unrelated load hides no `40001` |
+| A load's change gives `40001` too, if the statement cannot restart | The first version omitted the row, so that no load would fail a transaction. That lost rows of which both versions matched |
+| Rejected: restart, and skip the rows that were sent | At the new snapshot, the order and the members of that prefix can differ |
 | Rejected: lock all rows of a cursor at its first fetch | A worker that fetches one job would lock the whole queue |
 
 **Wrong guess.** The first version also restarted for every `IN`, `EXISTS` and `NOT EXISTS`. That changed the results of the most common

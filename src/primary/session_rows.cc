@@ -174,17 +174,4 @@ Result<std::optional<RowRelocation>> Session::find_relocation(MapId map, std::st
   return relocation;
 }
 
-Task<Result<bool>> Session::is_row_changed_by_load(MapId map, std::string_view key) {
-  SIDEDB_CO_ASSIGN(const MapState* state, catalog_.find_map(map));
-  for (Lsn lsn = snapshot_; lsn < state->get_publish_lsn();) {
-    const AppliedPublish publish = state->find_publish_after(lsn);
-    if (publish.previous_publish_lsn > lsn) co_return true;  // the map has forgotten that publish
-    lsn = publish.stamp.visibility;
-    SIDEDB_CO_ASSIGN(const RowPointer old_row, co_await read_row_at(map, key, Lsn(lsn.value - 1), nullptr));
-    SIDEDB_CO_ASSIGN(const RowPointer new_row, co_await read_row_at(map, key, lsn, nullptr));
-    if (*old_row != *new_row) co_return true;
-  }
-  co_return false;
-}
-
 }  // namespace sidedb

@@ -142,8 +142,6 @@ class WriteAccess {
   // The first commit that relocated the row that key had at lsn, or at the snapshot if lsn is zero. nullopt is final
   // only while key is locked. With a transaction snapshot there is none, because lock_row() refuses such a row.
   virtual Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) = 0;
-  // Whether a load that was published after the snapshot has changed the row at key.
-  virtual Task<Result<bool>> is_row_changed_by_load(MapId /*map*/, std::string_view /*key*/) { co_return false; }
   // Whether the open transaction has a write to map, or to one of its keys.
   virtual bool has_written(MapId map) const = 0;
   virtual bool has_written_key(MapId map, std::string_view /*key*/) const { return has_written(map); }

@@ -230,20 +230,40 @@ def test_statement_does_not_take_a_session_lock_twice(sessions, executor):
     assert sessions[1].execute("SELECT pg_advisory_unlock(1), pg_advisory_unlock(1)").fetchone() == (True, False)
 
 
-@pytest.mark.parametrize("loaded_id", [2, 9])
-def test_cursor_that_has_returned_a_row_fails_unless_a_load_made_the_change(cluster, sessions, loaded_id):
+def open_cursor_at_second_row(sessions, clauses):
     writer, reader, _ = sessions
     writer.execute("INSERT INTO cells VALUES (3, 10, 0)")
-    reader.execute(
-        f"BEGIN; DECLARE c CURSOR FOR SELECT id FROM cells WHERE {MEMBERSHIP} ORDER BY 1 FOR UPDATE; FETCH c"
-    )
-    if loaded_id != 2:
-        writer.execute("UPDATE cells SET value = 30 WHERE id = 2")
+    query = f"SELECT cells.* FROM cells {clauses} ORDER BY 1 FOR UPDATE OF cells"
+    reader.execute(f"BEGIN; DECLARE c CURSOR FOR {query}; FETCH c")
+    return reader
+
+
+def load_cell(cluster, csv_record):
     cluster.run_command(
-        "load", "--table=cells", "--on-conflict=replace", "-", input=f"id,value,revision\n{loaded_id},30,0\n"
+        "load", "--table=cells", "--on-conflict=replace", "-", input=f"id,value,revision\n{csv_record}\n"
     )
-    with contextlib.nullcontext() if loaded_id == 2 else pytest.raises(errors.SerializationFailure):
-        assert reader.execute("FETCH ALL c").fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+@pytest.mark.parametrize(
+    "clauses", [f"WHERE {MEMBERSHIP}", ", LATERAL (SELECT FROM parents WHERE size * 10 = value) p"]
+)
+def test_cursor_that_cannot_restart_fails_instead_of_omitting_a_row(cluster, sessions, clauses, is_loaded):
+    """Both versions of row 2 match clauses."""
+    reader = open_cursor_at_second_row(sessions, clauses)
+    if is_loaded:
+        load_cell(cluster, "2,10,0")
+    else:
+        sessions[0].execute("UPDATE cells SET value = 10 WHERE id = 2")
+    with pytest.raises(errors.SerializationFailure):
+        reader.execute("FETCH ALL c")
+
+
+@pytest.mark.parametrize(("clauses", "value"), [(f"WHERE {MEMBERSHIP}", 20), ("WHERE value < 30", 10)])
+def test_cursor_returns_a_loaded_row_that_needs_no_restart(cluster, sessions, clauses, value):
+    reader = open_cursor_at_second_row(sessions, clauses)
+    load_cell(cluster, f"2,{value},7")
+    assert reader.execute("FETCH ALL c").fetchall() == [(2, value, 7), (3, 10, 0)]
 
 
 def test_restarts_under_contention_lose_no_update(sessions, executor):

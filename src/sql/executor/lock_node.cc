@@ -132,14 +132,6 @@ class RowLocker {
     }
     if (std::ranges::equal(old_values, recheck_.restart_slots, &Value::is_identical_to, {}, get_slot))
       co_return co_await consume_row_();
-    if (!context_.can_restart) {
-      // A load must not fail a transaction. Its row counts as deleted and inserted again, so the statement omits it.
-      for (const NewerVersion& version : newer_versions_) {
-        SIDEDB_CO_ASSIGN(const bool is_loaded, co_await context_.get_engine().is_row_changed_by_load(
-                                                   version.reference->table->id, version.row.key));
-        if (is_loaded) co_return Flow::kContinue;
-      }
-    }
     needs_restart_ = true;
     // The restart keeps the locks. With the remaining rows locked too, none of them can cause another one.
     co_return context_.can_restart&& needs_all_rows_ ? Flow::kContinue : Flow::kStop;
