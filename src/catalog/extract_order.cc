@@ -51,13 +51,20 @@ bool includes_columns(const Table& table, const WrittenColumns& superset, const 
                 : std::ranges::includes(*superset, table.columns, {}, {}, &Column::id);
 }
 
-// Why next, if it is published after other, must have none of its keys. Of equal precedences, the last publish wins.
-std::optional<Cause> find_conflict_cause(const Table& table, const PublishedExtract& next,
-                                         const PublishedExtract& other) {
+// Whether a later extract that wrote later_columns of a row leaves nothing of load's write of that row. An update does
+// not undo a deletion, whatever its columns.
+bool is_superseded(const Table& table, const OpenLoad& load, const WrittenColumns& later_columns) {
+  if (load.begin.mode == LoadMode::kDelete) return !later_columns;
+  return includes_columns(table, later_columns, describe_extract(load, table.id).columns);
+}
+
+// Why load, if it is published after other, must have none of its keys. Of equal precedences, the last publish wins.
+std::optional<Cause> find_conflict_cause(const Table& table, const OpenLoad& load, const PublishedExtract& other) {
+  const PublishedExtract next = describe_extract(load, table.id);
   const std::partial_ordering order = compare_extract_positions(next.position, other.position);
   const bool overwrites_other = next.precedence >= other.precedence;
   if (!(overwrites_other ? std::is_gteq(order) : std::is_lt(order))) return Cause::kUnorderedExtract;
-  if (overwrites_other || includes_columns(table, other.columns, next.columns)) return std::nullopt;
+  if (overwrites_other || is_superseded(table, load, other.columns)) return std::nullopt;
   return Cause::kLaterUpdate;
 }
 
@@ -161,7 +168,7 @@ std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, cons
     conflicts.insert({Cause::kAmbiguousCommits, {first, position.upper_lsn}});
   }
   for (const PublishedExtract& other : published.extracts) {
-    if (const auto cause = find_conflict_cause(definition, next, other))
+    if (const auto cause = find_conflict_cause(definition, load, other))
       conflicts.insert({*cause, {other.precedence, other.precedence}});
   }
   if (position.lower_lsn <= published.evicted_lsn) {
@@ -172,7 +179,7 @@ std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, cons
           {Cause::kUnorderedExtract, {first, add_offset(position.upper_lsn, kPrecedencesPerPosition - 1)}});
   }
   if (next.precedence < published.evicted_update_precedence &&
-      !includes_columns(definition, published.evicted_columns, next.columns)) {
+      !is_superseded(definition, load, published.evicted_columns)) {
     conflicts.insert({Cause::kLaterUpdate, {add_offset(next.precedence, 1), published.evicted_update_precedence}});
   }
   return {conflicts.begin(), conflicts.end()};
@@ -185,8 +192,7 @@ void record_published_extract(Catalog& catalog, const OpenLoad& load) {
     const PublishedExtract published = describe_extract(load, table);
     for (auto& [id, other] : catalog.open_loads) {
       if (id != load.id && other.begin.policy == ConflictPolicy::kKeepNewer &&
-          std::ranges::count(other.begin.tables, table) > 0 &&
-          find_conflict_cause(definition, describe_extract(other, table), published)) {
+          std::ranges::count(other.begin.tables, table) > 0 && find_conflict_cause(definition, other, published)) {
         other.seal_lsn = {};
       }
     }

@@ -164,10 +164,37 @@ def test_an_extract_does_not_lose_columns_to_a_later_update(cluster, primary, ta
     options = [read_since_option(primary), f"--mode={mode}"]
     run_load(cluster, *build_arguments([(1, 7)], "--mode=update", columns=["id", "b"]))
     rows = [row[: len(columns)] for row in EXTRACTED_ROWS]
-    assert "not all columns" in run_failing_load(cluster, *build_arguments(rows, *options, columns=columns))
+    expected_cause = "fail to delete" if mode == "delete" else "not all columns"
+    assert expected_cause in run_failing_load(cluster, *build_arguments(rows, *options, columns=columns))
     assert read_rows(primary, table) == [(1, 0, 7), *INITIAL_ROWS[1:]]
     run_load(cluster, *build_arguments(rows[1:], *options, columns=columns))
     assert read_rows(primary, f"{table} WHERE a = 0") == [(1, 0, 7)]
+
+
+WRITES = {
+    "upsert": ("upsert", ["id", "a", "b"]),
+    "update": ("update", ["id", "a", "b"]),
+    "partial_update": ("update", ["id", "a"]),
+    "delete": ("delete", ["id"]),
+}
+
+
+@pytest.mark.parametrize("later", WRITES)
+@pytest.mark.parametrize("earlier", WRITES)
+def test_reversed_extracts_equal_ordered_ones_or_are_refused(cluster, primary, table, build_arguments, earlier, later):
+    loads, expected = [], INITIAL_ROWS[:1]
+    for value, (mode, columns) in enumerate([WRITES[earlier], WRITES[later]], start=5):
+        row = (1, value, value)[: len(columns)]
+        loads.append(build_arguments([row], read_since_option(primary), f"--mode={mode}", columns=columns))
+        primary.execute(f"UPDATE {table} SET a = a + 1 WHERE id = 3")
+        base_rows = {"upsert": [row], "update": expected, "delete": []}[mode]
+        expected = [row + base_row[len(row) :] for base_row in base_rows]
+    run_load(cluster, *loads[1])
+    if (earlier, later) == ("delete", "update") or earlier != later == "partial_update":
+        assert "from a later extract" in run_failing_load(cluster, *loads[0])
+    else:
+        run_load(cluster, *loads[0])
+        assert read_rows(primary, f"{table} WHERE id = 1") == expected
 
 
 def test_updates_of_the_same_columns_or_position_publish_in_either_order(cluster, primary, table, build_arguments):

@@ -57,7 +57,8 @@ class ExtractHistory:
             if later_writes:
                 if all(other.is_extract and other.mode == "update" for other in later_writes):
                     later_columns = {column for other in later_writes for column in other.columns}
-                    assert later_columns >= set(write.columns or VALUE_COLUMNS), f"key {key} lost columns"
+                    assert write.mode != "delete", f"key {key} lost its deletion"
+                    assert later_columns >= set(write.columns), f"key {key} lost columns"
                 continue
             if write.mode == "update" and key not in self.rows:
                 continue

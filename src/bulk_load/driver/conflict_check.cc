@@ -24,8 +24,11 @@ Error make_extract_error(const Table& table, const OpenLoad& load, const Extract
   Error error = conflict.cause == ExtractConflict::Cause::kLaterUpdate
                     ? make_error(ErrorCode::kInvalidParameterValue,
                                  "an update of table \"{}\" from a later extract is already published. It has some of "
-                                 "the same keys, but not all columns of this load, whose values would be lost",
-                                 table.name)
+                                 "the same keys, {}",
+                                 table.name,
+                                 load.begin.mode == LoadMode::kDelete
+                                     ? "whose rows this load would fail to delete"
+                                     : "but not all columns of this load, whose values would be lost")
                     : make_error(ErrorCode::kInvalidParameterValue,
                                  "a published extract of table \"{}\" has some of the same keys, and this one cannot "
                                  "be ordered with it",
