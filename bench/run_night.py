@@ -31,6 +31,7 @@ from local_cluster import (
 PAGE_SERVER_COUNT = 12
 SCAN_WORKER_COUNT = 40
 WORST_SECOND_COUNT = 3
+SAMPLE_INTERVAL_SECONDS = 3
 SNAPSHOT_QUERY = "SELECT (SELECT sum(booked_containers) FROM voyages), count(*), max(refresh_id) FROM shipments"
 SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "wrong_answers", "page_cache_percent"],
@@ -124,6 +125,44 @@ def kill_page_server(cluster: LocalCluster, night: subprocess.Popen[bytes]) -> N
     print(f"{shard_count} under-replicated shards {time.monotonic() - start_time:.0f} s after page-1 was killed")
 
 
+def sample_cluster(cluster: LocalCluster) -> dict[str, float]:
+    status = cluster.get_status()
+    primaries = [node for node in status["nodes"] if node["role"] == "primary"]
+    names = {name for node in primaries for name in node.get("metrics", {}) if name.startswith("bulk_")}
+    return {
+        "unix_time": time.time(),
+        "active_queries": sum_metric(status, "scan_worker", "active_queries"),
+        "scanned_rows": sum_metric(status, "scan_worker", "scanned_rows"),
+        **{name: sum_metric(status, "primary", name) for name in sorted(names)},
+    }
+
+
+def print_partial_figures(samples: list[dict[str, float]]) -> None:
+    loaded = [sample for sample in samples if sample["active_queries"]]
+    if len(loaded) < 2:
+        return
+    seconds = loaded[-1]["unix_time"] - loaded[0]["unix_time"]
+    row_count = loaded[-1]["scanned_rows"] - loaded[0]["scanned_rows"]
+    print(f"loaded for {seconds:.0f} s: scan_rows_per_second={row_count / seconds:.0f}", end=" ")
+    names = sorted({name for sample in loaded for name in sample if name.startswith("bulk_")})
+    means = {name: round(statistics.mean(sample[name] for sample in loaded if name in sample)) for name in names}
+    print(*(f"{name.removeprefix('bulk_')}={mean}" for name, mean in means.items() if mean))
+
+
+def record_timeline(cluster: LocalCluster, night: subprocess.Popen[bytes], timeout_seconds: float) -> None:
+    """Samples the cluster until night exits. After timeout_seconds, kills it and prints the figures so far."""
+    deadline, samples = time.monotonic() + timeout_seconds, []
+    with open(cluster.directory / "timeline.jsonl", "w") as file:
+        while night.poll() is None:
+            samples.append(sample_cluster(cluster))
+            print(json.dumps(samples[-1]), file=file, flush=True)
+            if time.monotonic() > deadline:
+                night.kill()
+                print_partial_figures(samples)
+                raise SystemExit(f"the night exceeded --timeout ({timeout_seconds:g} s)")
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("directory", type=Path, help="keeps the node logs, figures.json and report.html")
@@ -135,6 +174,7 @@ def main() -> None:
     parser.add_argument("--pin-snapshot", action="store_true", help="holds one from the first transactions to the end")
     parser.add_argument("--kill-page-server", action="store_true", help="kills one when the analysts start")
     parser.add_argument("--setsid", action="store_true", help="starts each node in a session of its own")
+    parser.add_argument("--timeout", type=float, help="seconds; writes timeline.jsonl, and partial figures on expiry")
     arguments, night_options = parser.parse_known_args()
     directory, executable = arguments.directory, arguments.executable
     settings = [
@@ -163,6 +203,8 @@ def main() -> None:
         ):
             if arguments.kill_page_server:
                 kill_page_server(cluster, night)
+            if arguments.timeout is not None:
+                record_timeline(cluster, night, arguments.timeout)
             if night.wait() != 0:
                 raise RuntimeError(f"the night exited with {night.returncode}")
         check_no_node_exited(cluster, ["page-1"] if arguments.kill_page_server else [])

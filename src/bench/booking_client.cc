@@ -206,6 +206,8 @@ class BookingClient::Worker {
     if (outcome != TransactionOutcome::kCommitted) return client_.failures_.add_problem(failure_message);
     night_.acknowledged_writes.add_transaction(record);
     ++client_.committed_count_;
+    const std::scoped_lock lock(client_.latency_mutex_);
+    client_.recent_latencies_.push_back(static_cast<float>(1000 * (record.end_time - record.scheduled_time)));
   }
 
   BookingClient& client_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "bench/night_state.h"
@@ -31,6 +32,11 @@ class BookingClient {
   // The transactions that have arrived and not ended.
   uint64_t get_pending_count() const { return pending_count_; }
   const ProblemLog& get_failures() const { return failures_; }
+  // In milliseconds, of the transactions that have committed since the previous call.
+  std::vector<float> take_recent_latencies() {
+    const std::scoped_lock lock(latency_mutex_);
+    return std::exchange(recent_latencies_, {});
+  }
 
  private:
   class Worker;
@@ -39,6 +45,8 @@ class BookingClient {
   ProblemLog failures_;
   std::atomic<uint64_t> committed_count_ = 0;
   std::atomic<uint64_t> pending_count_ = 0;
+  std::mutex latency_mutex_;
+  std::vector<float> recent_latencies_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::jthread> threads_;
 };

@@ -6,6 +6,7 @@
 
 #include "bench/booking_client.h"
 #include "bench/final_verifier.h"
+#include "bench/night_report.h"
 #include "bench/timeline_sampler.h"
 #include "common/diagnostics.h"
 #include "runtime/system_environment.h"
@@ -22,10 +23,11 @@ constexpr double kCollectionTimeoutSeconds = 120;
 constexpr double kOverloadBacklogSeconds = 0.5;
 constexpr double kOverloadSeconds = 10;
 
-// Prints the current step and the transaction rate: in place on a terminal, and otherwise as a line now and then.
+// Prints the current step and the transactions' rate and p99: in place on a terminal, and otherwise as a line now and
+// then.
 class ProgressPrinter {
  public:
-  ProgressPrinter(const NightState& night, const BookingClient& client)
+  ProgressPrinter(const NightState& night, BookingClient& client)
       : night_(night), client_(client), thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
   // Thread-safe.
@@ -45,14 +47,15 @@ class ProgressPrinter {
       const uint64_t committed_count = client_.get_committed_count();
       const uint64_t rate =
           (committed_count - std::exchange(previous_count, committed_count)) * 1000 / interval.count();
-      print_diagnostic("{:5.0f} s {:>8} transactions/s  {}{}", night_.get_time(), fmt::group_digits(rate), step_,
-                       is_terminal ? "\033[K\r" : "\n");
+      print_diagnostic("{:5.0f} s {:>8} transactions/s  p99 {:6.1f} ms  {}{}", night_.get_time(),
+                       fmt::group_digits(rate), LatencyDistribution(client_.take_recent_latencies()).get_percentile(99),
+                       step_, is_terminal ? "\033[K\r" : "\n");
     }
     if (is_terminal) print_diagnostic("\033[K");
   }
 
   const NightState& night_;
-  const BookingClient& client_;
+  BookingClient& client_;
   std::mutex mutex_;
   std::string step_;
   std::jthread thread_;
