@@ -44,6 +44,14 @@ Status check_options(const LoadOptions& options) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "--mode replace-table keeps no row, so it excludes --on-conflict keep-newer");
   }
+  if (options.maximum_error_count > kMaximumRejectedRecordCount) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--max-errors {} exceeds the limit of {}",
+                      options.maximum_error_count, kMaximumRejectedRecordCount);
+  }
+  if (options.maximum_error_count > 0 && options.mode == LoadMode::kReplaceTable) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--mode replace-table would delete the rows of skipped records, so it excludes --max-errors");
+  }
   return check_read_options(options.read_options);
 }
 
@@ -60,7 +68,9 @@ Task<Result<LoadResult>> run_stages(std::shared_ptr<LoadContext> context) {
     build_stage = std::make_shared<BuildStage>(*context);
   }
   context->enter_phase(LoadPhase::kMapping);
-  if (context->options.resume_window > 0ms) spawn(save_checkpoints(context, build_stage));
+  // A checkpoint has no rejected records.
+  if (context->options.resume_window > 0ms && context->options.get_collected_error_count() == 0)
+    spawn(save_checkpoints(context, build_stage));
   co_return co_await build_and_publish(*context, *build_stage);
 }
 

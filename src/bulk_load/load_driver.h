@@ -20,7 +20,7 @@ using InputStream = std::function<Task<Result<std::string>>()>;
 
 struct LoadInput {
   std::string table;  // its exact name in the default schema, or else in the spelling of SQL, such as sales."Orders"
-  // Paths of files or directories. Components may contain the wildcards *, ? and [...]. With
+  // Paths or s3:// URLs of files or directories. Components may contain the wildcards *, ? and [...]. With
   // LoadOptions::is_on_workers, a relative path is relative to each import directory.
   std::vector<std::string> patterns;
   InputStream read_stream;  // if set, it is read instead of patterns
@@ -44,6 +44,14 @@ struct LoadProgress {
   uint64_t mapped_row_count = 0;
   uint64_t built_row_count = 0;
   std::string delay_reason;  // not empty while the load waits for something other than its own work
+};
+
+constexpr uint64_t kMaximumRejectedRecordCount = 100'000;
+constexpr uint64_t kMaximumListedErrorCount = 100;
+
+struct RejectedRecord {
+  std::string location;  // "file, line N", or "file, row N"
+  Error error;
 };
 
 struct LoadOptions {
@@ -81,6 +89,16 @@ struct LoadOptions {
   // Zero selects a size from the input's size and the loaders' memory.
   uint64_t split_bytes = 0;      // input bytes per map task
   uint64_t partition_bytes = 0;  // sort memory per build task
+
+  uint64_t maximum_error_count = 0;  // of invalid records, which are skipped
+  // Optional. Called on the driver's loop before the publish, with those records in input order. Its error fails the
+  // load.
+  std::function<Status(std::span<const RejectedRecord>)> report_rejected_records;
+
+  // The number of invalid records after which parsing continues. A dry run lists several.
+  uint64_t get_collected_error_count() const {
+    return std::max(maximum_error_count, is_dry_run ? kMaximumListedErrorCount - 1 : 0);
+  }
 };
 
 enum class LoadState : uint8_t { kPublished, kAlreadyPublished, kValidated /* a dry run */ };

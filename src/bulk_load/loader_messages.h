@@ -6,6 +6,7 @@
 #pragma once
 
 #include "bulk_load/input/file_split.h"
+#include "bulk_load/input/input_errors.h"
 #include "bulk_load/input/table_split.h"
 #include "catalog/shard_map.h"
 #include "protocol/load_manifest.h"
@@ -109,11 +110,6 @@ struct PartitionSize {
   uint64_t entry_bytes = 0;  // uncompressed
 };
 
-struct RecordError {
-  uint64_t line_offset = 0;  // from the line in which the split's range begins
-  Error error;
-};
-
 enum class ShuffleEncoding : uint8_t { kCompressed, kPlain };
 
 // What all tasks of a table share. Its dictionaries have hundreds of KiB, so a loader receives it once, and tasks name
@@ -150,8 +146,9 @@ struct MapResult {
   std::vector<PartitionSize> partition_sizes;
   uint64_t host_core_count = 0;  // zero if the loader is confined to cores of its own
   uint64_t skipped_record_count = 0;
-  bool is_shuffle_memory_full = false;  // with the outputs of the tasks that the loader has already, and one more
-  uint32_t spilled_chunk_count = 0;     // how often the entries filled the memory of the task
+  bool is_shuffle_memory_full = false;        // with the outputs of the tasks that the loader has already, and one more
+  uint32_t spilled_chunk_count = 0;           // how often the entries filled the memory of the task
+  std::vector<RecordError> rejected_records;  // see RowLayout::maximum_rejected_count
 };
 
 // Encodes a split's records and keeps them, by partition, until the load is no longer open.

@@ -50,6 +50,7 @@ struct ReadOptions {
   // The files that are named without a wildcard come from the metadata of a table format such as Delta Lake.
   bool names_current_table_files = false;
   bool allows_missing_header = false;  // see InputFile::lacks_header; the driver sets it
+  char escape = '"';                   // precedes a quote inside a quoted field of CSV
 };
 
 constexpr bool is_valid_delimiter(char delimiter) {

@@ -1,9 +1,13 @@
 #include "cli/load_arguments.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+
+#include <cstring>
 
 #include "bulk_load/input/value_spelling.h"
 #include "cli/pipe_input.h"
+#include "cli/rejects_file.h"
 #include "types/datetime_text.h"
 
 namespace sidedb {
@@ -28,6 +32,9 @@ void add_input_options(CLI::App& command, LoadArguments& arguments) {
   command.add_option("--format", arguments.format, "By default it follows from the file's signature or name")
       ->check(CLI::IsMember(kFormatsByName));
   command.add_option("--delimiter", arguments.delimiter, "Between fields: one character, or \\t")->type_name("C");
+  command
+      .add_option("--escape", arguments.escape, "CSV: precedes a quote inside quotes; by default quotes are doubled")
+      ->type_name("C");
   command.add_option("--null", arguments.null_texts, "The unquoted field that means NULL")
       ->expected(1)
       ->allow_extra_args(false);
@@ -70,7 +77,7 @@ void add_input_options(CLI::App& command, LoadArguments& arguments) {
 
 Status add_input(LoadOptions& options, const std::string& table, const std::string& path) {
   if (path != kStandardInputPath && (options.is_on_workers || !is_pipe(path))) {
-    options.inputs.push_back({table, {path}});
+    options.inputs.push_back({table, {path.starts_with("file:///") ? path.substr(std::strlen("file://")) : path}});
     return Ok{};
   }
   if (options.is_on_workers) {
@@ -109,6 +116,12 @@ Status convert_input_options(ReadOptions& options, const LoadArguments& argument
   if (arguments.format) options.format = kFormatsByName.at(*arguments.format);
   if (!arguments.null_texts.empty()) options.null_text = arguments.null_texts.front();
   options.has_header = !arguments.has_no_header;
+  if (const std::optional<std::string>& escape = arguments.escape) {
+    if (escape->size() != 1 || !absl::ascii_isgraph(escape->front()))
+      return make_error(ErrorCode::kInvalidParameterValue, "--escape {:?} is not one printable ASCII character",
+                        *escape);
+    options.escape = escape->front();
+  }
   if (arguments.delimiter == "\\t" || arguments.delimiter == "tab") {
     options.delimiter = '\t';
   } else if (arguments.delimiter && arguments.delimiter->size() == 1) {
@@ -140,7 +153,8 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
   CLI::Option* table = command.add_option("--table", arguments.table, "The table of FILE")->type_name("T");
   CLI::Option* files =
       command
-          .add_option("FILE", arguments.files, "CSV, JSON Lines or Parquet files, directories, or - for standard input")
+          .add_option("FILE", arguments.files,
+                      "CSV, JSON Lines or Parquet files, directories, s3:// URLs, or - for standard input")
           ->needs(table);
   table->needs(files);
   command.add_option("--input", arguments.inputs, "A table and its files; repeat it for several tables")
@@ -178,6 +192,15 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
       ->type_name("N");
   command.add_flag("--allow-empty", arguments.options.allows_empty_input,
                    "replace-table: accept a table or a pipe without rows");
+  CLI::Option* rejects =
+      command
+          .add_option("--rejects", arguments.rejects_path, "Receives the location and the error of each skipped record")
+          ->type_name("FILE");
+  command
+      .add_option("--max-errors", arguments.options.maximum_error_count,
+                  "Skip up to N invalid records; by default none")
+      ->type_name("N");
+  rejects->needs("--max-errors");
   command.add_flag("--dry-run", arguments.options.is_dry_run, "Run every check, but publish nothing");
   command.add_flag("--json", arguments.is_json, "Print the result as a JSON object");
   add_input_options(command, arguments);
@@ -198,6 +221,13 @@ Result<LoadOptions> make_load_options(const LoadArguments& arguments, const std:
       kPoliciesByName.at(arguments.policy.value_or(options.mode == LoadMode::kUpsert ? "fail" : "replace"));
   options.keeps_last_duplicate = arguments.duplicates == "last";
   options.resume_window = std::chrono::seconds(arguments.resume_window_seconds);
+  if (arguments.rejects_path) {
+    SIDEDB_TRY(check_rejects_path(*arguments.rejects_path));
+    options.report_rejected_records = std::bind_front(write_rejects_file, *arguments.rejects_path);
+  } else if (options.maximum_error_count > 0) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--max-errors requires --rejects FILE, which lists the skipped records");
+  }
   if (arguments.since) SIDEDB_TRY(parse_since(*arguments.since, options));
   SIDEDB_TRY(convert_input_options(options.read_options, arguments));
   SIDEDB_TRY(add_inputs(options, arguments));

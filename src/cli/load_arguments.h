@@ -16,6 +16,8 @@ struct LoadArguments {
   std::string mode = "upsert";
   std::string duplicates = "fail";
   std::optional<std::string> format;
+  std::optional<std::string> rejects_path;
+  std::optional<std::string> escape;
   std::optional<std::string> delimiter;
   std::vector<std::string> null_texts;  // at most one; the parser would take an empty optional string for none
   uint32_t resume_window_seconds = 15;

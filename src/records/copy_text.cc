@@ -52,7 +52,7 @@ class CopyTextTokenizer final : public Tokenizer {
 
   Result<std::span<const TextField>> read_record() override {
     const size_t line_begin = record_begin_;
-    const std::span<char> characters = read_line();
+    const std::span<char> characters = read_continued_line();
     const std::string_view line(characters.data(), characters.size());
     // No quotes tell a CR at the end of the last value from that of a CRLF, so the terminators cannot be mixed.
     const size_t terminator_size = record_begin_ - line_begin - line.size();
@@ -92,6 +92,19 @@ class CopyTextTokenizer final : public Tokenizer {
     }
     add_field(line.size());
     return std::span<const TextField>(fields_);
+  }
+
+ private:
+  // As read_line(), but a terminator after an unescaped backslash is data, unless it ends the text.
+  std::span<char> read_continued_line() {
+    char* const begin = text_.data() + record_begin_;
+    while (true) {
+      const std::span<char> line = read_line();
+      char* const end = line.data() + line.size();
+      const size_t backslash_count =
+          line.size() - (std::string_view(line.data(), line.size()).find_last_not_of('\\') + 1);
+      if (backslash_count % 2 == 0 || is_at_end() || *end != syntax_.line_terminator) return {begin, end};
+    }
   }
 };
 

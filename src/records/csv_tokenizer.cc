@@ -52,6 +52,7 @@ Status check_quote_placement(std::string_view field, const TextSyntax& syntax) {
                            field.substr(0, std::min(field.find_first_of("\r\n"), kMaximumReportedBytes)));
   error.hint = has_only_extra_spaces ? "Pass --trim to remove the spaces around the quotes."
                                      : "Enclose the whole field in quotes, and write each quote inside it twice. "
+                                       "If a backslash precedes such quotes, pass --escape '\\'. "
                                        "--loose-quotes reads quotes as PostgreSQL's COPY does, which drops them.";
   return error;
 }

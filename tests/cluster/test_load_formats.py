@@ -135,7 +135,7 @@ INVALID_FILES = {
     "wide_object.jsonl": (json.dumps(dict.fromkeys(range(20_000))), [], "line 1: the record has more than 16384"),
     "long_header.csv": ("id," + "x" * 2**20 + "\n1,", [], "line 1: the header has more than 1048576 bytes"),
     "long_key.jsonl": (json.dumps({"x" * 2**20: 1}), [], "the header has more than 1048576 bytes"),
-    "day=2024-01-01/a.csv": ("id\n1", [], "directory name"),
+    "day=2024-13-01/a.csv": ("id\n1", [], "directory name"),
 }
 
 

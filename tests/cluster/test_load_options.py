@@ -40,9 +40,38 @@ def make_csv_case(contents, expected):
 KEY_ONLY = "SELECT 1 AS id"
 FIRST_MEBIBYTE = ('{"ID": 1' + " " * 1000 + "}\n") * 1100
 CASES = {
-    "relative_directory_column": Case("id int, day date", {"day=2024-01-31/a.parquet": KEY_ONLY}, [], "directory name"),
+    "relative_directory_column": Case(
+        "id int, day date", {"day=2024-01-31/a.parquet": KEY_ONLY}, [], ["(1,2024-01-31)"]
+    ),
     "upper_case_directory_column": Case("id int, day date", {"a/DAY=1/a.csv": "id\n1\n"}, [], "directory name"),
     "ignored_directory_column": Case("id int, day date", {"day=1/a.csv": "id\n1\n"}, ["--ignore-column=day"], ["(1,)"]),
+    "escaped_and_null_directories": Case(
+        "id int, a text",
+        {"a=x%3Dy%/a.csv": "id\n1\n", "a=__HIVE_DEFAULT_PARTITION__/a.jsonl": '{"id":2}'},
+        [],
+        ["(1,x=y%)", "(2,)"],
+    ),
+    "field_before_directory": Case("a text", {"a=x/a.csv": "a\ny\n"}, [], ["(y)"]),
+    "directory_with_date_format": Case(
+        "id int, day date", {"day=01-02-2024/a.csv": "id\n1\n"}, ["--date-format=%d-%m-%Y"], ["(1,2024-02-01)"]
+    ),
+    "directory_like_null": Case("id int, a text", {"a=NULL/a.csv": "id\n1\n"}, [], "may or may not mean NULL"),
+    "declared_null_directory": Case("id int, a text", {"a=NULL/a.csv": "id\n1\n"}, ["--null=NULL"], ["(1,)"]),
+    "contradicting_directories": Case("id int, a text", {"a=x/a=y/a.csv": "id\n1\n"}, [], "different values"),
+    "column_in_file_name": Case("id int, a text", {"a=x.csv": "id\n1\n"}, [], "not a file name"),
+    "escaped_quotes": Case(
+        "a text",
+        {"a.csv": '5" title\na\n"b\\"c"\n"d\\\\"\n"e\\f"\n""\n'},
+        ["--escape=\\", "--skip-lines=1"],
+        ['("")', '("b""c")', r'("d\\")', r'("e\\f")'],
+    ),
+    "doubled_quote_with_escape": Case(
+        "a text", {"a.csv": 'a\n"b""c"\n'}, ["--escape=\\"], "line 2 has a doubled quote"
+    ),
+    "escaped_closing_quote": Case("a text", {"a.csv": 'a\n"b\\"\n'}, ["--escape=\\"], "line 2: unterminated"),
+    "undeclared_escape": make_csv_case('a\n"b\\"c\\"d"\n', "pass --escape"),
+    "text_with_escaped_newline": make_text_case("a\\\nb\nc\\\\\nd\n", ['("a\nb")', r'("c\\")', "(d)"]),
+    "text_that_ends_in_a_value": make_text_case("a\\\nb\nc\\\n", "line 3: the line ends with a backslash"),
     "longer_format_with_seconds": make_date_case(
         ["%d.%m.%Y %H.%M", "%d.%m.%Y %H.%M.%S"], "01.02.2024 10.30.45", ['("2024-02-01 10:30:45")']
     ),
@@ -249,6 +278,21 @@ def test_input_is_read_exactly_or_refused(cluster, tmp_path, monkeypatch, name):
         else:
             run_load(cluster, *arguments)
             assert sorted({row[0] for row in primary.execute(f"SELECT {name}::text FROM {name}")}) == case.expected
+
+
+def test_directory_values_are_part_of_the_key_and_of_the_label(cluster, tmp_path):
+    paths = [write_csv(tmp_path / f"day={day}/state=s{day}/a.csv", [[1]], ["id"]) for day in (1, 2)]
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE moves (day int, id int, state text, PRIMARY KEY (day, id))")
+        primary.execute("INSERT INTO moves VALUES (1, 1, 'old'), (2, 1, 'old')")
+        for mode, expected_rows in [("update", [(1, 1, "s1"), (2, 1, "old")]), ("delete", [(2, 1, "old")])]:
+            arguments = ["--table=moves", f"--mode={mode}", f"--label=moves-{mode}"]
+            assert [run_load(cluster, *arguments, paths[0])["state"] for _ in range(2)] == [
+                "published",
+                "already_published",
+            ]
+            assert "different input" in run_failing_load(cluster, *arguments, paths[1])
+            assert primary.execute("SELECT * FROM moves ORDER BY day").fetchall() == expected_rows
 
 
 def test_a_quoted_table_name_of_an_input_may_have_an_equals_sign(cluster, tmp_path):

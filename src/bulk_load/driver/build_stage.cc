@@ -37,6 +37,13 @@ Task<Result<LoadManifest>> BuildStage::run() {
   }
   if (!context_.identity) {
     context_.identity = context_.source->compute_identity(context_, map_stage_.list_split_digests());
+    if (context_.options.report_rejected_records) {
+      SIDEDB_CO_TRY(context_.check_is_running());
+      const std::vector<RejectedRecord> records = map_stage_.list_rejected_records();
+      SIDEDB_CO_TRY(context_.options.report_rejected_records(records));
+      if (!records.empty())
+        context_.report_notice(fmt::format("invalid records that were skipped: {}", records.size()));
+    }
     if (const uint64_t skipped_count = map_stage_.count_skipped_records()) {
       context_.report_notice(fmt::format("empty lines or records that were skipped: {}", skipped_count));
     }

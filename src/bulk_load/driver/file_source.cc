@@ -172,6 +172,7 @@ class FileSource final : public InputSource {
                                       std::optional<bool> starts_in_quotes) override {
     FileSplit split = make_split(context.plan, split_index);
     split.range.starts_in_quotes = starts_in_quotes;
+    split.layout.maximum_rejected_count = context.options.get_collected_error_count();
     if (const auto& decoder = get_file(split_index).decoder) split.decoder = context.loaders->get_name(*decoder);
     if (!context.plan.splits[split_index].is_sent_by_driver) co_return std::move(split);
     SIDEDB_CO_TRY(context.check_is_running());

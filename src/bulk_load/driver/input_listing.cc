@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "bulk_load/driver/object_download.h"
 #include "bulk_load/input/file_description.h"
 #include "bulk_load/input/file_listing.h"
 #include "runtime/node.h"
@@ -176,16 +177,27 @@ Task<Status> add_local_files(Executor& file_pool, const std::string& table, cons
   co_return Ok{};
 }
 
-Task<Status> add_stream(LoadContext& context, const LoadInput& input, std::shared_ptr<File> stream,
-                        std::vector<ListedFile>& listed_files) {
+// listed has a spooled_file, and lacks its description.
+Task<Status> add_spooled_file(LoadContext& context, const std::string& name, const ReadOptions& options,
+                              ListedFile listed, std::vector<ListedFile>& listed_files) {
   SIDEDB_CO_ASSIGN(Files files, co_await run_blocking(context.resources.file_pool, [&] {
-                     return describe_input_file(*stream, input.stream_name, context.options.read_options);
+                     return describe_input_file(*listed.spooled_file, name, options);
                    }));
   for (InputFile& file : files) {
-    listed_files.push_back({.table = input.table,
-                            .file = std::make_shared<InputFile>(std::move(file)),
-                            .spooled_file = stream,
-                            .is_stream = true});
+    listed.file = std::make_shared<InputFile>(std::move(file));
+    listed_files.push_back(listed);
+  }
+  co_return Ok{};
+}
+
+Task<Status> add_objects(LoadContext& context, const std::string& table, const ListImportFiles& request,
+                         std::vector<ListedFile>& listed_files) {
+  if (context.options.is_on_workers)
+    co_return make_error(ErrorCode::kInvalidParameterValue, "--on-workers cannot read s3:// URLs");
+  SIDEDB_CO_ASSIGN(const auto objects, co_await download_objects(context, request.pattern));
+  for (const DownloadedObject& object : objects) {
+    const ListedFile listed{.table = table, .spooled_file = object.file};
+    SIDEDB_CO_TRY(co_await add_spooled_file(context, object.url, request.options, listed, listed_files));
   }
   co_return Ok{};
 }
@@ -224,13 +236,18 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
   for (size_t i = 0; i < options.inputs.size(); ++i) {
     const LoadInput& input = options.inputs[i];
     if (streams[i]) {
-      SIDEDB_CO_TRY(co_await add_stream(context, input, streams[i], files));
+      const ListedFile listed{.table = input.table, .spooled_file = streams[i], .is_stream = true};
+      SIDEDB_CO_TRY(co_await add_spooled_file(context, input.stream_name, options.read_options, listed, files));
       continue;
     }
     for (const std::string& pattern : input.patterns) {
       ListImportFiles request{pattern, options.read_options};
       // An empty file may be a failed extract, whose rows replace-table would delete.
       request.options.allows_missing_header = options.mode != LoadMode::kReplaceTable || options.allows_empty_input;
+      if (pattern.starts_with(kS3UrlPrefix)) {
+        SIDEDB_CO_TRY(co_await add_objects(context, input.table, request, files));
+        continue;
+      }
       Task<Status> listing = options.is_on_workers
                                  ? add_imported_files(cluster, groups, input.table, request, files)
                                  : add_local_files(context.resources.file_pool, input.table, request, files);

@@ -4,6 +4,7 @@
 
 #include "bulk_load/driver/import_task.h"
 #include "bulk_load/formats/file_digest.h"
+#include "bulk_load/input/directory_values.h"
 
 namespace sidedb {
 namespace {
@@ -32,12 +33,13 @@ uint64_t hash_options(const LoadOptions& options, std::span<const ListedFile> fi
   }
   const std::set ignored_columns(read_options.ignored_columns.begin(), read_options.ignored_columns.end());
   const ValueFormat& format = read_options.value_format;
-  const uint64_t hash = hash_fields(options.mode, options.policy, options.keeps_last_duplicate, options.since_lsn,
-                                    options.since_unix_microseconds, syntax_hashes, read_options.skipped_line_count,
-                                    read_options.has_header, read_options.columns, ignored_columns, format.date_formats,
-                                    format.time_zone.empty() ? "UTC" : format.time_zone, format.has_decimal_comma,
-                                    format.trims_fields, format.has_quoted_nulls);
+  uint64_t hash = hash_fields(options.mode, options.policy, options.keeps_last_duplicate, options.since_lsn,
+                              options.since_unix_microseconds, syntax_hashes, read_options.skipped_line_count,
+                              read_options.has_header, read_options.columns, ignored_columns, format.date_formats,
+                              format.time_zone.empty() ? "UTC" : format.time_zone, format.has_decimal_comma,
+                              format.trims_fields, format.has_quoted_nulls);
   // Labels store this hash, so the default of a newer option must not change it.
+  if (read_options.escape != '"') hash = hash_fields(hash, read_options.escape);
   return format.binary_format == BinaryFormat::kStandard ? hash : hash_fields(hash, format.binary_format);
 }
 
@@ -49,6 +51,9 @@ uint64_t hash_input(const LoadOptions& options, std::span<const ListedFile> file
     auto& hashes = table_files[tables[i]->get_object_id()];
     if (hashes.empty() || files[i].file->get_first_row() == 0) hashes.emplace_back(files[i].file->content_hash, 0);
     hashes.back().second += digests[i];
+    // A published load had no invalid directory name, so an error must change the hash too.
+    const auto values = parse_directory_values(*files[i].file, *tables[i], options.read_options, options.mode);
+    if (!values || !values->empty()) hashes.back().second += hash_fields(values ? *values : DirectoryValues());
   }
   if (!options.keeps_last_duplicate) {
     for (auto& [table, hashes] : table_files) std::ranges::sort(hashes);

@@ -28,6 +28,8 @@ Task<Status> MapStage::run(std::span<const size_t> needed_partitions) {
     for (size_t i = 0; i < splits_.size(); ++i) {
       if (needs_attempt(i, needed_partitions)) attempts.push_back(run_attempt(i));
     }
+    if (attempts.empty() && rejected_record_count_ > context_.options.maximum_error_count)
+      co_return make_rejection_error();
     if (attempts.empty()) co_return Ok{};
     SIDEDB_CO_TRY(co_await run_load_tasks(context_, std::move(attempts)));
     SIDEDB_CO_TRY(co_await retry_limit_.end_round());
@@ -88,6 +90,27 @@ uint64_t MapStage::count_skipped_records() const {
   uint64_t record_count = 0;
   for (const SplitState& split : splits_) record_count += split.skipped_record_count;
   return record_count;
+}
+
+std::vector<RejectedRecord> MapStage::list_rejected_records() const {
+  std::vector<RejectedRecord> records;
+  for (uint32_t i = 0; i < splits_.size(); ++i) {
+    for (const auto& [line_offset, error] : splits_[i].rejected_records)
+      records.push_back({format_origin({i, line_offset}), error});
+  }
+  return records;
+}
+
+// The error of the first known invalid record. Its detail lists the next ones.
+Error MapStage::make_rejection_error() const {
+  const std::vector<RejectedRecord> records = list_rejected_records();
+  Error error = add_location(records.front().error, records.front().location);
+  const auto add_detail = [&](const std::string& line) { error.detail += (error.detail.empty() ? "" : "\n") + line; };
+  if (const uint64_t limit = context_.options.maximum_error_count)
+    add_detail(fmt::format("More records are invalid than --max-errors {} allows.", limit));
+  for (size_t i = 1; i < std::min<size_t>(records.size(), kMaximumListedErrorCount); ++i)
+    add_detail(add_location(records[i].error, records[i].location).message);
+  return error;
 }
 
 std::vector<std::optional<size_t>> MapStage::list_partition_homes() const {
@@ -199,10 +222,19 @@ Status MapStage::accept_attempt(size_t split_index, const Attempt& attempt) {
   const auto format_line = [&](uint64_t line_offset) {
     return format_origin({static_cast<uint32_t>(split_index), line_offset});
   };
-  if (const std::optional<RecordError>& invalid = result.record_error) {
-    return add_location(invalid->error, format_line(invalid->line_offset));
-  }
   SplitState& split = splits_[split_index];
+  if (!split.input_checksum) {
+    split.rejected_records = result.rejected_records;
+    rejected_record_count_ += result.rejected_records.size();
+  }
+  if (const std::optional<RecordError>& invalid = result.record_error) {
+    // Below the limit, it is malformed text, after which the boundaries of the records are unknown.
+    if (rejected_record_count_ < context_.options.maximum_error_count)
+      return add_location(invalid->error, format_line(invalid->line_offset));
+    split.rejected_records.push_back(*invalid);
+    return make_rejection_error();
+  }
+  if (rejected_record_count_ > context_.options.get_collected_error_count()) return make_rejection_error();
   if (split.input_checksum.value_or(result.input_checksum) != result.input_checksum ||
       context_.plan.splits[split_index].maximum_record_count.value_or(result.record_count) < result.record_count) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}: the file changed during the load", format_line(0));

@@ -34,6 +34,7 @@ class MapStage {
   const PartitionSize& get_partition_size(size_t partition_index) const { return partition_sizes_[partition_index]; }
   std::vector<uint64_t> list_split_digests() const;
   uint64_t count_skipped_records() const;
+  std::vector<RejectedRecord> list_rejected_records() const;
   // By partition, the loader that holds at least half of its map outputs, as one does if the input is in key order.
   std::vector<std::optional<size_t>> list_partition_homes() const;
   // nullopt if an output has been lost since.
@@ -60,6 +61,7 @@ class MapStage {
     uint64_t skipped_record_count = 0;
     uint64_t digest = 0;
     PartitionCover partitions;
+    std::vector<RecordError> rejected_records;
     // The last accepted attempt.
     LoaderHandle loader;
     uint32_t attempt = 0;
@@ -72,12 +74,14 @@ class MapStage {
   Task<Result<MapSplit>> make_request(size_t split_index, uint32_t attempt);
   Status verify_attempts_from(size_t split_index);
   Status accept_attempt(size_t split_index, const Attempt& attempt);
+  Error make_rejection_error() const;
 
   LoadContext& context_;
   const Mode mode_;
   std::vector<std::shared_ptr<PlanDistributor>> plans_;  // per table; null for kCountRecords
   std::vector<SplitState> splits_;
   std::vector<PartitionSize> partition_sizes_;
+  uint64_t rejected_record_count_ = 0;
   RetryLimit retry_limit_;
   TaskRunner<MapSplit> task_runner_;
 };

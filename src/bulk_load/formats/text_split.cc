@@ -26,24 +26,42 @@ bool guess_starts_in_quotes(std::string_view text, char delimiter) {
   return false;
 }
 
-// The position after the first unquoted line terminator from offset. Advances is_in_quotes to that position or to the
-// end of text.
+size_t count_final_backslashes(std::string_view text) { return text.size() - (text.find_last_not_of('\\') + 1); }
+
+// For kText: whether an odd number of backslashes precedes offset. More than maximum_bytes are not counted.
+Result<bool> read_is_escaped(File& file, uint64_t offset, uint64_t maximum_bytes) {
+  uint64_t backslash_count = 0;
+  for (std::string block; backslash_count < std::min(offset, maximum_bytes); block.clear()) {
+    const uint64_t size = std::min(kInitialLookaheadBytes, offset - backslash_count);
+    SIDEDB_TRY(append_file_bytes(block, file, offset - backslash_count - size, size));
+    const size_t block_count = count_final_backslashes(block);
+    backslash_count += block_count;
+    if (block_count < size) break;
+  }
+  return backslash_count % 2 == 1;
+}
+
+// The position after the first line terminator from offset that is neither quoted nor escaped. Advances is_in_quotes to
+// that position or to the end of text.
 std::optional<size_t> find_next_record(std::string_view text, const TextSyntax& syntax, size_t offset,
-                                       bool& is_in_quotes) {
+                                       bool starts_escaped, bool& is_in_quotes) {
   for (; offset < text.size(); ++offset) {
     if (text[offset] == '"' && syntax.format == FileFormat::kCsv) is_in_quotes = !is_in_quotes;
-    if (text[offset] == syntax.line_terminator && !is_in_quotes) return offset + 1;
+    if (text[offset] != syntax.line_terminator || is_in_quotes) continue;
+    if (syntax.format != FileFormat::kText) return offset + 1;
+    const size_t backslash_count = count_final_backslashes(text.substr(0, offset));
+    if ((backslash_count + (starts_escaped && backslash_count == offset)) % 2 == 0) return offset + 1;
   }
   return std::nullopt;
 }
 
 // Reads on, or cuts text.bytes, to the end of the record that is open at the end of range.
 Status complete_last_record(SplitText& text, File& file, const TextSyntax& syntax, const SplitRange& range,
-                            uint64_t maximum_record_bytes) {
+                            bool starts_escaped, uint64_t maximum_record_bytes) {
   const uint64_t range_bytes = range.end - range.begin;
   bool is_in_quotes = text.summary.starts_in_quotes != text.summary.has_odd_quote_count;
   for (size_t offset = range_bytes;;) {
-    if (const auto record_end = find_next_record(text.bytes, syntax, offset, is_in_quotes)) {
+    if (const auto record_end = find_next_record(text.bytes, syntax, offset, starts_escaped, is_in_quotes)) {
       text.bytes.resize(*record_end);
       return Ok{};
     }
@@ -90,10 +108,16 @@ Result<SplitText> read_split(File& file, const TextSyntax& syntax, const SplitRa
     text.summary.has_odd_quote_count = count_occurrences(range_text, '"') % 2 == 1;
   }
 
+  bool starts_escaped = false;
+  if (syntax.format == FileFormat::kText &&
+      (text.bytes.starts_with('\\') || text.bytes.starts_with(syntax.line_terminator))) {
+    SIDEDB_ASSIGN(starts_escaped, read_is_escaped(file, range.begin, maximum_record_bytes));
+  }
   bool is_in_quotes = text.summary.starts_in_quotes;
-  if (const auto first_record = range.starts_at_record ? 0 : find_next_record(range_text, syntax, 0, is_in_quotes)) {
+  if (const auto first_record =
+          range.starts_at_record ? 0 : find_next_record(range_text, syntax, 0, starts_escaped, is_in_quotes)) {
     text.records_offset = *first_record;
-    SIDEDB_TRY(complete_last_record(text, file, syntax, range, maximum_record_bytes));
+    SIDEDB_TRY(complete_last_record(text, file, syntax, range, starts_escaped, maximum_record_bytes));
   } else {
     text.bytes.clear();
   }

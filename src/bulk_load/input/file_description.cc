@@ -51,10 +51,11 @@ Result<uint64_t> compute_content_hash(File& file, uint64_t size_bytes) {
 // The first size_bytes of the file's text, or all of a shorter one.
 Result<std::string> read_head(File& file, const InputFile& input, uint64_t size_bytes) {
   std::string head;
-  const Status status = decode_text(file, input.compression, input.encoding, [&](std::string_view text) -> Status {
-    if (head.append(text).size() < size_bytes) return Ok{};
-    return Error{ErrorCode::kQueryCanceled};
-  });
+  const Status status =
+      decode_escaped_text(file, input.compression, input.encoding, input.escape, [&](std::string_view text) -> Status {
+        if (head.append(text).size() < size_bytes) return Ok{};
+        return Error{ErrorCode::kQueryCanceled};
+      });
   if (head.size() < size_bytes) SIDEDB_TRY(status);
   head.resize(std::min<uint64_t>(head.size(), size_bytes));
   return head;
@@ -198,6 +199,11 @@ Status describe_text(File& file, InputFile& input, const ReadOptions& options) {
   SIDEDB_ASSIGN(const std::string signature, read_head(file, input, kSignatureBytes));
   input.encoding = choose_encoding(signature, options);
   input.syntax = choose_syntax(input.path, options);
+  if (options.escape != '"') {
+    if (input.syntax.format != FileFormat::kCsv)
+      return make_error(ErrorCode::kInvalidParameterValue, "--escape applies only to CSV");
+    input.escape = CsvEscape{options.escape, options.skipped_line_count};
+  }
   const bool is_json = input.syntax.format == FileFormat::kJsonLines;
   uint64_t head_bytes = is_json ? kJsonHeadBytes : kHeadBytes;
   SIDEDB_ASSIGN(std::string head, read_head(file, input, head_bytes));

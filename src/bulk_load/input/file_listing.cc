@@ -314,8 +314,8 @@ Result<std::unique_ptr<File>> make_verified_file(std::unique_ptr<File> file, con
 
 }  // namespace
 
-Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
-                                                const ReadOptions& options) {
+Result<std::vector<std::string>> list_local_paths(FileSystem& file_system, const std::string& pattern,
+                                                  const ReadOptions& options) {
   const auto may_list = [&](const Path& path) -> Result<bool> {
     // A path in /dev/fd opens without resolving if its file has been unlinked.
     if (path.empty() || !file_system.resolve_path(path).has_error(ErrorCode::kUndefinedFile) ||
@@ -327,8 +327,14 @@ Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const s
   };
   SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, pattern, may_list));
   SIDEDB_TRY(check_files_are_outside_tables(file_system, pattern, paths, options, may_list));
+  return std::vector<std::string>(paths.begin(), paths.end());
+}
+
+Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
+                                                const ReadOptions& options) {
+  SIDEDB_ASSIGN(const auto paths, list_local_paths(file_system, pattern, options));
   std::vector<InputFile> files;
-  for (const Path& path : paths) {
+  for (const std::string& path : paths) {
     SIDEDB_ASSIGN(const auto file, file_system.open_file(path, OpenMode::kRead, Caching::kBuffered));
     SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_input_file(*file, path, options));
     std::ranges::move(ranges, std::back_inserter(files));

@@ -11,6 +11,10 @@ namespace sidedb {
 Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
                                                 const ReadOptions& options);
 
+// The paths of list_local_files(), whose files it does not read.
+Result<std::vector<std::string>> list_local_paths(FileSystem& file_system, const std::string& pattern,
+                                                  const ReadOptions& options);
+
 // Like list_local_files(), but nothing outside import_directories is listed or read, and a relative pattern applies to
 // each of them. A symbolic link that leads out of them is kInsufficientPrivilege.
 Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const std::string& pattern,

@@ -5,6 +5,11 @@
 
 namespace sidedb {
 
+struct RecordError {
+  uint64_t line_offset = 0;  // from the line in which the split's range begins
+  Error error;
+};
+
 constexpr std::string_view kEncodingHint =
     "If the input has another encoding, name it, as in --encoding windows-1252 or --encoding utf-16le.";
 

@@ -1,7 +1,7 @@
 // What the planner and the tasks of a load know about one of its files.
 #pragma once
 
-#include "bulk_load/formats/text_decoding.h"
+#include "bulk_load/formats/csv_escapes.h"
 #include "bulk_load/read_options.h"
 #include "records/text_syntax.h"
 #include "types/sql_type.h"
@@ -50,7 +50,11 @@ struct InputFile {
   uint64_t header_line = 0;         // zero if no line holds them
   bool lacks_header = false;        // it needs one, but its text is empty
 
-  bool needs_decoding() const { return compression != Compression::kNone || !encoding.empty() || parquet_rows; }
+  std::optional<CsvEscape> escape;  // of the file; its text has doubled quotes instead
+
+  bool needs_decoding() const {
+    return compression != Compression::kNone || !encoding.empty() || parquet_rows || escape;
+  }
   // The digest of a plain text leaves out a final marker, which content_hash covers.
   uint64_t get_digested_bytes() const { return needs_decoding() ? size_bytes : data_end; }
   uint64_t get_first_row() const { return parquet_rows ? parquet_rows->first_row : 0; }

@@ -3,6 +3,7 @@
 
 #include "bulk_load/formats/text_split.h"
 #include "bulk_load/input/field_converter.h"
+#include "bulk_load/input/input_errors.h"
 #include "records/tokenizer.h"
 #include "storage/encoding/shared_symbols.h"
 #include "storage/encoding/value_index.h"
@@ -38,6 +39,8 @@ class RecordEncoder {
   Status encode_next_record();
 
   uint64_t get_skipped_record_count() const { return skipped_record_count_; }
+  // The invalid records that were skipped since the last call. See RowLayout::maximum_rejected_count.
+  std::vector<RecordError> take_rejected_records() { return std::exchange(rejected_records_, {}); }
 
   // These describe the last record. The line offset counts from the line in which the split's range begins.
   uint64_t get_line_offset() const { return line_offset_; }
@@ -64,7 +67,9 @@ class RecordEncoder {
   std::span<const TextField> normalize_fields(std::span<const TextField> fields);
   // For a record that is not a valid row: skips it if it is empty and the policy allows that, or else returns error.
   Status skip_empty_record(std::span<const TextField> fields, Error error);
-  // Returns false for a blank record that is skipped.
+  // Returns false, or error if the limit of rejected records is reached.
+  Result<bool> reject_record(Error error);
+  // Returns false for a record that is skipped or rejected.
   Result<bool> read_record(std::span<Cell> cells);
 
   const RowLayout& layout_;
@@ -79,6 +84,9 @@ class RecordEncoder {
   uint64_t record_index_ = 0;
   uint64_t skipped_record_count_ = 0;
   uint64_t line_offset_ = 0;
+  const bool is_json_;  // a malformed line then does not affect the next one
+  uint64_t rejected_record_count_ = 0;
+  std::vector<RecordError> rejected_records_;
 
   // The batch: its valid records, and the error that ended it, if any.
   CellArena arena_;

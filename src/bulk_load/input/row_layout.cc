@@ -1,6 +1,5 @@
 #include "bulk_load/input/row_layout.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <ranges>
@@ -8,6 +7,7 @@
 
 #include "bulk_load/formats/field_names.h"
 #include "bulk_load/input/default_evaluator.h"
+#include "bulk_load/input/directory_values.h"
 #include "bulk_load/input/input_errors.h"
 
 namespace sidedb {
@@ -103,38 +103,25 @@ Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table
 }
 
 // Adds the columns that only other files of the table name.
-void add_json_fields(const InputFile& file, const BindingOptions& options, RowLayout& layout, FieldIndexes& fields) {
+void add_json_fields(const InputFile& file, const BindingOptions& options, const DirectoryValues& directory_values,
+                     RowLayout& layout, FieldIndexes& fields) {
   for (const std::string& key : options.json_keys) {
     if (is_ignored_field(key, *layout.table, options)) continue;
     // The file that has an unknown key reports it.
     const Result<const Column*> column = find_column(file, *layout.table, key);
-    if (column && !(*column)->is_generated() && fields.emplace((*column)->id, layout.field_names.size()).second)
+    if (column && !(*column)->is_generated() && !directory_values.contains((*column)->id) &&
+        fields.emplace((*column)->id, layout.field_names.size()).second)
       layout.field_names.push_back(key);
   }
 }
 
-// Refuses a path such as day=2024-01-31/a.csv, for a column that file lacks.
-Status check_column_is_not_in_path(const InputFile& file, const Column& column) {
-  for (const std::string_view path : {std::string_view(file.path), std::string_view(file.listed_path)}) {
-    for (const std::string_view component : absl::StrSplit(path, '/')) {
-      const size_t separator = component.find('=');
-      if (separator == std::string_view::npos ||
-          normalize_name(component.substr(0, separator)) != normalize_name(column.name))
-        continue;
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        "the header lacks column \"{}\", and taking it from a directory name is not supported",
-                        column.name);
-    }
-  }
-  return Ok{};
-}
-
 // The part of table that a load in mode kUpdate or kDelete writes.
-Result<Table> project_table(const Table& table, const FieldIndexes& fields, LoadMode mode) {
+Result<Table> project_table(const Table& table, const FieldIndexes& fields, const DirectoryValues& directory_values,
+                            LoadMode mode) {
   const auto is_in_primary_key = [&](ColumnId id) {
     return std::ranges::count(table.primary_key, id, &KeyColumn::column) > 0;
   };
-  const auto has_field = [&](ColumnId id) { return fields.contains(id); };
+  const auto has_field = [&](ColumnId id) { return fields.contains(id) || directory_values.contains(id); };
   const auto is_assigned = [&](ColumnId id) {
     return mode == LoadMode::kUpdate && has_field(id) && !is_in_primary_key(id);
   };
@@ -179,13 +166,14 @@ Result<Table> project_table(const Table& table, const FieldIndexes& fields, Load
   return projected;
 }
 
-Result<ColumnSource> bind_missing_column(const Column& column, const BindingOptions& options) {
+Result<ColumnSource> bind_missing_column(const Column& column, const BindingOptions& options, bool is_json) {
   const std::string problem = fmt::format("the header lacks column \"{}\"", column.name);
   if (!takes_defaults(options.mode, options.policy)) {
     Error error =
         make_error(ErrorCode::kBadCopyFileFormat,
                    "{}; --on-conflict replace and keep-newer write whole rows, which would reset it", problem);
     error.hint = "--mode update changes only the file's columns, in rows that exist.";
+    if (is_json) error.hint += " If the first records omit the key because it is NULL, list all keys in --columns.";
     return error;
   }
   const ColumnDefault& default_value = column.default_value;
@@ -219,17 +207,15 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
   SIDEDB_ASSIGN(layout.field_names, list_field_names(file, *table, options));
   SIDEDB_ASSIGN(FieldIndexes fields, match_field_names(file, *table, layout.field_names, options));
   const auto is_ignored = [&](const Column& column) { return is_ignored_field(column.name, *table, options); };
-  for (const Column& column : table->columns) {
-    if (options.mode == LoadMode::kDelete || fields.contains(column.id) || is_ignored(column)) continue;
-    SIDEDB_TRY(check_column_is_not_in_path(file, column));
-  }
-  if (is_json && read_options.columns.empty()) add_json_fields(file, options, layout, fields);
+  SIDEDB_ASSIGN(const DirectoryValues directory_values,
+                parse_directory_values(file, *table, read_options, options.mode));
+  if (is_json && read_options.columns.empty()) add_json_fields(file, options, directory_values, layout, fields);
   for (uint32_t i = 0; i < layout.field_names.size(); ++i) {
     if (layout.field_names[i].empty() && std::ranges::count(read_options.ignored_columns, "") == 0)
       layout.unnamed_fields.push_back(i);
   }
   if (options.mode == LoadMode::kUpdate || options.mode == LoadMode::kDelete) {
-    SIDEDB_ASSIGN(Table projected, project_table(*table, fields, options.mode));
+    SIDEDB_ASSIGN(Table projected, project_table(*table, fields, directory_values, options.mode));
     layout.table = std::make_shared<Table>(std::move(projected));
   }
   for (const Column& column : layout.table->columns) {
@@ -238,8 +224,12 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
       source.field_index = fields.at(column.id);
       continue;
     }
+    if (directory_values.contains(column.id)) {
+      source.constant_text = directory_values.at(column.id);
+      continue;
+    }
     if (column.is_generated()) continue;
-    SIDEDB_ASSIGN(source, bind_missing_column(column, options));
+    SIDEDB_ASSIGN(source, bind_missing_column(column, options, is_json));
     if (is_json && read_options.columns.empty() && column.default_value.kind == DefaultKind::kNone &&
         !is_ignored(column)) {
       source.field_index = layout.field_names.size();  // a later record may have the key

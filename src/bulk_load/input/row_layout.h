@@ -47,6 +47,7 @@ struct RowLayout {
   EmptyRecordPolicy empty_record_policy = EmptyRecordPolicy::kSkipNone;
   bool requires_all_fields = false;  // otherwise a key that a JSON record lacks is NULL
   GenerationSeed seed;
+  uint64_t maximum_rejected_count = 0;  // a split skips this many invalid records, and fails at the next
 };
 
 struct BindingOptions {

@@ -49,7 +49,7 @@ Result<DecodedFile> spool_text(File& file, InputFile input, SpillDirectory& dire
     SIDEDB_TRY(decode_parquet_rows(file, {rows->first_row, rows->row_count, rows->column_types}, kDecodingMemoryBytes,
                                    append_text));
   } else {
-    SIDEDB_TRY(decode_text(file, input.compression, input.encoding, append_text));
+    SIDEDB_TRY(decode_escaped_text(file, input.compression, input.encoding, input.escape, append_text));
   }
   SIDEDB_ASSIGN(const std::shared_ptr<File> text, std::move(writer).finish());
   SIDEDB_TRY(measure_text(*text, input));

@@ -17,6 +17,8 @@ class MapTask {
           CodedColumns coded_columns, MapSpillOptions spill_options)
       : coded_columns_(std::move(coded_columns)), encoder_(std::move(encoder)) {
     result_.input_checksum = compute_checksum(serialize(split.layout.field_names) + serialize(split.file->syntax));
+    for (const ColumnSource& source : split.layout.sources)
+      result_.input_checksum = compute_checksum(serialize(source.constant_text), result_.input_checksum);
     encoder_.set_coded_columns(coded_columns_);
     const uint64_t expected_row_bytes = (split.range.end - split.range.begin) / kTextBytesPerRowByte;
     if (plan != nullptr) partitioner_.emplace(*plan, request.output.split, expected_row_bytes, spill_options);
@@ -31,6 +33,8 @@ class MapTask {
       result_.record_count += encoder_.count_records(text);
     } else if (!result_.record_error) {
       SIDEDB_TRY(partition_records(text));
+      for (auto& [line_offset, error] : encoder_.take_rejected_records())
+        result_.rejected_records.push_back({summary.line_count + line_offset, std::move(error)});
     }
     summary.has_odd_quote_count ^= text.summary.has_odd_quote_count;
     summary.line_count += text.summary.line_count;

@@ -107,6 +107,22 @@ TEST_F(CsvSplitTest, SplitsOfAnySizeCoverEachRecordOnce) {
   EXPECT_GT(wrong_guess_count, 0);
 }
 
+TEST_F(CsvSplitTest, TextSplitsNeverStartAtAnEscapedNewline) {
+  const std::string record = "\\\n\\\\\\\na\\\\\\\\\n";
+  const std::string text = record + record + record;
+  const auto file = open_file(write_file("input.txt", text));
+  for (uint64_t split_bytes = 1; split_bytes <= text.size(); ++split_bytes) {
+    std::string records;
+    for (uint64_t begin = 0; begin < text.size(); begin += split_bytes) {
+      const SplitRange range{begin, std::min(begin + split_bytes, text.size()), text.size(), false, begin == 0};
+      const SplitText split = *read_split(*file, {FileFormat::kText}, range);
+      records += split.bytes.substr(split.records_offset);
+      ASSERT_EQ(records.size() % record.size(), 0) << "split_bytes " << split_bytes << ", begin " << begin;
+    }
+    ASSERT_EQ(records, text);
+  }
+}
+
 TEST_F(CsvSplitTest, GuessesTheQuoteStateOfConventionalCsv) {
   const std::string text = "a,b\n1,\"x\ny\"\n2,\"say \"\"z\"\" twice\"\n3,\"end\"";
   const auto file = open_file(write_file("input.csv", text));
