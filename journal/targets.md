@@ -158,10 +158,10 @@ One run at 22e884f6, on 2 million rows of 4 columns and a machine at load 70, so
 | Both finish beside 30,000 bookings/s | Missed: the `UPDATE` gives `40001` if a booking changes one of its rows. Latency not measured |
 | `MERGE` as a load; DDL and writes on the scan endpoint; dbt; the history checker | Not built or not run |
 | Slow query shapes | Not started |
-| Warehouses' files | Empty parts, whole decimals and `--binary-format` work. Missing: `--escape`, escaped newlines, partition directories, sparse JSON keys, `--max-errors`, `s3://`, typed Parquet |
+| Warehouses' files | [Escapes, partition directories, `--max-errors` and `s3://`](warehouse-files.md) work, and are not timed. Missing: loaders that read S3 themselves, sparse JSON keys, typed Parquet |
 | `sidedb export` | Not started. It can be another `ResultWriter` of `QueryExecution` |
 
-Next: "Not done" in [large-statements.md](large-statements.md), then export and the input formats.
+Next: "Not done" in [large-statements.md](large-statements.md), then export and the rest of [warehouse-files.md](warehouse-files.md).
 
 ## Independent checks and the manual
 
