@@ -197,6 +197,14 @@ def test_reversed_extracts_equal_ordered_ones_or_are_refused(cluster, primary, t
         assert read_rows(primary, f"{table} WHERE id = 1") == expected
 
 
+@pytest.mark.xfail(strict=True, reason="an update does not remember the keys that had no row")
+def test_a_later_update_applies_to_a_key_that_an_earlier_extract_inserts(cluster, primary, table, build_arguments):
+    earlier_arguments = build_arguments([(4, 5, 5)], read_since_option(primary))
+    run_load(cluster, *build_arguments([(4, 6, 6)], "--mode=update"))
+    if cluster.run_command("load", *earlier_arguments, check=False).returncode == 0:
+        assert read_rows(primary, f"{table} WHERE id = 4") == [(4, 6, 6)]
+
+
 def test_updates_of_the_same_columns_or_position_publish_in_either_order(cluster, primary, table, build_arguments):
     options = [read_since_option(primary), "--mode=update"]
     run_load(cluster, *build_arguments([(1, 7)], "--mode=update", columns=["id", "b"]))
