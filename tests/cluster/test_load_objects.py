@@ -1,13 +1,14 @@
 """`sidedb load` of s3:// URLs."""
 
 import hashlib
+import hmac
 import itertools
-import subprocess
+import time
 import urllib.parse
 
 import pytest
 from support.loading import read_rows, run_failing_load, run_load
-from support.object_storage import BUCKET, CREDENTIALS, make_s3_variables, run_faulty_proxy, run_s3_server
+from support.object_storage import BUCKET, CREDENTIALS, make_s3_variables, run_faulty_proxy, run_s3_server, send_request
 from support.parquet import write_parquet
 
 
@@ -31,11 +32,24 @@ def table(cluster, s3_port, tmp_path, monkeypatch):
 
 
 def put_object(port, key, contents):
-    url = f"http://127.0.0.1:{port}/{BUCKET}/{urllib.parse.quote(key)}"
-    options = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", ":".join(CREDENTIALS.values()), "--noproxy", "*"]
-    options += ["--request", "PUT", "--header", "Content-Type: application/octet-stream", "--data-binary", "@-"]
-    options += ["--header", f"x-amz-content-sha256: {hashlib.sha256(contents).hexdigest()}"]
-    subprocess.run(["curl", "--silent", "--fail-with-body", *options, url], input=contents, check=True)
+    """Signs the request with AWS Signature Version 4, and returns the object's URL."""
+    path = f"/{BUCKET}/{urllib.parse.quote(key)}"
+    timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+    scope = f"{timestamp[:8]}/us-east-1/s3/aws4_request"
+    body_hash = hashlib.sha256(contents).hexdigest()
+    headers = {"host": f"127.0.0.1:{port}", "x-amz-content-sha256": body_hash, "x-amz-date": timestamp}
+    header_names = ";".join(headers)
+    request = "\n".join(["PUT", path, "", *map(":".join, headers.items()), "", header_names, body_hash])
+    signed_text = "\n".join(["AWS4-HMAC-SHA256", timestamp, scope, hashlib.sha256(request.encode()).hexdigest()])
+    access_key, secret_key = CREDENTIALS.values()
+    signature = f"AWS4{secret_key}".encode()
+    for text in [*scope.split("/"), signed_text]:
+        signature = hmac.digest(signature, text.encode(), "sha256")
+    headers["authorization"] = (
+        f"AWS4-HMAC-SHA256 Credential={access_key}/{scope}, SignedHeaders={header_names}, Signature={signature.hex()}"
+    )
+    response, body = send_request(port, "PUT", path, contents, headers)
+    assert response.status == 200, body
     return f"s3://{BUCKET}/{key}"
 
 

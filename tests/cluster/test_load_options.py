@@ -295,6 +295,23 @@ def test_directory_values_are_part_of_the_key_and_of_the_label(cluster, tmp_path
             assert primary.execute("SELECT * FROM moves ORDER BY day").fetchall() == expected_rows
 
 
+def test_copy_on_the_scan_endpoint_reads_an_escaped_newline(cluster):
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        primary.execute("CREATE TABLE addresses (address text)")
+        with scan.cursor().copy("COPY addresses FROM STDIN") as copy:
+            copy.write("a\\\nb\nc\\\n\n")
+        assert scan.execute("SELECT * FROM addresses ORDER BY 1").fetchall() == [("a\nb",), ("c\n",)]
+
+
+@pytest.mark.xfail(reason="only the keys in the first MiB select the columns of a refresh", strict=True)
+def test_a_refresh_accepts_a_json_key_after_the_first_mebibyte(cluster, tmp_path):
+    (tmp_path / "a.jsonl").write_text(FIRST_MEBIBYTE + '{"id": 2, "note": "a"}')
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE sparse (id int PRIMARY KEY, note text)")
+        run_load(cluster, "--table=sparse", "--on-conflict=replace", "--duplicates=last", tmp_path / "a.jsonl")
+        assert primary.execute("SELECT * FROM sparse ORDER BY id").fetchall() == [(1, None), (2, "a")]
+
+
 def test_a_quoted_table_name_of_an_input_may_have_an_equals_sign(cluster, tmp_path):
     (tmp_path / "a.csv").write_text("id\n1\n")
     with cluster.connect_primary() as primary:
