@@ -372,3 +372,5 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [The recheck after a row lock chose other rows than PostgreSQL](bug-recheck-imitates-planner.md)
 - [A scan COPY wrote in a read-only session](bug-scan-copy-ignores-read-only.md)
 - [A row that a SCROLL cursor fetched again ignored a SET](bug-scroll-refetch-ignores-set.md)
+
+[Warehouses' files](warehouse-files.md) covers S3 inputs, partition directories, escapes and rejected records.

@@ -7,11 +7,12 @@ Each section has the targets of one area of work, what was last measured and on 
 | Target | State |
 | --- | --- |
 | The 18 known bugs in data, results and privileges | Each has a fix and a test. A second model tried to break all but the time zone and build fixes, and found four gaps, which are closed |
-| What remains of them | A `keep-newer` run that cannot record its position exits with 1; a retry that ignores this, or follows a kill before that record, takes a later position. CSV accepts mixed LF and CRLF. A cursor that cannot restart omits a row that a load changed. An earlier `delete` extract loses to a later `update` of all columns. A publish checks its files' sizes, not their bytes |
+| What remains of them | The README's three `keep-newer` bugs, **which come before any speed work**. `bench/experiments/unrecorded_extract_position.patch` fixes the first for retries on one host, and the second; its 7 new tests pass, but CI has not run it. For the third, keep an update's unmatched keys or refuse the upsert |
+| Closed up to 1a20ce81 | Mixed LF and CRLF in CSV; staged segments overwritten before a publish; a `delete` extract lost to a later `update`; a cursor that omitted a loaded row, which now gets `40001` although a load should never cause that |
 | Data of all three releases opens | Tested in CI |
 | Cluster version; retention holds | Landed. Holds have had no independent test |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
-| CI in 15 minutes with warm caches | Not shown. See [build time](build-time.md) |
+| CI in 15 minutes with warm caches | One run of 2a53569f in CI took 738 s; with cold caches on a shared machine, 1,342 s. See [build time](build-time.md) |
 | Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
 | `make demo` and a night of 20 million rows | On 4ef1f9b, one run each: no wrong answer and no failed transaction. Ratios of 1.42 and 1.64; the night refreshed 291,000 rows/s and scanned 28 million |
 
@@ -33,7 +34,7 @@ The two columns are from different machines, so they show neither a regression n
 Not run: interactive nights (1.5; 9 ms; half the bulk rates); the ratio of 2 with `--setsid`, `--pin-snapshot`, `--kill-page-server`, twice the workers, 60,000/s,
 100 million rows and a second workload; and everything on separate machines (an idle commit p99 within 1.15 times that of `bench network --relay`).
 
-Next: the steps of [bulk scheduling](bulk-scheduling.md), then those of [cheaper scans and refreshes](night-scan-reads.md).
+`run_night.py --timeout` now keeps a stopped night's figures. Next: the steps of [bulk scheduling](bulk-scheduling.md), then those of [cheaper scans and refreshes](night-scan-reads.md).
 
 ## Transactions
 
@@ -81,9 +82,8 @@ Next steps, in order:
 
 1. Measure each row during a night, and the gateway's CPU time for each transaction, which [has risen](sessions-across-failover.md#cost).
 2. A warm standby. It would fetch the hot keys' rows at a durable LSN and follow the log, dropping each row that a commit or a publish changes.
-3. Log membership. Every quorum indexes the sorted names of the cluster file, through `create_log_node_channels()`, and `RestartProof` assumes fixed candidates. Start with a new address for an existing name, which
-   changes no quorum. Then add stable ids, numbered configurations in the control files, learners, and one change at a time. Model-check that first, with empty and rolled-back disks.
-   Gateways and controllers have no state, and need only `check_role_is_elastic()` and their clients' lists.
+3. Log membership. `bench/experiments/log_membership.patch` has its model, online changes of log nodes, standbys, gateways and controllers, and the fix of `SET ROLE` at a failover.
+   The log's simulation and fault tests and four new cluster tests pass with it. It still needs the cluster simulation, lint and an independent review.
 4. `sidedb settings`, role defaults and the rotation of credentials.
 5. The gateway is not in the simulator, and `SessionTracker` has no fuzz test.
 
@@ -166,7 +166,7 @@ Next: "Not done" in [large-statements.md](large-statements.md), then export and 
 ## Independent checks and the manual
 
 [Promise checks](promise-checks.md) has the runs up to e458858: no violation in 189,737 operations under 198 faults. Holds, generated columns, and partial and
-expression indexes came later, and are the first to check next, above all with large statements.
+expression indexes came later, but `test_random_derived_values.py` has since found no difference from PostgreSQL in six seeds for all but holds, on 2a53569f.
 
 These replaced or adapted tests have had no second review: `test_row_rechecks.py` and the `LATERAL` cases of `test_concurrent_sessions.py`; `test_refetch_*`; the tests that
 now turn offloading off; the storage, fuzz and simulation tests that use `SegmentFile`; the `node` column in `test_catalogs.py`; and the hook in `duckdb_library_test.cc`.
