@@ -66,3 +66,12 @@ retries and wrong results pass on both commits.
 - `READ COMMITTED` restarts, write flow control and seals across replica changes, except as the histories happened to reach them.
 - Large statements at the default row budget, in pipelines or beside scans at earlier positions; ambiguous `--since` timestamps; rolling upgrades.
 - Latency, memory, lost unsynced writes, stopped clocks, simulations with new seeds and sanitizers.
+
+## Check of 945b5009
+
+No violation in 78,002 operations under 54 faults (seed 2718, no gateway histories). These findings are open and have no tests:
+
+- The README's two wrong results of `--max-errors`.
+- Two CRLF files are refused: text whose first record has an escaped LF, and CSV whose skipped title ends with LF.
+- `SplitsOfAnySizeCoverEachRecordOnce` no longer covers LF, and `test_row_rechecks.py` lost its case of an `UPDATE` beside an unrelated load.
+- With `log_membership.patch`, `accept-data-loss` during a change can reuse a configuration number (from reading). Its model check from 3 to 5 voters ran out of memory.
