@@ -18,7 +18,8 @@ About 5% of generated joins with `LATERAL` items still differed.
 | The node buffers the rows of the first fetch | Otherwise every `SELECT` with a change in its second row would fail |
 | A restart keeps the locks, and first locks the remaining rows | Each restart then makes progress. Releasing them could starve a statement over many hot rows (reasoned only) |
 | Session advisory locks and `set_config` forbid a restart | The locks are counted, so a second attempt would leak one |
-| A load's change gives `40001` too, if the statement cannot restart | The first version omitted the row, so that no load would fail a transaction. That lost rows of which both versions matched |
+| A statement that cannot restart runs the lock node's input again, with each locked table reduced to its newest row | The first version omitted a row that a load had changed, which lost rows of which both versions matched. The second gave `40001`, so a load could fail a transaction. The input runs with new node states, so each changed row repeats the uncorrelated subqueries |
+| That is refused, with `40001`, if a part of the statement is volatile, recursive, or locks or writes rows | New node states would repeat its effects, or lack the working table. Sharing the old states is unsafe, because the interrupted run still points into them |
 | Rejected: restart, and skip the rows that were sent | At the new snapshot, the order and the members of that prefix can differ |
 | Rejected: lock all rows of a cursor at its first fetch | A worker that fetches one job would lock the whole queue |
 

@@ -225,9 +225,9 @@ def test_each_kind_of_statement_restarts(sessions, executor, statement, expected
 
 def test_statement_does_not_take_a_session_lock_twice(sessions, executor):
     statement = f"SELECT pg_advisory_lock(id) FROM cells WHERE {MEMBERSHIP} FOR UPDATE"
-    with pytest.raises(errors.SerializationFailure):
-        run_beside_change(sessions, executor, statement, "UPDATE cells SET value = 10 WHERE id = 2")
-    assert sessions[1].execute("SELECT pg_advisory_unlock(1), pg_advisory_unlock(1)").fetchone() == (True, False)
+    assert run_beside_change(sessions, executor, statement, "UPDATE cells SET value = 10 WHERE id = 2").rowcount == 2
+    unlocks = sessions[1].execute("SELECT pg_advisory_unlock(id) FROM unnest('{1,1,2,2}'::int[]) id").fetchall()
+    assert unlocks == [(True,), (False,)] * 2
 
 
 def open_cursor_at_second_row(sessions, clauses):
@@ -244,19 +244,59 @@ def load_cell(cluster, csv_record):
     )
 
 
-@pytest.mark.parametrize("is_loaded", [False, True])
+@pytest.mark.parametrize("writer", ["update", "load", "update beside a load"])
+@pytest.mark.parametrize(("value", "expected_ids"), [(10, [2, 3]), (30, [3])])
 @pytest.mark.parametrize(
     "clauses", [f"WHERE {MEMBERSHIP}", ", LATERAL (SELECT FROM parents WHERE size * 10 = value) p"]
 )
-def test_cursor_that_cannot_restart_fails_instead_of_omitting_a_row(cluster, sessions, clauses, is_loaded):
-    """Both versions of row 2 match clauses."""
+def test_cursor_that_cannot_restart_evaluates_the_changed_row(cluster, sessions, clauses, value, expected_ids, writer):
     reader = open_cursor_at_second_row(sessions, clauses)
-    if is_loaded:
-        load_cell(cluster, "2,10,0")
-    else:
-        sessions[0].execute("UPDATE cells SET value = 10 WHERE id = 2")
-    with pytest.raises(errors.SerializationFailure):
-        reader.execute("FETCH ALL c")
+    if writer != "load":
+        sessions[0].execute(f"UPDATE cells SET value = {value} WHERE id = 2")
+    if writer != "update":
+        load_cell(cluster, f"{2 if writer == 'load' else 9},{value},0")
+    assert reader.execute("FETCH ALL c").fetchall() == [(row_id, 10, 0) for row_id in expected_ids]
+
+
+@pytest.mark.parametrize("clauses", RESTARTED_CLAUSES)
+def test_cursor_that_cannot_restart_gives_the_rows_of_a_later_run(sessions, clauses):
+    writer, reader, _ = sessions
+    writer.execute("INSERT INTO cells VALUES (0, 10, 0), (3, 10, 0)")
+    query = f"SELECT * FROM cells {clauses} ORDER BY cells.id FOR UPDATE OF cells"
+    reader.execute(f"BEGIN; DECLARE c CURSOR FOR {query}")
+    matching_ids = {row[0] for row in writer.execute(query.removesuffix("FOR UPDATE OF cells"))}
+    rows = reader.execute("FETCH c").fetchall()
+    writer.execute("UPDATE cells SET value = 30 - value WHERE id IN (SELECT id FROM cells FOR UPDATE SKIP LOCKED)")
+    is_unrepeatable = any(text in clauses for text in ("random()", "RECURSIVE", "FOR UPDATE"))
+    with pytest.raises(errors.SerializationFailure) if is_unrepeatable else contextlib.nullcontext():
+        rows += reader.execute("FETCH ALL c").fetchall()
+        expected_rows = [row for row in reader.execute(query) if row[0] in matching_ids]
+        assert sorted(rows, key=repr) == sorted(expected_rows, key=repr)
+
+
+@pytest.mark.parametrize("key_condition", ["id IN (1, 2)", "id > 0", "revision = 0"])
+def test_reevaluation_reads_the_changed_row_through_each_access_path(sessions, key_condition):
+    sessions[0].execute("CREATE INDEX cells_revision ON cells (revision)")
+    reader = open_cursor_at_second_row(sessions, f"WHERE {key_condition} AND id < 3 AND {MEMBERSHIP}")
+    sessions[0].execute("UPDATE cells SET value = 10 WHERE id = 2")
+    rows = reader.execute("FETCH ALL c").fetchall()
+    reader.execute("ROLLBACK; DROP INDEX cells_revision")
+    assert rows == [(2, 10, 0)]
+
+
+@pytest.mark.parametrize("loaded_record", ["9,10,0", "2,10,0"])
+def test_update_beside_a_load_does_not_fail(cluster, sessions, executor, loaded_record):
+    """The UPDATE waits for row 1 while the load is published."""
+    writer, waiter, observer = sessions
+    writer.execute("INSERT INTO cells VALUES (0, 10, 0)")
+    writer.execute("BEGIN; UPDATE cells SET revision = 0 WHERE id = 1")
+    pending = executor.submit(waiter.execute, f"UPDATE cells SET revision = value WHERE id < 3 AND {MEMBERSHIP}")
+    probe = "SELECT 1 FROM cells WHERE id = 0 FOR UPDATE SKIP LOCKED"
+    wait_until(lambda: not observer.execute(probe).fetchall(), "the statement has locked row 0")
+    load_cell(cluster, loaded_record)
+    writer.execute("COMMIT")
+    assert pending.result().rowcount == 3
+    assert observer.execute("SELECT bool_and(revision = value) FROM cells WHERE id < 3").fetchone() == (True,)
 
 
 @pytest.mark.parametrize(("clauses", "value"), [(f"WHERE {MEMBERSHIP}", 20), ("WHERE value < 30", 10)])

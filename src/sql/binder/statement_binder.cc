@@ -86,7 +86,8 @@ Status fill_plan(BindContext& context, const ParseNode& statement) {
   if (state.planner.needs_restart_node()) {
     FrameLayout output_layout;
     for (size_t i = 0; i < plan.columns.size(); ++i) output_layout.slots.push_back(plan.first_output_slot + i);
-    plan.root = make_restart_node(std::move(plan.root), std::move(output_layout), plan.must_run_to_completion);
+    plan.root = make_restart_node(std::move(plan.root), std::move(output_layout), plan.must_run_to_completion,
+                                  state.planner.is_repeatable());
   }
   return Ok{};
 }

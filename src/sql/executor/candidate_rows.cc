@@ -55,6 +55,17 @@ Task<Status> set_candidate_rows(ExecutionContext& context, const TableReference&
   co_return Ok{};
 }
 
+Status set_only_candidate(ExecutionContext& context, const TableReference& reference, KeyedRow row) {
+  auto& candidates = context.get_node_state<CandidateRows>(&reference);
+  for (const MapId map : reference.table->list_maps()) candidates[map].clear();
+  return add_candidate(reference, std::move(row), candidates);
+}
+
+RowPointer find_sorted_row(const std::vector<KeyedRow>& rows, std::string_view key) {
+  const auto found = std::ranges::lower_bound(rows, key, {}, &KeyedRow::key);
+  return found != rows.end() && found->key == key ? found->row : RowPointer();
+}
+
 RowBatch search_sorted_rows(const std::vector<KeyedRow>& rows, const KeyRange& range, Direction direction,
                             size_t row_limit) {
   const auto begin = std::ranges::lower_bound(rows, range.begin, {}, &KeyedRow::key);

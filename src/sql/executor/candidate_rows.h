@@ -1,4 +1,4 @@
-// Restricts the range scans of one table reference to the rows that can match.
+// Restricts the scans of one table reference to the rows that can match.
 #pragma once
 
 #include "sql/executor/table_reference.h"
@@ -14,6 +14,11 @@ const CandidateRows* find_candidate_rows(const ExecutionContext& context, const 
 Task<Status> set_candidate_rows(ExecutionContext& context, const TableReference& reference,
                                 std::vector<std::string> keys);
 
+// Makes row the only candidate. It need not be the version of the statement's snapshot.
+Status set_only_candidate(ExecutionContext& context, const TableReference& reference, KeyedRow row);
+
+// Null if rows, which are in key order, lack key.
+RowPointer find_sorted_row(const std::vector<KeyedRow>& rows, std::string_view key);
 // As EngineSession::read_range(), for rows that are in key order.
 RowBatch search_sorted_rows(const std::vector<KeyedRow>& rows, const KeyRange& range, Direction direction,
                             size_t row_limit);

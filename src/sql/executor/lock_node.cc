@@ -1,11 +1,17 @@
 #include "sql/executor/lock_node.h"
 
+#include <map>
+
+#include "sql/executor/candidate_rows.h"
 #include "sql/executor/original_rows.h"
 #include "sql/executor/restart_node.h"
+#include "sql/executor/row_buffer.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
 namespace {
+
+constexpr size_t kTrackedKeyBytes = 96;
 
 Result<bool> have_equal_unique_keys(const TableReference& reference, std::string_view row, std::string_view other_row) {
   CellList cells;
@@ -26,9 +32,10 @@ Result<bool> have_equal_unique_keys(const TableReference& reference, std::string
 // The state of one execution of a LockNode.
 class RowLocker {
  public:
-  RowLocker(std::span<const RowLockRequest> locks, const Recheck& recheck, ExecutionContext& context,
-            bool needs_all_rows, RowConsumer consume_row)
-      : locks_(locks),
+  RowLocker(const PlanNode& input, std::span<const RowLockRequest> locks, const Recheck& recheck,
+            ExecutionContext& context, bool needs_all_rows, RowConsumer consume_row)
+      : input_(input),
+        locks_(locks),
         recheck_(recheck),
         context_(context),
         needs_all_rows_(needs_all_rows),
@@ -107,7 +114,81 @@ class RowLocker {
 
   Task<Result<Flow>> continue_after_lock(size_t lock_index) {
     if (lock_index + 1 < locks_.size()) return lock_and_consume_row(lock_index + 1);
-    return newer_versions_.empty() && !needs_restart_ ? consume_row_() : recheck_and_consume_row();
+    if (!recheck_.restart_slots.empty()) return track_and_consume_row();
+    return newer_versions_.empty() ? consume_row_() : recheck_and_consume_row();
+  }
+
+  // A join produces a combination of locked rows several times, and a reevaluation produces all of its results at once.
+  Task<Result<Flow>> track_and_consume_row() {
+    if (needs_restart_) co_return Flow::kContinue;
+    std::vector<std::string> keys;
+    size_t byte_count = 0;
+    for (const RowLockRequest& lock : locks_)
+      byte_count += kTrackedKeyBytes + keys.emplace_back(context_.frame.rows[lock.reference->row_index].key).size();
+    const auto [tracked, is_first] = is_reevaluated_by_keys_.try_emplace(std::move(keys));
+    if (is_first) SIDEDB_CO_TRY(tracked_bytes_.add_bytes(byte_count));
+    if (tracked->second) co_return Flow::kContinue;
+    if (newer_versions_.empty()) co_return co_await consume_row_();
+    if (is_first && !context_.can_restart && recheck_.reevaluation_layout && is_statement_repeatable(context_)) {
+      SIDEDB_CO_ASSIGN(tracked->second, needs_reevaluation());
+      if (tracked->second) co_return co_await reevaluate_and_consume_rows();
+    }
+    co_return co_await recheck_and_consume_row();
+  }
+
+  static std::vector<Value> list_values(const RowFrame& frame, std::span<const size_t> slots) {
+    std::vector<Value> values;
+    for (const size_t slot : slots) values.push_back(frame.slots[slot]);
+    return values;
+  }
+
+  Result<bool> needs_reevaluation() const {
+    RowFrame frame = context_.frame;
+    for (const NewerVersion& version : newer_versions_) SIDEDB_TRY(version.reference->load_row(frame, version.row));
+    return !std::ranges::equal(list_values(frame, recheck_.reevaluation_slots),
+                               list_values(context_.frame, recheck_.reevaluation_slots), &Value::is_identical_to);
+  }
+
+  // Runs input_ at the statement's snapshot, with each locked table reduced to the newest version of its current row.
+  // It leaves context_ as it was, and does not count against the row budget.
+  Task<Status> append_reevaluated_rows(RowBuffer& rows) {
+    RowFrame frame = context_.frame;
+    auto node_states = std::exchange(context_.node_states, {});
+    const uint64_t examined_row_count = std::exchange(context_.examined_row_count, 0);
+    const uint64_t memory_row_count = std::exchange(context_.memory_row_count, 0);
+    const uint64_t other_bytes = context_.buffered_memory.get_size_bytes() - rows.get_byte_count();
+    Status status = Ok{};
+    for (const RowLockRequest& lock : locks_) {
+      const auto newer = std::ranges::find(newer_versions_, lock.reference, &NewerVersion::reference);
+      const KeyedRow& row = newer != newer_versions_.end() ? newer->row : frame.rows[lock.reference->row_index];
+      if (status) status = set_only_candidate(context_, *lock.reference, row);
+    }
+    if (status) status = co_await rows.append_all_rows(input_, context_);
+    {
+      const DetachableSection section;
+      context_.node_states = std::move(node_states);
+    }
+    MemoryCharge& memory = context_.buffered_memory;
+    memory.remove_bytes(memory.get_size_bytes() -
+                        std::min(memory.get_size_bytes(), other_bytes + rows.get_byte_count()));
+    context_.frame = std::move(frame);
+    context_.examined_row_count = examined_row_count;
+    context_.memory_row_count = memory_row_count;
+    co_return status;
+  }
+
+  Task<Result<Flow>> reevaluate_and_consume_rows() {
+    RowBuffer rows(*recheck_.reevaluation_layout, context_);
+    SIDEDB_CO_TRY(rows.append_current_row());
+    SIDEDB_CO_TRY(co_await append_reevaluated_rows(rows));
+    Flow flow = Flow::kContinue;
+    for (size_t i = 1; i < rows.get_row_count() && flow == Flow::kContinue; ++i) {
+      if (is_time_slice_expired()) SIDEDB_CO_TRY(co_await context_.yield_and_check_interruption());
+      rows.move_row_to_frame(i);
+      SIDEDB_CO_ASSIGN(flow, co_await consume_row_());
+    }
+    rows.move_row_to_frame(0);
+    co_return flow;
   }
 
   // For kKeyShare the engine returns the row of a transaction's snapshot, and it knows only the primary key.
@@ -120,23 +201,21 @@ class RowLocker {
   }
 
   Task<Result<Flow>> recheck_and_consume_row() {
-    if (needs_restart_) co_return Flow::kContinue;
-    const auto get_slot = [&](size_t slot) -> const Value& { return context_.frame.slots[slot]; };
-    std::vector<Value> old_values;
-    std::ranges::transform(recheck_.restart_slots, std::back_inserter(old_values), get_slot);
+    const std::vector<Value> old_values = list_values(context_.frame, recheck_.restart_slots);
     for (const NewerVersion& version : newer_versions_)
       SIDEDB_CO_TRY(version.reference->load_row(context_.frame, version.row));
     if (recheck_.predicate) {
       SIDEDB_CO_ASSIGN(const Value condition, co_await evaluate_expression(*recheck_.predicate, context_));
       if (!is_true(condition)) co_return Flow::kContinue;
     }
-    if (std::ranges::equal(old_values, recheck_.restart_slots, &Value::is_identical_to, {}, get_slot))
+    if (std::ranges::equal(old_values, list_values(context_.frame, recheck_.restart_slots), &Value::is_identical_to))
       co_return co_await consume_row_();
     needs_restart_ = true;
     // The restart keeps the locks. With the remaining rows locked too, none of them can cause another one.
     co_return context_.can_restart&& needs_all_rows_ ? Flow::kContinue : Flow::kStop;
   }
 
+  const PlanNode& input_;
   const std::span<const RowLockRequest> locks_;
   const Recheck& recheck_;
   ExecutionContext& context_;
@@ -144,6 +223,9 @@ class RowLocker {
   const RowConsumer consume_row_;
   std::vector<NewerVersion> newer_versions_;  // of the current row
   bool needs_restart_ = false;
+  // By the keys that the locked rows have at the snapshot. Empty without restart_slots.
+  std::map<std::vector<std::string>, bool> is_reevaluated_by_keys_;
+  BufferedByteCount tracked_bytes_{context_};
 };
 
 class LockNode : public PlanNode {
@@ -153,7 +235,7 @@ class LockNode : public PlanNode {
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
-    RowLocker locker(locks_, recheck_, context, expected_row_count == kAllRows, consume_row);
+    RowLocker locker(*input_, locks_, recheck_, context, expected_row_count == kAllRows, consume_row);
     const auto lock_input_row = [&] { return locker.lock_current_row(); };
     SIDEDB_CO_TRY(co_await input_->produce_rows(context, expected_row_count, lock_input_row));
     if (locker.needs_restart()) co_return make_restart_error();

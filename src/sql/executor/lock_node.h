@@ -18,6 +18,10 @@ struct Recheck {
   ExpressionPointer predicate;
   // The inputs of the parts of the query that predicate does not cover. A change of one restarts the statement.
   std::vector<size_t> restart_slots;
+  // If the statement cannot restart, the query runs again for the changed row alone. This has the slots of its result,
+  // and is unset if the query is volatile.
+  std::optional<FrameLayout> reevaluation_layout;
+  std::vector<size_t> reevaluation_slots;  // only a change of one of these in a locked row can change restart_slots
 };
 
 // Locks each row, and continues with its newest version, which may have another key, if that exists and passes recheck.

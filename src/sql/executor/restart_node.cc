@@ -11,13 +11,17 @@ constexpr uint64_t kBufferMemoryDivisor = 4;  // of memory_bytes
 
 class RestartNode : public PlanNode {
  public:
-  RestartNode(PlanNodePointer input, FrameLayout output_layout, bool writes_rows)
-      : input_(std::move(input)), output_layout_(std::move(output_layout)), writes_rows_(writes_rows) {}
+  RestartNode(PlanNodePointer input, FrameLayout output_layout, bool writes_rows, bool is_repeatable)
+      : input_(std::move(input)),
+        output_layout_(std::move(output_layout)),
+        writes_rows_(writes_rows),
+        is_repeatable_(is_repeatable) {}
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
     if (has_transaction_snapshot(context.session->transaction.isolation_level))
       co_return co_await input_->produce_rows(context, expected_row_count, consume_row);
+    if (is_repeatable_) context.get_node_state<bool>(&kRestartNeeded) = true;
     const auto initial_node_states = context.node_states;
     const uint64_t initial_buffered_bytes = context.buffered_memory.get_size_bytes();
     context.can_restart = true;
@@ -78,6 +82,7 @@ class RestartNode : public PlanNode {
   PlanNodePointer input_;
   FrameLayout output_layout_;
   bool writes_rows_;
+  bool is_repeatable_;
 };
 
 }  // namespace
@@ -86,13 +91,17 @@ Error make_restart_error() {
   return add_reason(
       {ErrorCode::kSerializationFailure, "could not serialize access due to concurrent update",
        "The update changed a column that a subquery, a union or a LATERAL item reads. The statement cannot "
-       "restart, because it has already returned rows, changed a setting or used a session advisory lock.",
+       "restart, because it has already returned rows, changed a setting or used a session advisory lock. It cannot "
+       "run again for that row alone, because a part of it is volatile or recursive.",
        "Retry the transaction."},
       kRestartNeeded);
 }
 
-PlanNodePointer make_restart_node(PlanNodePointer input, FrameLayout output_layout, bool writes_rows) {
-  return std::make_unique<RestartNode>(std::move(input), std::move(output_layout), writes_rows);
+PlanNodePointer make_restart_node(PlanNodePointer input, FrameLayout output_layout, bool writes_rows,
+                                  bool is_repeatable) {
+  return std::make_unique<RestartNode>(std::move(input), std::move(output_layout), writes_rows, is_repeatable);
 }
+
+bool is_statement_repeatable(const ExecutionContext& context) { return context.node_states.contains(&kRestartNeeded); }
 
 }  // namespace sidedb

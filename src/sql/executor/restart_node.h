@@ -10,6 +10,11 @@ Error make_restart_error();
 
 // input is a whole statement, and output_layout its result columns. A restart undoes the statement's writes and keeps
 // its locks. It is impossible once the consumer has a row, so the node buffers the rows of the first fetch.
-PlanNodePointer make_restart_node(PlanNodePointer input, FrameLayout output_layout, bool writes_rows);
+// is_repeatable: no subquery or WITH query of input writes, is volatile or is recursive, so its parts can run with new
+// node states.
+PlanNodePointer make_restart_node(PlanNodePointer input, FrameLayout output_layout, bool writes_rows,
+                                  bool is_repeatable);
+// Whether the running statement has a restart node with is_repeatable.
+bool is_statement_repeatable(const ExecutionContext& context);
 
 }  // namespace sidedb

@@ -30,11 +30,14 @@ uint64_t compute_memory_bytes(std::span<const KeyedRow> rows) {
 }
 
 // Reads a row as it was when the statement started.
-[[gnu::always_inline]] inline Task<Result<RowPointer>> read_original_row(ExecutionContext& context, MapId map,
+[[gnu::always_inline]] inline Task<Result<RowPointer>> read_original_row(ExecutionContext& context,
+                                                                         const TableReference& reference, MapId map,
                                                                          std::string_view key) {
+  const auto return_row = [](RowPointer row) -> Task<Result<RowPointer>> { co_return row; };
+  if (const CandidateRows* candidates = context.node_states.empty() ? nullptr : find_candidate_rows(context, reference))
+    return return_row(find_sorted_row(candidates->at(map), key));
   const RowPointer* row = context.original_rows == nullptr ? nullptr : context.original_rows->find_row(map, key);
-  if (row == nullptr) return context.get_engine().read_row(map, key);
-  return [](RowPointer original) -> Task<Result<RowPointer>> { co_return original; }(*row);
+  return row == nullptr ? context.get_engine().read_row(map, key) : return_row(*row);
 }
 
 class KeyScanNode : public PrefetchableScan {
@@ -52,7 +55,7 @@ class KeyScanNode : public PrefetchableScan {
       }
       if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
       SIDEDB_CO_TRY(context.count_examined_rows(1));
-      SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, map_, keys[i]));
+      SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, reference_, map_, keys[i]));
       if (!row) continue;
       SIDEDB_CO_TRY(reference_.load_row(context.frame, {std::move(keys[i]), std::move(row)}));
       SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
@@ -213,7 +216,7 @@ class RangeScanNode : public PrefetchableScan {
   // The row is null if the entry is stale.
   Task<Result<KeyedRow>> read_indexed_row(ExecutionContext& context, std::string_view entry_key) const {
     SIDEDB_CO_ASSIGN(const auto key, reference_.codec.extract_primary_key(*search_.index_position, entry_key));
-    SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, table_.id, key));
+    SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, reference_, table_.id, key));
     if (!row) co_return KeyedRow{};
     SIDEDB_CO_ASSIGN(const bool is_current, is_entry_current(entry_key, key, *row));
     co_return is_current ? KeyedRow{std::string(key), std::move(row)} : KeyedRow{};

@@ -50,6 +50,7 @@ class Planner {
   Status plan_subqueries();
   // Whether a lock node that has been planned may request a restart of the statement.
   bool needs_restart_node() const { return needs_restart_node_; }
+  bool is_repeatable() const { return is_repeatable_; }
 
   // Computes outputs from each row of query. The conjuncts and order of request refer to the query's source.
   Result<PlannedRows> plan_query(const QueryBlock& query, std::vector<Projection> outputs, RowRequest request = {});
@@ -113,6 +114,7 @@ class Planner {
   std::vector<BoundSubquery> subqueries_;
   size_t estimate_count_ = 0;
   bool needs_restart_node_ = false;
+  bool is_repeatable_ = true;  // no subquery or WITH query writes, is volatile or is recursive
 };
 
 // The request for the source of query, from the part of its consumer's request that it passes on.

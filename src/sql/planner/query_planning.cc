@@ -103,17 +103,23 @@ PlanNodePointer prefetch_subqueries(PlanNodePointer input, std::span<const Proje
 }
 
 // slots has those that are read after the locks, apart from the columns of the query's source.
-PlanNodePointer prefetch_locked_rows(PlanNodePointer input, const QueryBlock& query, SlotSet slots) {
+// What the nodes from the lock node on read. slots are those that they read of the projections.
+FrameLayout make_locked_row_layout(const QueryBlock& query, SlotSet slots) {
   FrameLayout layout = make_output_layout(*query.source);
   slots.insert(layout.slots.begin(), layout.slots.end());
   layout.slots.assign(slots.begin(), slots.end());
-  std::vector<const TableReference*> references;
   for (const RowLockRequest& lock : query.locks) {
-    references.push_back(lock.reference);
     const size_t row_index = lock.reference->row_index;
     if (std::ranges::count(layout.row_indexes, row_index) == 0) layout.row_indexes.push_back(row_index);
   }
-  return make_lock_prefetch_node(std::move(input), std::move(layout), std::move(references));
+  return layout;
+}
+
+PlanNodePointer prefetch_locked_rows(PlanNodePointer input, const QueryBlock& query, SlotSet slots) {
+  std::vector<const TableReference*> references;
+  for (const RowLockRequest& lock : query.locks) references.push_back(lock.reference);
+  return make_lock_prefetch_node(std::move(input), make_locked_row_layout(query, std::move(slots)),
+                                 std::move(references));
 }
 
 uint64_t estimate_limit(const QueryBlock& query) {
@@ -184,14 +190,19 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   SIDEDB_TRY(check_stack_depth());
   request = make_input_request(query, std::move(request));
   Recheck recheck;
+  bool is_repeatable = false;
   if (!query.locks.empty()) {
     recheck = plan_recheck(*this, query, request.conjuncts);
+    is_repeatable = !query.source->is_volatile && std::ranges::none_of(request.conjuncts, is_volatile) &&
+                    std::ranges::none_of(query.key_projections, is_volatile, &Projection::expression);
     // The result shows the locked version of a row, even if it was sorted by an older one.
     std::vector<Projection> keys = query.key_projections;
     std::erase_if(keys, [](const Projection& key) { return is_volatile(key.expression); });
     for (Projection& output : outputs) output.expression = inline_projections(output.expression, keys);
   }
   const BufferedSlots buffered = list_buffered_slots(query, outputs, recheck);
+  if (is_repeatable && !recheck.restart_slots.empty())
+    recheck.reevaluation_layout = make_locked_row_layout(query, buffered.sort);
   SIDEDB_ASSIGN(PlannedRows rows, query.is_aggregated
                                       ? plan_aggregation(query, std::move(request.conjuncts), buffered.aggregation)
                                       : plan_input(query, std::move(request)));

@@ -75,6 +75,10 @@ class RecheckBuilder {
   Recheck finish_recheck() {
     Recheck recheck{make_conjunction(std::move(steps_))};
     std::ranges::set_intersection(restart_slots_, own_slots_, std::back_inserter(recheck.restart_slots));
+    SlotSet slots(recheck.restart_slots.begin(), recheck.restart_slots.end());
+    if (std::ranges::any_of(slots, [&](size_t slot) { return nullable_slots_.contains(slot); }))
+      collect_slots(recheck.predicate, slots);
+    recheck.reevaluation_slots.assign(slots.begin(), slots.end());
     return recheck;
   }
 
@@ -115,6 +119,7 @@ class RecheckBuilder {
       return;
     }
     if (!join.condition) return;
+    nullable_slots_.merge(list_output_slots(*join.right));
     ExpressionList null_assignments = {make_boolean_constant(true)};
     for (const size_t slot : list_output_slots(*join.right))
       null_assignments.push_back(make_assignment(slot, make_constant(kBooleanType, {})));
@@ -130,7 +135,8 @@ class RecheckBuilder {
   const SlotSet own_slots_;
   ExpressionList steps_;
   SlotSet restart_slots_;
-  SlotSet derived_slots_;  // their values are valid only while those of restart_slots_ are unchanged
+  SlotSet nullable_slots_;  // those that steps_ can set to NULL
+  SlotSet derived_slots_;   // their values are valid only while those of restart_slots_ are unchanged
 };
 
 }  // namespace

@@ -191,6 +191,7 @@ Result<PlanNodePointer> Planner::plan_unfiltered_source(const RowSource& source)
     return describe_node(make_function_node(function->calls, function->ordinality_slot), 0, "Function Scan");
   }
   if (const auto* working = std::get_if<WorkingTableSource>(&source.definition)) {
+    is_repeatable_ = false;
     return describe_node(make_working_table_node(working->table, layout.slots), 0, "WorkTable Scan");
   }
   return plan_with_query_scan(*std::get<WithQuerySource>(source.definition).definition, std::move(layout.slots));
@@ -198,6 +199,7 @@ Result<PlanNodePointer> Planner::plan_unfiltered_source(const RowSource& source)
 
 Result<PlanNodePointer> Planner::plan_with_query_scan(WithQuery& definition, std::vector<size_t> slots) {
   const bool is_first_scan = !definition.rows;
+  is_repeatable_ &= definition.query && !definition.query->is_volatile;
   if (is_first_scan) {
     std::vector<Projection> outputs;
     FrameLayout layout;

@@ -135,6 +135,7 @@ void Planner::convert_to_semi_joins(QueryBlock& query) {
 Status Planner::plan_subqueries() {
   for (const auto& [function, query, columns] : subqueries_) {
     if (!query) continue;
+    is_repeatable_ &= !query->is_volatile;
     const bool has_limit = function->kind == SubqueryKind::kExists;
     SIDEDB_ASSIGN(PlannedRows rows, plan_subquery(*query, columns, {.has_limit = has_limit}));
     rows.root = describe_node(std::move(rows.root), 1, function->is_correlated ? "SubPlan" : "InitPlan");
