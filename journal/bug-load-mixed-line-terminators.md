@@ -21,6 +21,9 @@ The first fix let CSV mix LF and CRLF, on the assumption that writers quote both
 not. Then `b<LF>c<CR><LF>` in a CRLF file became two rows, and a last value that ends with CR lost it in an LF file. Neither can be distinguished from
 concatenated files, so both are refused. JSON Lines may still mix them, because JSON has no literal CR or LF inside a value.
 
+That refused valid CRLF files whose first LF was not a record's terminator: an escaped one in the text format, the end of a title that another
+program had written, or a quoted one in a first record of over 128 KiB. The terminator now comes from the first record, after the title.
+
 **Cost.** The tokenizer compares each 16 bytes with four characters instead of two. That was not timed.
 
 **Tests.** The `text_with_*`, `csv_with_*` and `skipped_lines_*` cases in `tests/cluster/test_load_options.py`.

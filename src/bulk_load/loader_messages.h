@@ -138,6 +138,21 @@ struct FetchTablePlan {
   uint64_t plan_hash = 0;
 };
 
+struct RecordOrigin {
+  uint32_t split = 0;
+  uint64_t line_offset = 0;
+
+  auto operator<=>(const RecordOrigin&) const = default;
+};
+
+// The primary key of a skipped record, which supersedes the earlier records of that key.
+struct RejectedKey {
+  std::string key;
+  RecordOrigin origin;
+
+  auto operator<=>(const RejectedKey&) const = default;
+};
+
 struct MapResult {
   SplitSummary summary;         // only of a file
   uint64_t input_checksum = 0;  // equal in all attempts
@@ -149,6 +164,7 @@ struct MapResult {
   bool is_shuffle_memory_full = false;        // with the outputs of the tasks that the loader has already, and one more
   uint32_t spilled_chunk_count = 0;           // how often the entries filled the memory of the task
   std::vector<RecordError> rejected_records;  // see RowLayout::maximum_rejected_count
+  std::vector<RejectedKey> rejected_keys;     // see RowLayout::reports_rejected_keys
 };
 
 // Encodes a split's records and keeps them, by partition, until the load is no longer open.
@@ -183,13 +199,6 @@ struct ShuffleSource {
   std::vector<MapOutputId> outputs;
 };
 
-struct RecordOrigin {
-  uint32_t split = 0;
-  uint64_t line_offset = 0;
-
-  auto operator<=>(const RecordOrigin&) const = default;
-};
-
 struct DuplicateKey {
   std::string row;
   RecordOrigin first;
@@ -202,7 +211,7 @@ struct BuildResult {
   std::optional<DuplicateKey> duplicate_key;
   std::vector<uint32_t> failed_sources;  // indexes into BuildPartition::sources
   std::optional<Error> upload_error;     // no replica accepted an object
-  uint64_t dropped_entry_count = 0;      // those whose key another entry has too
+  uint64_t dropped_entry_count = 0;      // those whose key another entry or a later rejected record has too
   std::optional<RecordOrigin> located_record;
 };
 
@@ -224,6 +233,7 @@ struct BuildPartition {
   bool keeps_last_duplicate = false;     // by RecordOrigin
   bool writes_tombstones = false;
   std::string located_key;  // if not empty, the task builds nothing and only finds the last record with this key
+  std::vector<RejectedKey> rejected_keys;  // sorted; with keeps_last_duplicate
 };
 
 // Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or

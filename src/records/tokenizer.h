@@ -28,8 +28,10 @@ class Tokenizer {
   bool preserves_validity() const { return preserves_validity_; }
 
   // Requires !is_at_end(). The span stays valid until the next call, and the texts of its fields as long as the text.
-  // Malformed text is kBadCopyFileFormat, after which the tokenizer must not be used.
+  // Malformed text is kBadCopyFileFormat, after which the tokenizer must not be used, unless can_continue().
   virtual Result<std::span<const TextField>> read_record() = 0;
+  // After an error: whether exactly one whole record was consumed.
+  virtual bool can_continue() const { return false; }
 
  protected:
   // Consumes a line, and returns it without its terminator.

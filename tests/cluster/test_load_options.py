@@ -128,6 +128,15 @@ CASES = {
     "csv_with_crlf_in_cr_file": make_csv_case("a\rb\r\nc\r", "a.csv, line 3: unquoted newline"),
     "csv_with_quoted_lf_in_crlf_file": make_csv_case('a\r\n"b\nc"\r\nd', ['("b\nc")', "(d)"]),
     "csv_with_quoted_crlf_in_lf_file": make_csv_case('a\n"b\r\nc"\nd\n', ['("b\r\nc")', "(d)"]),
+    "text_with_escaped_lf_in_first_crlf_record": make_text_case("a\\\nb\r\nc\r\n", ['("a\nb")', "(c)"]),
+    "text_with_escaped_cr_in_first_record": make_text_case("a\\\rb\nc\n", ['("a\rb")', "(c)"]),
+    "text_with_escaped_backslash_before_crlf": make_text_case("a\\\\\r\nc\r\n", [r'("a\\")', "(c)"]),
+    "long_first_crlf_record_with_quoted_lf": Case(
+        "a int", {"a": '"\n' + " " * 200_000 + '1"\r\n2\r\n'}, ["--no-header"], ["(1)", "(2)"]
+    ),
+    "lf_title_in_crlf_file": Case("a text", {"a": 'ti"tle\na\r\nb\r\n'}, ["--skip-lines=1"], ["(b)"]),
+    "crlf_title_in_lf_file": Case("a text", {"a": "title\r\na\nb\n"}, ["--skip-lines=1"], ["(b)"]),
+    "mixed_records_after_title": Case("a text", {"a": "title\na\r\nb\n"}, ["--skip-lines=1"], "unquoted newline"),
     "skipped_lines_with_cr": Case("a text", {"a": "ti\rtle\nb\nc\n"}, ["--skip-lines=2", "--no-header"], "ambiguous"),
     "skipped_lines_with_lf": Case("a text", {"a": "title\nb\rc\rd\r"}, ["--skip-lines=2", "--no-header"], "ambiguous"),
     "json_with_cr_in_first_record": Case("a int", {"a.jsonl": '{"a":1}\r{"a":2}\n{"a":3}\n'}, [], "one JSON object"),

@@ -78,3 +78,77 @@ def test_a_dry_run_lists_up_to_100_errors(cluster, table, tmp_path, invalid_coun
     path = tmp_path / "a.csv"
     path.write_text("amount\n" + "1\nx\n" * invalid_count)
     assert run_failing_load(cluster, "--table", table, "--dry-run", path).count('value "x"') == min(invalid_count, 100)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        '{"id":2,"amount":\n{"id":99}\n}',
+        '{"id":2,"amount":\n\n{"id":99}',
+        '{"id":2,"note":[\r\n{"id":99}\r\n]}',
+        '{"id":2,"note":[1, \n{"id":99}',
+        '{"id":2,"note"\n:\n{"id":99}',
+        '{"id":2,"note": // comment\n{"id":99}\n}',
+        '{"id":2,"note":"a\n{"id":99}\nb"}',
+        '{"id":2}\r{"id":3}\r{"id":4}',
+    ],
+)
+def test_a_json_line_that_is_not_one_whole_record_is_not_skipped(cluster, table, tmp_path, lines):
+    path = tmp_path / "a.jsonl"
+    path.write_bytes(('{"id":1,"amount":1,"note":""}\n' + lines + "\n").encode())
+    assert "boundaries of its record are ambiguous" in run_failing_load(cluster, *make_arguments(table, path, 9))
+    with cluster.connect_primary() as primary:
+        assert read_rows(primary, table) == []
+
+
+def test_json_keys_after_a_skipped_line_select_columns(cluster, table, tmp_path):
+    path = tmp_path / "a.jsonl"
+    path.write_text('started\n{"id":1}\n{"id":2,"unknown":"}\\"]\n{"id":3,"amount":3}\n')
+    run_load(cluster, *make_arguments(table, path, 2))
+    assert read_rejected_locations(path) == ["line 1", "line 3"]
+    with cluster.connect_primary() as primary:
+        assert read_rows(primary, table) == [(1, None, None), (3, 3, None)]
+
+
+@pytest.mark.parametrize("mode", ["upsert", "update"])
+def test_a_skipped_record_supersedes_the_earlier_records_of_its_key(cluster, table, tmp_path, mode):
+    row_count = 200_000
+    with cluster.connect_primary() as primary:
+        primary.execute(f"INSERT INTO {table} SELECT i, 0, 'old' FROM generate_series(0, 2999) i")
+    invalid_values = ["x,new", "-1,new", "1," + "x" * 20_000]
+    first_records = [f"{i},{invalid_values[0] if i % 1000 == 1 else '1,first'}\n" for i in range(row_count)]
+    last_records = [f"{i},{invalid_values[i % 3]}\n{i + 1},2,last\n" for i in range(0, row_count, 1000)]
+    paths = [tmp_path / "a.csv", tmp_path / "b.csv"]
+    for path, records in zip(paths, [first_records, [*last_records, ",1,null key\n"]], strict=True):
+        path.write_text("id,amount,note\n" + "".join(records))
+    options = ["--duplicates=last", "--on-conflict=replace", f"--mode={mode}"]
+    run_load(cluster, *options, *make_arguments(table, paths[0], 401), paths[1])
+    values = {0: (0, "old"), 1: (2, "last")}
+    expected_ids = range(3000) if mode == "update" else [i for i in range(row_count) if i < 3000 or i % 1000 != 0]
+    with cluster.connect_scan() as scan, cluster.connect_primary() as primary:
+        assert read_rows(scan, table) == [(i, *values.get(i % 1000, (1, "first"))) for i in expected_ids]
+        assert primary.execute(f"SELECT count(*) FROM {table} WHERE note = 'old'").fetchone() == (3,)
+
+
+def test_superseded_records_of_a_skipped_key_violate_no_constraint(cluster, table, tmp_path):
+    path = tmp_path / "a.csv"
+    with cluster.connect_primary() as primary:
+        primary.execute(f"CREATE UNIQUE INDEX ON {table} (amount)")
+        primary.execute(f"INSERT INTO {table} VALUES (1, 1, 'a')")
+        path.write_text("id,amount,note\n2,1,b\n2,x,b\n")
+        run_load(cluster, "--duplicates=last", *make_arguments(table, path, 1))
+        path.write_text("id,amount,note\n1,5,b\n1,x,b\n2,1,b\n")
+        options = ["--duplicates=last", "--on-conflict=replace"]
+        assert "unique" in run_failing_load(cluster, *options, *make_arguments(table, path, 1))
+        assert primary.execute(f"SELECT id FROM {table} WHERE note = 'b'").fetchall() == []
+        assert read_rows(primary, table) == [(1, 1, "a")]
+
+
+@pytest.mark.parametrize(
+    ("name", "contents"),
+    [("a.csv", "id,amount\n1,1\n1,2,3\n"), ("a.csv", "id,amount\n1,1\n1.0,2\n"), ("a.jsonl", '{"id":1}\n{"id":1\n')],
+)
+def test_a_record_with_an_unknown_key_is_not_skipped_with_duplicates(cluster, table, tmp_path, name, contents):
+    path = tmp_path / name
+    path.write_text(contents)
+    assert "primary key is unknown" in run_failing_load(cluster, "--duplicates=last", *make_arguments(table, path, 9))

@@ -179,6 +179,7 @@ Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, st
                          .ends_segments_at_shards = table.is_sampled,
                          .keeps_last_duplicate = context_.options.keeps_last_duplicate,
                          .writes_tombstones = context_.options.mode == LoadMode::kDelete};
+  if (!request.is_index) request.rejected_keys = map_stage_.list_rejected_keys(partition.table_index, partition.range);
   for (const LocatedSource& source : sources) {
     request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
   }

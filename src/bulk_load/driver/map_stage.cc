@@ -101,6 +101,17 @@ std::vector<RejectedRecord> MapStage::list_rejected_records() const {
   return records;
 }
 
+std::vector<RejectedKey> MapStage::list_rejected_keys(size_t table_index, const KeyRange& range) const {
+  std::vector<RejectedKey> keys;
+  const auto table_keys = rejected_keys_.find(table_index);
+  if (table_keys == rejected_keys_.end()) return keys;
+  for (auto rejected = table_keys->second.lower_bound({range.begin});
+       rejected != table_keys->second.end() && range.contains(rejected->key); ++rejected) {
+    keys.push_back(*rejected);
+  }
+  return keys;
+}
+
 // The error of the first known invalid record. Its detail lists the next ones.
 Error MapStage::make_rejection_error() const {
   const std::vector<RejectedRecord> records = list_rejected_records();
@@ -199,6 +210,9 @@ Task<Result<MapSplit>> MapStage::make_request(size_t split_index, uint32_t attem
   if (const auto& plan = plans_[get_table_index(split_index)]) request.plan_hash = plan->get_plan_hash();
   SIDEDB_CO_ASSIGN(request.input,
                    co_await context_.source->make_input(context_, split_index, splits_[split_index].starts_in_quotes));
+  if (auto* split = std::get_if<FileSplit>(&request.input))
+    split->layout.reports_rejected_keys =
+        context_.options.keeps_last_duplicate && context_.options.maximum_error_count > 0;
   co_return std::move(request);
 }
 
@@ -226,9 +240,10 @@ Status MapStage::accept_attempt(size_t split_index, const Attempt& attempt) {
   if (!split.input_checksum) {
     split.rejected_records = result.rejected_records;
     rejected_record_count_ += result.rejected_records.size();
+    rejected_keys_[get_table_index(split_index)].insert(result.rejected_keys.begin(), result.rejected_keys.end());
   }
   if (const std::optional<RecordError>& invalid = result.record_error) {
-    // Below the limit, it is malformed text, after which the boundaries of the records are unknown.
+    // Below the limit, it is a record that cannot be skipped, because its boundaries or its key are unknown.
     if (rejected_record_count_ < context_.options.maximum_error_count)
       return add_location(invalid->error, format_line(invalid->line_offset));
     split.rejected_records.push_back(*invalid);

@@ -35,6 +35,8 @@ class MapStage {
   std::vector<uint64_t> list_split_digests() const;
   uint64_t count_skipped_records() const;
   std::vector<RejectedRecord> list_rejected_records() const;
+  // In key order. See RowLayout::reports_rejected_keys.
+  std::vector<RejectedKey> list_rejected_keys(size_t table_index, const KeyRange& range) const;
   // By partition, the loader that holds at least half of its map outputs, as one does if the input is in key order.
   std::vector<std::optional<size_t>> list_partition_homes() const;
   // nullopt if an output has been lost since.
@@ -82,6 +84,7 @@ class MapStage {
   std::vector<SplitState> splits_;
   std::vector<PartitionSize> partition_sizes_;
   uint64_t rejected_record_count_ = 0;
+  std::map<size_t, std::set<RejectedKey>> rejected_keys_;  // by table index
   RetryLimit retry_limit_;
   TaskRunner<MapSplit> task_runner_;
 };

@@ -23,6 +23,27 @@ Status check_json(simdjson::error_code code, std::string_view line) {
                "JSON Lines has one object per line, without an enclosing array, commas between lines or comments."};
 }
 
+// For a malformed line: whether it may be a part of a value on several lines, or several records. In JSON, the token
+// before a nested object is a colon, a comma or an opening bracket, so the line before such an object is one of these.
+bool may_misplace_record_boundary(std::string_view line) {
+  line = absl::StripAsciiWhitespace(line);
+  if (line.find_last_of(":,[") == line.size() - 1 || line.find_first_of("\r\n") != std::string_view::npos) return true;
+  // Any other line may begin inside a string with a literal newline.
+  const bool are_strings_known = line.starts_with('{');
+  bool is_in_string = false;
+  int64_t depth = 0;
+  for (size_t i = 0; i < line.size() && depth >= 0; ++i) {
+    if (is_in_string && line[i] == '\\') {
+      ++i;
+    } else if (line[i] == '"') {
+      is_in_string = are_strings_known && !is_in_string;
+    } else if (!is_in_string) {
+      depth += (line[i] == '{' || line[i] == '[') - (line[i] == '}' || line[i] == ']');
+    }
+  }
+  return depth < 0;
+}
+
 // Parses one line at a time.
 class ObjectParser {
  public:
@@ -47,6 +68,9 @@ class ObjectParser {
     }
     return check_json(document.at_end() ? simdjson::SUCCESS : simdjson::TRAILING_CONTENT, line);
   }
+
+  // The line of the last call, with trailing spaces.
+  std::string_view get_line() const { return padded_line_; }
 
  private:
   static simdjson::error_code read_field(simdjson::ondemand::value& value, TextField& field) {
@@ -120,6 +144,8 @@ class JsonTokenizer final : public Tokenizer {
     return std::span<const TextField>(fields_);
   }
 
+  bool can_continue() const override { return !may_misplace_record_boundary(parser_.get_line()); }
+
  private:
   static bool is_present(const TextField& field) { return field.text.data() != nullptr; }
 
@@ -149,6 +175,7 @@ Result<std::vector<std::string>> list_json_keys(std::string_view text, char line
   ObjectParser parser;
   std::vector<std::string> keys;
   absl::flat_hash_set<std::string> known_keys;
+  Status first_status = Ok{};
   while (!text.empty()) {
     const std::string_view line = text.substr(0, text.find(line_terminator));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
@@ -162,10 +189,12 @@ Result<std::vector<std::string>> list_json_keys(std::string_view text, char line
           return Ok{};
         });
     if (status) continue;
-    if (valid_key_count == 0) return status.get_error();
-    keys.resize(valid_key_count);
-    break;
+    if (first_status) first_status = status;
+    const bool has_too_many_keys = keys.size() == kMaximumFieldCount;
+    for (; keys.size() > valid_key_count; keys.pop_back()) known_keys.erase(keys.back());
+    if (has_too_many_keys || may_misplace_record_boundary(line)) break;
   }
+  if (keys.empty()) SIDEDB_TRY(first_status);
   return keys;
 }
 

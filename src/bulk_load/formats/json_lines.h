@@ -17,8 +17,8 @@ struct JsonField {
 // same name, or else the only one with the same normalize_name().
 std::unique_ptr<Tokenizer> create_json_tokenizer(const TextSyntax& syntax, std::vector<JsonField> fields);
 
-// The distinct keys of the objects in text, in the order of their first occurrence. It stops at a malformed line, which
-// is an error only if no key precedes it.
+// The distinct keys of the objects in text, in the order of their first occurrence. A malformed line is an error only
+// if no key is found.
 Result<std::vector<std::string>> list_json_keys(std::string_view text, char line_terminator);
 
 }  // namespace sidedb

@@ -153,6 +153,20 @@ inline bool FieldConverter::try_fast_path(const Conversion& conversion, std::str
   return Ok{};
 }
 
+Result<bool> FieldConverter::convert_key_fields(std::span<const TextField> fields, uint64_t record_index,
+                                                std::span<Cell> cells, CellArena& arena) {
+  SIDEDB_TRY(check_fields(fields));
+  const Table& table = *layout_.table;
+  for (const KeyColumn& key_column : table.primary_key) {
+    const size_t index = std::ranges::find(table.columns, key_column.column, &Column::id) - table.columns.begin();
+    if (table.columns[index].is_generated()) return Error{ErrorCode::kFeatureNotSupported, "the key is generated"};
+    const Status status = convert_other_field(index, fields, record_index, cells[index], arena);
+    if (status.has_error(ErrorCode::kNotNullViolation)) return false;
+    SIDEDB_TRY(status);
+  }
+  return true;
+}
+
 [[gnu::noinline]] Status FieldConverter::compute_generated_cells(std::span<Cell> cells, CellArena& arena) {
   SIDEDB_TRY(row_builder_.compute_generated_cells(cells, arena));
   for (size_t i = 0; i < cells.size(); ++i) {

@@ -18,6 +18,10 @@ class FieldConverter {
   Status convert_fields(std::span<const TextField> fields, bool is_valid_utf8, uint64_t record_index,
                         std::span<Cell> cells, CellArena& arena);
 
+  // For a record that convert_fields() has refused: sets the cells of the primary key. Returns false if one is NULL.
+  Result<bool> convert_key_fields(std::span<const TextField> fields, uint64_t record_index, std::span<Cell> cells,
+                                  CellArena& arena);
+
   // The total size of the cells that may be much larger than their fields, such as padded strings and defaults.
   uint64_t get_converted_bytes() const { return converted_bytes_; }
   void reset_converted_bytes() { converted_bytes_ = 0; }

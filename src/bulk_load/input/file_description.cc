@@ -93,16 +93,17 @@ TextSyntax choose_syntax(const std::string& path, const ReadOptions& options) {
           .trims_null_text = options.value_format.trims_fields};
 }
 
-// As in PostgreSQL, the first line's terminator is that of all lines.
-std::string_view find_line_terminator(std::string_view text, bool has_quotes) {
+// The terminator of the first record, which is that of all records, as in PostgreSQL. Empty if text has none.
+std::string_view find_line_terminator(std::string_view text, FileFormat format) {
   bool is_in_quotes = false;
   for (size_t i = 0; i < text.size(); ++i) {
-    is_in_quotes ^= has_quotes && text[i] == '"';
+    is_in_quotes ^= format == FileFormat::kCsv && text[i] == '"';
     if (is_in_quotes) continue;
-    if (text[i] == '\n') break;
+    if (text[i] == '\n') return "\n";
     if (text[i] == '\r') return text.substr(i).starts_with("\r\n") ? "\r\n" : "\r";
+    if (format == FileFormat::kText && text[i] == '\\') ++i;
   }
-  return "\n";
+  return "";
 }
 
 // Moves input's data_begin past the next line of head.
@@ -207,16 +208,23 @@ Status describe_text(File& file, InputFile& input, const ReadOptions& options) {
   const bool is_json = input.syntax.format == FileFormat::kJsonLines;
   uint64_t head_bytes = is_json ? kJsonHeadBytes : kHeadBytes;
   SIDEDB_ASSIGN(std::string head, read_head(file, input, head_bytes));
-  if (head.size() == head_bytes && head.find_first_of("\r\n") >= head.size() - 1) {
+  // A title has neither quotes nor escapes.
+  const FileFormat first_line_format = options.skipped_line_count == 0 ? input.syntax.format : FileFormat::kJsonLines;
+  if (head.size() == head_bytes &&
+      find_line_terminator(std::string_view(head).substr(0, head.size() - 1), first_line_format).empty()) {
     head_bytes = kMaximumRecordBytes;
     SIDEDB_ASSIGN(head, read_head(file, input, head_bytes));
   }
-  const bool has_quotes = input.syntax.format == FileFormat::kCsv && options.skipped_line_count == 0;
-  const std::string_view terminator = find_line_terminator(head, has_quotes);
-  input.syntax.line_terminator = terminator.back();
+  const std::string_view terminator = find_line_terminator(head, first_line_format);
+  input.syntax.line_terminator = terminator == "\r" ? '\r' : '\n';
   input.syntax.has_crlf_terminator = terminator == "\r\n";
   if (head.starts_with(kByteOrderMark)) input.data_begin = kByteOrderMark.size();
   SIDEDB_TRY(skip_title_lines(head, input, options.skipped_line_count));
+  // Another program may have written the title.
+  const std::string_view record_terminator =
+      find_line_terminator(std::string_view(head).substr(input.data_begin), input.syntax.format);
+  if (terminator.ends_with('\n') && record_terminator.ends_with('\n'))
+    input.syntax.has_crlf_terminator = record_terminator == "\r\n";
 
   if (is_json) {
     if (head.size() == kMaximumRecordBytes && head.find(input.syntax.line_terminator) == std::string::npos) {

@@ -54,7 +54,6 @@ RecordEncoder::RecordEncoder(const InputFile& file, const RowLayout& layout, Fie
       converter_(std::move(converter)),
       tokenizer_(create_record_tokenizer(file.syntax, layout)),
       null_text_(file.parquet_rows ? std::nullopt : std::optional(file.syntax.null_text)),
-      is_json_(file.syntax.format == FileFormat::kJsonLines),
       keys_(1 + layout.table->indexes.size()) {}
 
 void RecordEncoder::set_coded_columns(const CodedColumns& columns) {
@@ -81,7 +80,7 @@ void RecordEncoder::start_text(SplitText& text) {
 uint64_t RecordEncoder::count_records(SplitText& text) {
   tokenizer_->start_text(std::span(text.bytes).subspan(text.records_offset));
   uint64_t record_count = 0;
-  while (!tokenizer_->is_at_end() && (tokenizer_->read_record() || is_json_)) ++record_count;
+  while (!tokenizer_->is_at_end() && (tokenizer_->read_record() || tokenizer_->can_continue())) ++record_count;
   return record_count;
 }
 
@@ -175,29 +174,46 @@ Status RecordEncoder::skip_empty_record(std::span<const TextField> fields, Error
   return Ok{};
 }
 
-Result<bool> RecordEncoder::reject_record(Error error) {
+Result<bool> RecordEncoder::reject_record(Error error, std::span<const TextField> fields, std::span<Cell> cells) {
   if (rejected_record_count_ == layout_.maximum_rejected_count) return error;
+  std::string key;
+  if (layout_.reports_rejected_keys && !layout_.table->primary_key.empty()) {
+    const Result<bool> has_key = converter_.convert_key_fields(fields, record_index_, cells, arena_);
+    if (!has_key) {
+      error.detail =
+          "--max-errors cannot skip this record with --duplicates last: its primary key is unknown, so it "
+          "may supersede an earlier record.";
+      return error;
+    }
+    // No valid record has a key that cannot be encoded.
+    if (*has_key && !converter_.get_row_builder().append_primary_key(key, cells)) key.clear();
+  }
   ++rejected_record_count_;
-  rejected_records_.push_back({error_line_offset_, std::move(error)});
+  rejected_records_.push_back({{error_line_offset_, std::move(error)}, std::move(key)});
   return false;
 }
 
 Result<bool> RecordEncoder::read_record(std::span<Cell> cells) {
   Result<std::span<const TextField>> fields = tokenizer_->read_record();
   if (is_truncated_ && tokenizer_->is_at_end()) return make_record_size_error();
-  if (!fields && is_json_) return reject_record(fields.get_error());
-  SIDEDB_TRY(fields);
+  if (!fields) [[unlikely]] {
+    Error error = fields.get_error();
+    if (tokenizer_->can_continue()) return reject_record(std::move(error), {}, cells);
+    if (layout_.maximum_rejected_count > 0)
+      error.detail = "This line cannot be skipped, because the boundaries of its record are ambiguous.";
+    return error;
+  }
   if (layout_.value_format.trims_fields || layout_.value_format.has_quoted_nulls) *fields = normalize_fields(*fields);
   const bool is_valid_utf8 = is_valid_utf8_ && tokenizer_->preserves_validity();
   if (const Status status = converter_.convert_fields(*fields, is_valid_utf8, record_index_, cells, arena_); !status) {
     const Status skip_status = skip_empty_record(*fields, status.get_error());
     if (skip_status) return false;
-    return reject_record(skip_status.get_error());
+    return reject_record(skip_status.get_error(), *fields, cells);
   }
   if (const Status status = encode_keys(cells); !status) {
     key_offsets_.resize(line_offsets_.size() * keys_.size() + 1);
     key_bytes_.resize(key_offsets_.back());
-    return reject_record(status.get_error());
+    return reject_record(status.get_error(), *fields, cells);
   }
   ++record_index_;
   return true;

@@ -14,6 +14,11 @@ namespace sidedb {
 // still ascend after a load.
 void append_hidden_key(std::string& output, const GenerationSeed& seed, uint64_t record_index);
 
+struct RejectedInput {
+  RecordError record;
+  std::string primary_key;  // empty unless RowLayout::reports_rejected_keys and the record has a key
+};
+
 // Allocates nothing per record. It parses a batch of records ahead, to compress their strings column by column.
 class RecordEncoder {
  public:
@@ -40,7 +45,7 @@ class RecordEncoder {
 
   uint64_t get_skipped_record_count() const { return skipped_record_count_; }
   // The invalid records that were skipped since the last call. See RowLayout::maximum_rejected_count.
-  std::vector<RecordError> take_rejected_records() { return std::exchange(rejected_records_, {}); }
+  std::vector<RejectedInput> take_rejected_records() { return std::exchange(rejected_records_, {}); }
 
   // These describe the last record. The line offset counts from the line in which the split's range begins.
   uint64_t get_line_offset() const { return line_offset_; }
@@ -67,8 +72,8 @@ class RecordEncoder {
   std::span<const TextField> normalize_fields(std::span<const TextField> fields);
   // For a record that is not a valid row: skips it if it is empty and the policy allows that, or else returns error.
   Status skip_empty_record(std::span<const TextField> fields, Error error);
-  // Returns false, or error if the limit of rejected records is reached.
-  Result<bool> reject_record(Error error);
+  // Returns false, or error if the record cannot be skipped. fields is empty for a malformed record.
+  Result<bool> reject_record(Error error, std::span<const TextField> fields, std::span<Cell> cells);
   // Returns false for a record that is skipped or rejected.
   Result<bool> read_record(std::span<Cell> cells);
 
@@ -84,9 +89,8 @@ class RecordEncoder {
   uint64_t record_index_ = 0;
   uint64_t skipped_record_count_ = 0;
   uint64_t line_offset_ = 0;
-  const bool is_json_;  // a malformed line then does not affect the next one
   uint64_t rejected_record_count_ = 0;
-  std::vector<RecordError> rejected_records_;
+  std::vector<RejectedInput> rejected_records_;
 
   // The batch: its valid records, and the error that ended it, if any.
   CellArena arena_;

@@ -48,6 +48,7 @@ struct RowLayout {
   bool requires_all_fields = false;  // otherwise a key that a JSON record lacks is NULL
   GenerationSeed seed;
   uint64_t maximum_rejected_count = 0;  // a split skips this many invalid records, and fails at the next
+  bool reports_rejected_keys = false;   // a split then fails at an invalid record whose primary key is unknown
 };
 
 struct BindingOptions {

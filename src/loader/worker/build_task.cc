@@ -193,7 +193,7 @@ class BuildTask {
       SIDEDB_ASSIGN(const ShuffleEntry* entry, sorter_->read_next());
       if (entry == nullptr) {
         sorter_.reset();
-        if (held_row_) SIDEDB_TRY(append_row(*held_row_));
+        if (held_row_) SIDEDB_TRY(append_held_row());
         return builder_.finish();
       }
       if (compare_keys(entry->key, previous_key_) == 0) [[unlikely]] {
@@ -209,7 +209,7 @@ class BuildTask {
                                  std::max(previous_origin_, entry->origin)};
         return Ok{};
       }
-      if (held_row_) SIDEDB_TRY(append_row(*held_row_));
+      if (held_row_) SIDEDB_TRY(append_held_row());
       previous_key_ = entry->key;
       previous_origin_ = entry->origin;
       if (request_.keeps_last_duplicate) {
@@ -218,6 +218,16 @@ class BuildTask {
         SIDEDB_TRY(append_row(entry->row));
       }
     }
+    return Ok{};
+  }
+
+  // Drops the row if a later record of its key was rejected.
+  Status append_held_row() {
+    const auto later_keys =
+        std::ranges::upper_bound(request_.rejected_keys, std::tie(previous_key_, previous_origin_), std::less(),
+                                 [](const RejectedKey& rejected) { return std::tie(rejected.key, rejected.origin); });
+    if (later_keys == request_.rejected_keys.end() || later_keys->key != previous_key_) return append_row(*held_row_);
+    ++result_.dropped_entry_count;
     return Ok{};
   }
 

@@ -15,7 +15,7 @@ class MapTask {
  public:
   MapTask(const MapSplit& request, const TablePlan* plan, const FileSplit& split, RecordEncoder encoder,
           CodedColumns coded_columns, MapSpillOptions spill_options)
-      : coded_columns_(std::move(coded_columns)), encoder_(std::move(encoder)) {
+      : split_index_(request.output.split), coded_columns_(std::move(coded_columns)), encoder_(std::move(encoder)) {
     result_.input_checksum = compute_checksum(serialize(split.layout.field_names) + serialize(split.file->syntax));
     for (const ColumnSource& source : split.layout.sources)
       result_.input_checksum = compute_checksum(serialize(source.constant_text), result_.input_checksum);
@@ -33,8 +33,11 @@ class MapTask {
       result_.record_count += encoder_.count_records(text);
     } else if (!result_.record_error) {
       SIDEDB_TRY(partition_records(text));
-      for (auto& [line_offset, error] : encoder_.take_rejected_records())
-        result_.rejected_records.push_back({summary.line_count + line_offset, std::move(error)});
+      for (auto& [record, key] : encoder_.take_rejected_records()) {
+        record.line_offset += summary.line_count;
+        if (!key.empty()) result_.rejected_keys.push_back({std::move(key), {split_index_, record.line_offset}});
+        result_.rejected_records.push_back(std::move(record));
+      }
     }
     summary.has_odd_quote_count ^= text.summary.has_odd_quote_count;
     summary.line_count += text.summary.line_count;
@@ -61,6 +64,7 @@ class MapTask {
     return Ok{};
   }
 
+  const uint32_t split_index_;
   const CodedColumns coded_columns_;
   RecordEncoder encoder_;
   std::optional<EntryPartitioner> partitioner_;  // nullopt if the task only counts

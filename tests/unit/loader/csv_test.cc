@@ -80,8 +80,12 @@ TEST(CsvTokenizerTest, ReadsGeneratedRecords) {
 
 using CsvSplitTest = LoaderFixture;
 
-TEST_F(CsvSplitTest, SplitsOfAnySizeCoverEachRecordOnce) {
-  const auto [text, expected_records] = generate_csv(1, 60, true);
+// The parameter is TextSyntax::has_crlf_terminator.
+class CsvTerminatorSplitTest : public LoaderFixture, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(LfAndCrlf, CsvTerminatorSplitTest, testing::Bool());
+
+TEST_P(CsvTerminatorSplitTest, SplitsOfAnySizeCoverEachRecordOnce) {
+  const auto [text, expected_records] = generate_csv(1, 60, GetParam());
   const auto file = open_file(write_file("input.csv", text));
   size_t wrong_guess_count = 0;
   for (uint64_t split_bytes = 1; split_bytes < 2 * text.size(); split_bytes += 1 + split_bytes / 8) {
@@ -97,7 +101,8 @@ TEST_F(CsvSplitTest, SplitsOfAnySizeCoverEachRecordOnce) {
         range.starts_in_quotes = is_in_quotes;
         split = *read_split(*file, {}, range);
       }
-      std::ranges::move(*tokenize_text(split.bytes.substr(split.records_offset), true), std::back_inserter(records));
+      std::ranges::move(*tokenize_text(split.bytes.substr(split.records_offset), GetParam()),
+                        std::back_inserter(records));
       is_in_quotes ^= first_summary.has_odd_quote_count;
       line_count += first_summary.line_count;
     }
