@@ -117,6 +117,7 @@ FrameLayout make_locked_row_layout(const QueryBlock& query, SlotSet slots) {
 
 PlanNodePointer prefetch_locked_rows(PlanNodePointer input, const QueryBlock& query, SlotSet slots) {
   std::vector<const TableReference*> references;
+  references.reserve(query.locks.size());
   for (const RowLockRequest& lock : query.locks) references.push_back(lock.reference);
   return make_lock_prefetch_node(std::move(input), make_locked_row_layout(query, std::move(slots)),
                                  std::move(references));
