@@ -58,14 +58,24 @@ bool is_superseded(const Table& table, const OpenLoad& load, const WrittenColumn
   return includes_columns(table, later_columns, describe_extract(load, table.id).columns);
 }
 
+// The conflicts of load with a later extract that wrote later_columns.
+std::vector<Cause> list_later_update_causes(const Table& table, const OpenLoad& load,
+                                            const WrittenColumns& later_columns) {
+  std::vector<Cause> causes;
+  if (!is_superseded(table, load, later_columns)) causes.push_back(Cause::kLaterUpdate);
+  const bool inserts_rows = load.begin.mode != LoadMode::kDelete && !load.begin.updated_columns.contains(table.id);
+  if (later_columns && inserts_rows) causes.push_back(Cause::kIgnoredKey);
+  return causes;
+}
+
 // Why load, if it is published after other, must have none of its keys. Of equal precedences, the last publish wins.
-std::optional<Cause> find_conflict_cause(const Table& table, const OpenLoad& load, const PublishedExtract& other) {
+std::vector<Cause> list_conflict_causes(const Table& table, const OpenLoad& load, const PublishedExtract& other) {
   const PublishedExtract next = describe_extract(load, table.id);
   const std::partial_ordering order = compare_extract_positions(next.position, other.position);
   const bool overwrites_other = next.precedence >= other.precedence;
-  if (!(overwrites_other ? std::is_gteq(order) : std::is_lt(order))) return Cause::kUnorderedExtract;
-  if (overwrites_other || is_superseded(table, load, other.columns)) return std::nullopt;
-  return Cause::kLaterUpdate;
+  if (!(overwrites_other ? std::is_gteq(order) : std::is_lt(order))) return {Cause::kUnorderedExtract};
+  if (overwrites_other) return {};
+  return list_later_update_causes(table, load, other.columns);
 }
 
 // An extract with two bounds stays until it expires, because the summary could not tell which loads it overlaps.
@@ -106,6 +116,12 @@ Lsn choose_bound(const ExtractPosition& position, AmbiguityPolicy policy, std::s
 }
 
 }  // namespace
+
+std::optional<VersionKind> ExtractConflict::get_conflicting_kind() const {
+  if (cause == Cause::kLaterUpdate) return VersionKind::kRow;
+  if (cause == Cause::kIgnoredKey) return VersionKind::kTombstone;
+  return std::nullopt;
+}
 
 std::partial_ordering compare_extract_positions(const ExtractPosition& left, const ExtractPosition& right) {
   const auto precedes = [](const ExtractPosition& first, const ExtractPosition& second) {
@@ -168,8 +184,8 @@ std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, cons
     conflicts.insert({Cause::kAmbiguousCommits, {first, position.upper_lsn}});
   }
   for (const PublishedExtract& other : published.extracts) {
-    if (const auto cause = find_conflict_cause(definition, load, other))
-      conflicts.insert({*cause, {other.precedence, other.precedence}});
+    for (const Cause cause : list_conflict_causes(definition, load, other))
+      conflicts.insert({cause, {other.precedence, other.precedence}});
   }
   if (position.lower_lsn <= published.evicted_lsn) {
     // An LSN follows the other extracts of its position, so it may overwrite their rows, but must not lose to them.
@@ -178,9 +194,9 @@ std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, cons
       conflicts.insert(
           {Cause::kUnorderedExtract, {first, add_offset(position.upper_lsn, kPrecedencesPerPosition - 1)}});
   }
-  if (next.precedence < published.evicted_update_precedence &&
-      !is_superseded(definition, load, published.evicted_columns)) {
-    conflicts.insert({Cause::kLaterUpdate, {add_offset(next.precedence, 1), published.evicted_update_precedence}});
+  if (next.precedence < published.evicted_update_precedence) {
+    for (const Cause cause : list_later_update_causes(definition, load, published.evicted_columns))
+      conflicts.insert({cause, {add_offset(next.precedence, 1), published.evicted_update_precedence}});
   }
   return {conflicts.begin(), conflicts.end()};
 }
@@ -192,7 +208,8 @@ void record_published_extract(Catalog& catalog, const OpenLoad& load) {
     const PublishedExtract published = describe_extract(load, table);
     for (auto& [id, other] : catalog.open_loads) {
       if (id != load.id && other.begin.policy == ConflictPolicy::kKeepNewer &&
-          std::ranges::count(other.begin.tables, table) > 0 && find_conflict_cause(definition, other, published)) {
+          std::ranges::count(other.begin.tables, table) > 0 &&
+          !list_conflict_causes(definition, other, published).empty()) {
         other.seal_lsn = {};
       }
     }

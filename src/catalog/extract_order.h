@@ -32,11 +32,15 @@ struct ExtractConflict {
   enum class Cause : uint8_t {
     kAmbiguousCommits,  // they may or may not precede the extract
     kUnorderedExtract,  // it is unknown which extract is later, or the stamps would say the opposite
+    kIgnoredKey,        // a later update found no row for it, and left a tombstone instead of its values
     kLaterUpdate,       // its rows would also win for the columns that it did not write
   };
 
   Cause cause = Cause::kUnorderedExtract;
   std::pair<Lsn, Lsn> precedences;  // a closed range, without a commit at its first position
+
+  // nullopt if both rows and tombstones conflict.
+  std::optional<VersionKind> get_conflicting_kind() const;
 
   auto operator<=>(const ExtractConflict&) const = default;
 };

@@ -264,6 +264,7 @@ struct FindLoadConflict {
   KeyRange range;
   Lsn lsn;
   std::optional<std::pair<Lsn, Lsn>> precedences;  // see find_first_common_key()
+  std::optional<VersionKind> required_kind;
 };
 
 }  // namespace sidedb

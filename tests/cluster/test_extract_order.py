@@ -197,12 +197,42 @@ def test_reversed_extracts_equal_ordered_ones_or_are_refused(cluster, primary, t
         assert read_rows(primary, f"{table} WHERE id = 1") == expected
 
 
-@pytest.mark.xfail(strict=True, reason="an update does not remember the keys that had no row")
-def test_a_later_update_applies_to_a_key_that_an_earlier_extract_inserts(cluster, primary, table, build_arguments):
-    earlier_arguments = build_arguments([(4, 5, 5)], read_since_option(primary))
-    run_load(cluster, *build_arguments([(4, 6, 6)], "--mode=update"))
-    if cluster.run_command("load", *earlier_arguments, check=False).returncode == 0:
-        assert read_rows(primary, f"{table} WHERE id = 4") == [(4, 6, 6)]
+@pytest.mark.parametrize("columns", [["id", "a", "b"], ["id", "a"]])
+@pytest.mark.parametrize("absent_key", [2, 4])
+def test_an_extract_does_not_insert_a_key_that_a_later_update_ignored(
+    cluster, primary, table, build_arguments, absent_key, columns
+):
+    primary.execute(f"DELETE FROM {table} WHERE id = 2")
+    since_option = read_since_option(primary)
+    update_rows = [(key, 6, 6)[: len(columns)] for key in (1, absent_key)]
+    update_arguments = build_arguments(update_rows, "--mode=update", columns=columns)
+    run_load(cluster, *update_arguments)
+    assert "had no row" in run_failing_load(cluster, *build_arguments([(absent_key, 5, 5), (7, 5, 5)], since_option))
+    assert read_rows(primary, f"{table} WHERE id <> 1") == [(3, 0, 0)]
+
+    run_load(cluster, *build_arguments([(3, 5, 5), (7, 5, 5)], since_option))
+    run_load(cluster, *build_arguments([(absent_key, 5)], since_option, "--mode=update", columns=["id", "b"]))
+    run_load(cluster, *build_arguments([(absent_key,)], since_option, "--mode=delete", columns=["id"]))
+    primary.execute(f"INSERT INTO {table} VALUES ({absent_key}, 8, 8)")
+    with cluster.connect_scan() as scan:
+        assert read_rows(scan, f"{table} WHERE id <> 1") == sorted([(absent_key, 8, 8), (3, 5, 5), (7, 5, 5)])
+
+
+def test_a_key_that_an_update_ignores_after_the_seal_is_checked(cluster, primary, table, build_arguments):
+    arguments = build_arguments([(3, 5, 5), (4, 5, 5)], f"--label={table}")
+    with lock_row(cluster, table, 3) as locker, start_load(cluster, *arguments) as load:
+        wait_until(lambda: has_pending_publish(cluster, table), "the earlier extract has passed its checks")
+        run_load(cluster, *build_arguments([(4, 6, 6)], "--mode=update"))
+        locker.rollback()
+        wait_for_load(load, expected_exit_code=1)
+    assert read_rows(primary, table) == INITIAL_ROWS
+
+
+def test_an_upsert_inserts_a_key_that_an_update_of_the_same_position_ignored(cluster, primary, table, build_arguments):
+    since_option = read_since_option(primary)
+    run_load(cluster, *build_arguments([(4, 6, 6)], since_option, "--mode=update"))
+    run_load(cluster, *build_arguments([(4, 5, 5)], since_option))
+    assert read_rows(primary, table) == [*INITIAL_ROWS, (4, 5, 5)]
 
 
 def test_updates_of_the_same_columns_or_position_publish_in_either_order(cluster, primary, table, build_arguments):

@@ -281,8 +281,10 @@ def test_a_later_update_applies_only_to_the_rows_at_its_publish(cluster, primary
     options = ["--table", table, "--on-conflict=keep-newer"]
     (earlier_lsn,) = primary.execute("SELECT sidedb_current_lsn()").fetchone()
     run_load(cluster, *options, "--mode=update", write_csv(tmp_path / "a.csv", generate_items([0, 5000], 2)))
-    run_load(cluster, *options, f"--since={earlier_lsn}", write_csv(tmp_path / "b.csv", generate_items([0, 5000], 1)))
-    assert [row[:2] for row in read_rows(primary, f"{table} WHERE id IN (0, 5000)")] == [(0, 2), (5000, 1)]
+    options.append(f"--since={earlier_lsn}")
+    assert "had no row" in run_failing_load(cluster, *options, write_csv(tmp_path / "b.csv", generate_items([5000], 1)))
+    run_load(cluster, *options, write_csv(tmp_path / "c.csv", generate_items([0, 5001], 1)))
+    assert [row[:2] for row in read_rows(primary, f"{table} WHERE id IN (0, 5000, 5001)")] == [(0, 2), (5001, 1)]
 
 
 def test_an_update_that_could_break_the_schema_is_refused(cluster, primary, table, tmp_path):

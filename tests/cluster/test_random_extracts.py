@@ -32,6 +32,7 @@ class ExtractHistory:
         self.times = itertools.count(1)
         self.rows = {}
         self.writes_by_key = {key: [] for key in KEYS}
+        self.ignored_update_times = dict.fromkeys(KEYS, 0)  # of the latest extract that found no row
         self.pending_extracts = []
         self.published_count = 0
         self.primary = cluster.connect_primary()
@@ -61,7 +62,10 @@ class ExtractHistory:
                     assert later_columns >= set(write.columns), f"key {key} lost columns"
                 continue
             if write.mode == "update" and key not in self.rows:
+                if write.is_extract:
+                    self.ignored_update_times[key] = max(self.ignored_update_times[key], write.time)
                 continue
+            assert write.mode != "upsert" or write.time > self.ignored_update_times[key], f"key {key} lost an update"
             # Only a keep-newer delete remembers a key that has no row.
             if write.mode != "delete" or write.is_extract or key in self.rows:
                 self.writes_by_key[key].append(write)

@@ -12,6 +12,13 @@ constexpr uint64_t kConcurrentCheckCount = 32;
 constexpr Duration kLeaseRenewalInterval = 1s;
 constexpr Duration kLeaseRenewalTimeout = 500ms;
 
+std::string_view describe_lost_effect(const OpenLoad& load, const ExtractConflict& conflict) {
+  if (conflict.cause == ExtractConflict::Cause::kIgnoredKey)
+    return "which had no row then, so the rows that this load inserts would lack its values";
+  return load.begin.mode == LoadMode::kDelete ? "whose rows this load would fail to delete"
+                                              : "but not all columns of this load, whose values would be lost";
+}
+
 Error make_extract_error(const Table& table, const OpenLoad& load, const ExtractConflict& conflict) {
   const ExtractPosition position = get_extract_position(load);
   if (conflict.cause == ExtractConflict::Cause::kAmbiguousCommits) {
@@ -21,18 +28,15 @@ Error make_extract_error(const Table& table, const OpenLoad& load, const Extract
         table.name);
     return error;
   }
-  Error error = conflict.cause == ExtractConflict::Cause::kLaterUpdate
+  Error error = conflict.cause == ExtractConflict::Cause::kUnorderedExtract
                     ? make_error(ErrorCode::kInvalidParameterValue,
-                                 "an update of table \"{}\" from a later extract is already published. It has some of "
-                                 "the same keys, {}",
-                                 table.name,
-                                 load.begin.mode == LoadMode::kDelete
-                                     ? "whose rows this load would fail to delete"
-                                     : "but not all columns of this load, whose values would be lost")
-                    : make_error(ErrorCode::kInvalidParameterValue,
                                  "a published extract of table \"{}\" has some of the same keys, and this one cannot "
                                  "be ordered with it",
-                                 table.name);
+                                 table.name)
+                    : make_error(ErrorCode::kInvalidParameterValue,
+                                 "an update of table \"{}\" from a later extract is already published. It has some of "
+                                 "the same keys, {}",
+                                 table.name, describe_lost_effect(load, conflict));
   error.detail = fmt::format("This extract has position {}. The rows of the other count as written by position {}.",
                              load.extract_lsn, conflict.precedences.second);
   error.hint = "Nothing was loaded. Take a new extract, and give it a new label.";
@@ -44,7 +48,10 @@ Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> con
                          const OpenLoad& load, FindLoadConflict request,
                          std::optional<ExtractConflict> extract_conflict) {
   const Semaphore::Permit permit = co_await concurrency->acquire();
-  if (extract_conflict) request.precedences = extract_conflict->precedences;
+  if (extract_conflict) {
+    request.precedences = extract_conflict->precedences;
+    request.required_kind = extract_conflict->get_conflicting_kind();
+  }
   if (load.begin.snapshot_lsn) request.precedences = {load.begin.snapshot_lsn, request.lsn};
   const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
   SIDEDB_CO_TRY(conflict);

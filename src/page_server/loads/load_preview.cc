@@ -133,7 +133,8 @@ std::vector<SortedRun> list_published_runs(const OpenLoad& load, MapId map, Sort
                                 load.begin.policy != ConflictPolicy::kKeepNewer && !staged.segments.empty() &&
                                 staged.segments.front()->get_format_version() >= 3;
   if ((load.begin.mode == LoadMode::kUpdate || defers_deletions) && std::ranges::count(load.begin.tables, map) > 0) {
-    staged.kind = RunKind::kColumnUpdates;
+    // The records of releases up to 0.3.0 have no updated_columns, so all replicas replay them alike.
+    staged.kind = load.begin.updated_columns.contains(map) ? RunKind::kExtractUpdates : RunKind::kColumnUpdates;
   }
   runs.push_back(std::move(staged));
   return runs;

@@ -78,8 +78,9 @@ Task<Result<std::optional<KeyedVersion>>> ScanService::find_load_conflict(FindLo
     const KeyRange range = intersect_ranges(remaining, contents->range);
     SIDEDB_CO_ASSIGN(const RunPointer run,
                      prepared_loads_.make_staged_run(snapshot.get_catalog(), request.load, request.map, range));
-    Result<std::optional<KeyedVersion>> conflict = co_await run_blocking(
-        pool_, [&] { return find_first_common_key(*contents, run, range, request.lsn, request.precedences); });
+    Result<std::optional<KeyedVersion>> conflict = co_await run_blocking(pool_, [&] {
+      return find_first_common_key(*contents, run, range, request.lsn, request.precedences, request.required_kind);
+    });
     if (!conflict) co_return store_.report_read_error(conflict.get_error());
     if (*conflict) {
       (*conflict)->version.stamp = {};

@@ -111,7 +111,7 @@ Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuil
   std::erase(older_view.runs, run);
   output.suggest_symbols(find_current_symbols(older_view));
   const bool is_sparse =
-      run->kind == RunKind::kColumnUpdates &&
+      run->kind != RunKind::kDeleteAll &&
       estimate_run_size(*run, view.range).row_count * kStreamedKeysPerLookup < estimate_view_size(view).row_count;
   SIDEDB_TRY(is_sparse ? append_versions_by_lookup(view, *run, output)
                        : append_resolved_versions(view, {.access = PageAccess::kStreamed}, *run->load_stamp, output));
@@ -122,6 +122,7 @@ uint64_t estimate_materialized_bytes(const ShardView& view, const SortedRun& run
   const SizeEstimate own_size = estimate_run_size(run, view.range);
   if (is_deletion(run)) return own_size.size_bytes;
   uint64_t size_bytes = estimate_view_size({view.range, view.memtables}).size_bytes;
+  if (run.kind == RunKind::kExtractUpdates) size_bytes += own_size.size_bytes;  // its keys without a row
   for (const RunPointer& other : view.runs) {
     const SizeEstimate size = estimate_run_size(*other, view.range);
     if (size.row_count == 0) continue;
@@ -134,7 +135,7 @@ uint64_t estimate_materialized_bytes(const ShardView& view, const SortedRun& run
 }
 
 uint64_t estimate_copied_row_bytes(const ShardView& view, const SortedRun& run) {
-  if (run.kind != RunKind::kColumnUpdates || is_deletion(run)) return 0;
+  if (run.kind == RunKind::kVersions || run.kind == RunKind::kDeleteAll || is_deletion(run)) return 0;
   ShardView rows = view;
   std::erase_if(rows.runs, [](const RunPointer& other) { return other->is_deferred(); });
   const SizeEstimate size = estimate_view_size(rows);

@@ -274,7 +274,8 @@ Result<PagePointer> read_uncached_page(const Segment& segment, size_t index) {
 
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
                                                           const KeyRange& range, Lsn lsn,
-                                                          std::optional<std::pair<Lsn, Lsn>> precedences) {
+                                                          std::optional<std::pair<Lsn, Lsn>> precedences,
+                                                          std::optional<VersionKind> required_kind) {
   const ReadaheadPageLoader load_page;
   // A load of new keys mostly lies outside the keys of the view, where it need not be read.
   const std::optional<KeyRange> occupied_range = find_occupied_range(view, intersect_ranges(range, view.range));
@@ -287,6 +288,7 @@ Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view,
     KeyLookup lookup(cursor->get_key(), lsn, load_page);
     SIDEDB_TRY(lookup.search_view(view));
     const auto [kind, stamp] = lookup.get_winner().header;
+    if (required_kind && kind != *required_kind) continue;
     if (precedences
             ? stamp > VersionStamp{precedences->first, precedences->first} && stamp.precedence <= precedences->second
             : kind == VersionKind::kRow) {

@@ -22,6 +22,9 @@ enum class RunKind : uint8_t {
   kVersions,
   kColumnUpdates,  // deferred: each row holds new cells for the row of its key, and has no effect if there is none
   kDeleteAll,      // deferred, and without segments: a tombstone for each row
+  // As kColumnUpdates, but a key without a row gets a tombstone, by which an earlier extract that inserts it is
+  // refused.
+  kExtractUpdates,
 };
 
 // The output of one flush, compaction, load or index sweep.
@@ -106,10 +109,11 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
 
 // Returns the row of `load` with the least key in range that also exists in the view at lsn. With
 // precedences, a key exists if the precedence of its winning row or tombstone is inside that closed range, unless it
-// was committed at the range's first position.
+// was committed at the range's first position, or that version is not of required_kind.
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
                                                           const KeyRange& range, Lsn lsn,
-                                                          std::optional<std::pair<Lsn, Lsn>> precedences = {});
+                                                          std::optional<std::pair<Lsn, Lsn>> precedences = {},
+                                                          std::optional<VersionKind> required_kind = {});
 
 // ---- Estimates from metadata: these never block ----
 

@@ -287,6 +287,8 @@ Result<std::unique_ptr<VersionCursor>> VersionCursor::open_cursor(const ShardVie
         run->load_stamp->is_visible_at(cursor->options_.maximum_lsn)) {
       cursor->delete_all_versions_.push_back({{VersionKind::kTombstone, *run->load_stamp}});
     }
+    if (run->is_deferred() && run->kind == RunKind::kExtractUpdates)
+      cursor->extract_update_stamps_.push_back(*run->load_stamp);
     auto source = std::make_unique<RunSource>(*run, cursor->options_, cursor->passed_pages_);
     if (Status entered = source->enter_next_segment(); status) status = std::move(entered);
     if (cursor->options_.access != PageAccess::kCached) SIDEDB_TRY(status);
@@ -343,8 +345,12 @@ Status VersionCursor::resolve_deferred_versions() {
       if (version.header.stamp.visibility >= deferred.header.stamp.visibility) continue;
       if (base == nullptr || version.header.stamp > base->header.stamp) base = &version;
     }
-    if (base == nullptr || base->header.kind == VersionKind::kTombstone || base->header.stamp > deferred.header.stamp)
+    if (base != nullptr && base->header.stamp > deferred.header.stamp) continue;
+    if (base == nullptr || base->header.kind == VersionKind::kTombstone) {
+      if (std::ranges::count(extract_update_stamps_, deferred.header.stamp) > 0)
+        versions_.push_back({{VersionKind::kTombstone, deferred.header.stamp}});
       continue;
+    }
     std::string_view row;
     if (deferred.header.kind == VersionKind::kRow) {
       SIDEDB_ASSIGN(const RowVersion old_version, base->read_version(options_.resolved_columns));

@@ -81,6 +81,7 @@ class VersionCursor {
   std::vector<VersionReference> versions_;
   std::vector<PagePointer> passed_pages_;              // keeps the pages of versions_ alive
   std::vector<VersionReference> delete_all_versions_;  // one per RunKind::kDeleteAll run
+  std::vector<VersionStamp> extract_update_stamps_;    // one per RunKind::kExtractUpdates run
   std::vector<VersionReference> deferred_versions_;
   std::forward_list<std::string> resolved_rows_;
 };

@@ -17,8 +17,9 @@ std::string make_integer_row(std::optional<int64_t> first, std::optional<int64_t
 
 class DeferredRunsTest : public StorageTest {
  protected:
-  void add_updates(const std::vector<KeyedVersion>& updates, VersionStamp stamp) {
-    view.runs.push_back(std::make_shared<SortedRun>(build_run(updates)->segments, stamp, RunKind::kColumnUpdates));
+  void add_updates(const std::vector<KeyedVersion>& updates, VersionStamp stamp,
+                   RunKind kind = RunKind::kColumnUpdates) {
+    view.runs.push_back(std::make_shared<SortedRun>(build_run(updates)->segments, stamp, kind));
   }
 
   // Calls check before and after each deferred run is materialized, newest first.
@@ -63,6 +64,33 @@ TEST_F(DeferredRunsTest, UpdatesApplyInOrderAndOnlyToExistingRows) {
                   ElementsAre(make_integer_row(2, 10), make_integer_row(-2, 10), make_integer_row(-2, 30), ""));
       EXPECT_THAT(scan_keys_below(6, 50), UnorderedElementsAre(make_integer_row(0, 10), make_integer_row(1, 50),
                                                                make_integer_row(-2, 30), make_integer_row(4, 40)));
+    });
+  }
+}
+
+TEST_F(DeferredRunsTest, AnExtractUpdateLeavesATombstoneForAKeyWithoutARow) {
+  const VersionStamp stamp{Lsn(15), Lsn(20)};
+  // The larger table makes the update sparse.
+  for (const uint64_t end_key : {4, 20'000}) {
+    std::vector<KeyedVersion> rows;
+    for (uint64_t key = 0; key < end_key; key += 2)
+      rows.push_back(make_row_version(key, {}, make_integer_row(key, 10)));
+    view.runs = {build_run(rows, make_stamp(10))};
+    add_updates({make_row_version(1, {}, make_integer_row(-1, {})), make_row_version(2, {}, make_integer_row(-2, {}))},
+                stamp, RunKind::kExtractUpdates);
+    const RunPointer load =
+        build_run({make_row_version(0, {}, make_integer_row(0, 0)), make_row_version(1, {}, make_integer_row(1, 0)),
+                   make_row_version(2, {}, make_integer_row(2, 0))},
+                  make_stamp(30));
+    const auto find_key = [&](VersionKind kind) {
+      return find_first_common_key(view, load, {}, Lsn(30), std::pair(stamp.precedence, stamp.precedence), kind)
+          ->value()
+          .key;
+    };
+    check_while_materializing([&] {
+      EXPECT_EQ(find_key(VersionKind::kTombstone), make_integer_key(1));
+      EXPECT_EQ(find_key(VersionKind::kRow), make_integer_key(2));
+      EXPECT_THAT(scan_keys_below(4, 30), UnorderedElementsAre(make_integer_row(0, 10), make_integer_row(-2, 10)));
     });
   }
 }
