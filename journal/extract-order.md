@@ -22,7 +22,7 @@ The common cause: the catalog did not have the facts (the upper bound, the colum
 | Position | `{lower_lsn, upper_lsn, time}`, in the begin record and, with the written columns, in the table's list of published extracts |
 | Order | Partial, from positions alone: by disjoint bounds, or else by two times. Anything else is unordered |
 | Precedence | Chosen again at each seal, against published extracts only |
-| Conflict | A published extract is unordered, or its stamp disagrees with the order, or it is a later update that lacks a column |
+| Conflict | A published extract is unordered, or its stamp disagrees with the order, or it is a later update that lacks a column or [ignored a key](bug-extract-inserts-ignored-key.md) |
 | Check | After the seal, page servers look for a key of the load whose winning version belongs to a conflicting extract |
 | Atomicity | `apply(PublishLoad)` invalidates the seal of each load that conflicts with the new extract, so that load's own publish fails until it is checked again |
 
