@@ -27,7 +27,8 @@ WORKLOADS = ["sysbench", "pgbench-simple", "pgbench-extended", "pgbench-prepared
 def run_sysbench(url: str, *options: str) -> str:
     libraries = f"{next(SYSBENCH_PREFIX.glob('lib/*-linux-gnu'))}:{sys.prefix}/lib"
     scripts = SYSBENCH_PREFIX / "share/sysbench"
-    command = ["env", f"LD_LIBRARY_PATH={libraries}", f"LUA_PATH={scripts}/?.lua", f"{SYSBENCH_PREFIX}/bin/sysbench"]
+    command = ["env", f"LD_LIBRARY_PATH={libraries}", f"LUA_PATH={scripts}/?.lua", "PGSSLMODE=disable"]
+    command += [f"{SYSBENCH_PREFIX}/bin/sysbench"]
     command += [f"{scripts}/oltp_read_write.lua", "--db-driver=pgsql", "--tables=8", "--table-size=100000"]
     with psycopg.connect(url) as connection:
         info = connection.info
@@ -38,7 +39,7 @@ def run_sysbench(url: str, *options: str) -> str:
 
 def create_tables(url: str, workloads: list[str]) -> None:
     if "sysbench" in workloads:
-        run_sysbench(url, "prepare")
+        run_sysbench(url, "--threads=8", "prepare")
     if any(workload.startswith("pgbench") for workload in workloads):
         driver.run_program("pgbench", "--initialize", "--scale=16", "--quiet", url)
     if "order-entry" in workloads:
@@ -74,7 +75,8 @@ def compare_servers(urls: dict[str, str], primary_process_id: int, arguments: ar
             parts = [f"{name} {'/'.join(f'{rate:.0f}' for rate in rates[name])}" for name in urls]
             if "PostgreSQL" in urls:
                 parts += [f"ratio {statistics.median(rates['SideDB']) / statistics.median(rates['PostgreSQL']):.2f}"]
-            parts += [f"{cpu_seconds / sum(rates['SideDB']) / arguments.seconds * 1e6:.0f} us"]
+            rate_sum = sum(rates["SideDB"]) + sum(rates.get("gateway", []))
+            parts += [f"{cpu_seconds / rate_sum / arguments.seconds * 1e6:.0f} us"]
             print(f"{workload}, {client_count} clients: {', '.join(parts)}", flush=True)
 
 
@@ -88,6 +90,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="runs of each server")
     parser.add_argument("--primary-cores", type=int, default=8, help="all other processes use the remaining ones")
     parser.add_argument("--postgres-port", type=int, default=15700, help="the first of three; 0 omits PostgreSQL")
+    parser.add_argument("--gateway", action="store_true", help="also run each workload through SideDB's gateway")
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     arguments = parser.parse_args()
     directory = arguments.directory.resolve()
@@ -102,6 +105,8 @@ def main() -> None:
         os.sched_setaffinity(0, other_cores)
         urls = {"SideDB": psycopg.conninfo.make_conninfo(status["primary_url"], sslmode="disable")}
         create_tables(urls["SideDB"], arguments.workloads)
+        if arguments.gateway:
+            urls["gateway"] = psycopg.conninfo.make_conninfo(status["stable_primary_url"], sslmode="disable")
         if arguments.postgres_port:
             (directory / "postgres").mkdir()
             stack.callback(shutil.rmtree, directory / "postgres")
