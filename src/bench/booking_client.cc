@@ -245,7 +245,7 @@ TransactionHistory BookingClient::stop() {
   threads_.clear();
   TransactionHistory history;
   for (const auto& worker : std::exchange(workers_, {}))
-    std::ranges::copy(worker->history, std::back_inserter(history));
+    std::ranges::copy(std::exchange(worker->history, {}), std::back_inserter(history));
   std::ranges::sort(history, {}, &TransactionRecord::scheduled_time);
   return history;
 }

@@ -71,7 +71,7 @@ class BookingNight {
         loop_(loop),
         night_{options.table_rows, options.refresh_count + options.measures_alone},
         dispatcher_(cluster, loop),
-        loader_(night_, cluster, loop, driver, dispatcher_,
+        loader_(night_, cluster, loop, driver, dispatcher_, options.limits_input_disk,
                 [this](const std::string& step) { progress_.set_step(step); }) {
     for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) page_servers_.push_back(*node);
   }
@@ -96,10 +96,9 @@ class BookingNight {
     }
 
     std::vector<PublishWindow> publishes;
-    for (const LoadRecord& refresh : refreshes) {
-      publishes.push_back(refresh.publish);
-      SIDEDB_TRY(loader_.verify_published_once(publishes.size(), refresh));
-    }
+    publishes.reserve(refreshes.size());
+    for (const LoadRecord& refresh : refreshes) publishes.push_back(refresh.publish);
+    SIDEDB_TRY(loader_.verify_published_once());
     progress_.set_step("checking every row");
     SIDEDB_ASSIGN(measurements_.final_row_count,
                   verify_final_state(night_, checker, dispatcher_, measurements_.transactions, publishes,

@@ -17,6 +17,9 @@ struct NightOptions {
   double idle_seconds = 30;
   bool is_interactive = false;
   bool measures_alone = false;  // also runs the analysts, and one more refresh, with nothing else
+  // Generates each refresh just before its load, so that the input takes the disk space of only one. Off because that
+  // work then falls into the loaded period; turn it on if the loaders' disks are small. See journal/real-size-night.md.
+  bool limits_input_disk = false;
 };
 
 // The nodes' counters at one time.

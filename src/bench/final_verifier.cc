@@ -2,11 +2,18 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <future>
+
 #include "bench/booking_transactions.h"
 #include "bench/parallel.h"
 
 namespace sidedb {
 namespace {
+
+// The history is matched with the tables in parts, each of which takes about 150 bytes for each of its transactions.
+constexpr uint64_t kTransactionsPerPart = 1'000'000;
+constexpr uint64_t kMinimumPartCount = 2;
+constexpr size_t kConcurrentPartCount = 4;
 
 // A transaction's writes, as far as the tables show them.
 struct WriteKey {
@@ -28,20 +35,47 @@ struct Amendment {
   uint64_t voyage_id = 0;
 };
 
+// The checksum of shipments, and the groups of each query's first variant; or a change of them.
+struct ExpectedTotals {
+  TableChecksum checksum;
+  std::array<GroupMap, kAnalystQueryCount> groups;
+
+  void add_shipment(const Shipment& shipment, bool is_created, int64_t sign) {
+    checksum.add_shipment(shipment, is_created, sign);
+    for (size_t query = 0; query < kAnalystQueryCount; ++query) {
+      accumulate_shipment(static_cast<AnalystQuery>(query), 0, shipment, sign, groups[query]);
+    }
+  }
+};
+
+// A transaction whose reply was lost may have committed at any later time.
+double get_latest_commit_time(const TransactionRecord& record) {
+  return record.outcome == TransactionOutcome::kUnknown ? std::numeric_limits<double>::infinity() : record.end_time;
+}
+
 class FinalVerifier {
  public:
-  FinalVerifier(NightState& night, TransactionHistory history, const std::vector<PublishWindow>& publishes,
+  FinalVerifier(NightState& night, const TransactionHistory& history, const std::vector<PublishWindow>& publishes,
                 const std::string& scan_url)
-      : night_(night), history_(std::move(history)), publishes_(publishes), url_(scan_url) {}
+      : night_(night), history_(history), publishes_(publishes), url_(scan_url), has_written_(history.size()) {}
 
   Result<uint64_t> verify(const ScanChecker& checker, TaskDispatcher& dispatcher) {
-    SIDEDB_TRY(resolve_outcomes());
+    auto observed_checksum =
+        std::async(std::launch::async, [&] { return dispatcher.checksum_shipments(night_.table_rows); });
+    expected_.checksum = checker.get_final_base_checksum();
+    for (size_t query = 0; query < kAnalystQueryCount; ++query) {
+      expected_.groups[query] = checker.get_base_groups(night_.refresh_count, static_cast<AnalystQuery>(query), 0);
+    }
+    SIDEDB_TRY(run_on_each_part(&FinalVerifier::resolve_outcomes));
     SIDEDB_TRY(verify_voyages());
-    SIDEDB_TRY(resolve_amendments());
-    compute_expected_shipments(checker);
+    SIDEDB_TRY(run_on_each_part(&FinalVerifier::resolve_amendments));
     SIDEDB_TRY(verify_queries());
-    SIDEDB_TRY(verify_shipments(dispatcher));
-    return expected_checksum_.row_count;
+    SIDEDB_ASSIGN(const TableChecksum checksum, observed_checksum.get());
+    if (checksum != expected_.checksum) {
+      report("shipments has {} rows with checksum {:016x}; expected {} rows with checksum {:016x}", checksum.row_count,
+             checksum.hash_sum, expected_.checksum.row_count, expected_.checksum.hash_sum);
+    }
+    return expected_.checksum.row_count;
   }
 
  private:
@@ -50,15 +84,32 @@ class FinalVerifier {
     night_.wrong_answers.add_problem("at the end, " + fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
-  // Matches booking_events, and the created shipments that they refer to, with the history, one to one. Afterwards
-  // history_ holds exactly the committed writes.
-  Status resolve_outcomes() {
+  // Adds the results of resolve_part to expected_.
+  Status run_on_each_part(Result<ExpectedTotals> (FinalVerifier::*resolve_part)(Part)) {
+    const uint64_t part_count = kMinimumPartCount + history_.size() / kTransactionsPerPart;
+    std::mutex mutex;
+    const auto run_part = [&](size_t index) -> Status {
+      SIDEDB_ASSIGN(const ExpectedTotals change, (this->*resolve_part)({index, part_count}));
+      const std::scoped_lock lock(mutex);
+      expected_.checksum.add_checksum(change.checksum);
+      for (size_t query = 0; query < kAnalystQueryCount; ++query) {
+        merge_groups(change.groups[query], expected_.groups[query]);
+      }
+      return Ok{};
+    };
+    return run_in_parallel(part_count, run_part, kConcurrentPartCount);
+  }
+
+  // For one part of the voyages, matches booking_events, and the created shipments that they refer to, with the
+  // history, one to one. Sets has_written_, and returns the created shipments' totals.
+  Result<ExpectedTotals> resolve_outcomes(Part part) {
+    const std::string condition = fmt::format("abs(voyage_id % {}) = {}", part.count, part.index);
     absl::flat_hash_map<uint64_t, WriteKey> created;
     SIDEDB_TRY(execute_sql(
         url_,
         fmt::format("SELECT shipment_id, customer_id, voyage_id, container_count, price, booking_reference "
-                    "FROM shipments WHERE shipment_id >= {}",
-                    kFirstCreatedShipmentId),
+                    "FROM shipments WHERE shipment_id >= {} AND {}",
+                    kFirstCreatedShipmentId, condition),
         [&](const SqlRow& row) -> Status {
           if (row.get_text(5) != absl::StrCat("CR-", row.get_text(0)))
             report("shipment {} has reference {}", row.get_text(0), row.get_text(5));
@@ -68,7 +119,8 @@ class FinalVerifier {
         }));
     absl::flat_hash_map<WriteKey, int64_t> unmatched_counts;
     SIDEDB_TRY(execute_sql(
-        url_, "SELECT shipment_id, voyage_id, container_count FROM booking_events", [&](const SqlRow& row) -> Status {
+        url_, "SELECT shipment_id, voyage_id, container_count FROM booking_events WHERE " + condition,
+        [&](const SqlRow& row) -> Status {
           WriteKey write(TransactionKind::kAmend, row.get_integer(0), row.get_integer(1), row.get_integer(2), 0);
           if (const auto shipment = created.extract(write.key);
               shipment && shipment.mapped().voyage_id == write.voyage_id &&
@@ -80,33 +132,35 @@ class FinalVerifier {
         }));
     if (!created.empty()) report("{} created shipments have no booking event", created.size());
 
-    std::erase_if(history_, [](const TransactionRecord& record) { return record.kind == TransactionKind::kList; });
+    ExpectedTotals totals;
     for (const TransactionOutcome outcome : {TransactionOutcome::kCommitted, TransactionOutcome::kUnknown}) {
-      for (TransactionRecord& record : history_) {
-        if (record.outcome != outcome) continue;
+      for (size_t index = 0; index < history_.size(); ++index) {
+        const TransactionRecord& record = history_[index];
+        if (record.outcome != outcome || record.kind == TransactionKind::kList) continue;
+        if (record.voyage_id % part.count != part.index) continue;
         int64_t& count =
             unmatched_counts[{record.kind, record.key, record.voyage_id, record.container_count, record.price}];
-        if (outcome == TransactionOutcome::kUnknown) record.end_time = std::numeric_limits<double>::infinity();
         if (count > 0) {
           --count;
-          continue;
-        }
-        if (outcome == TransactionOutcome::kCommitted)
+          has_written_[index] = 1;
+          if (record.kind == TransactionKind::kCreate) totals.add_shipment(make_created_shipment(record), true, 1);
+        } else if (outcome == TransactionOutcome::kCommitted) {
           report("the transaction acknowledged at {:.3f} s is missing", record.end_time);
-        record.outcome = TransactionOutcome::kFailed;
+        }
       }
     }
-    std::erase_if(history_,
-                  [](const TransactionRecord& record) { return record.outcome == TransactionOutcome::kFailed; });
     for (const auto& [write, count] : unmatched_counts) {
       if (count > 0) report("no committed transaction explains a booking event with key {}", write.key);
     }
-    return Ok{};
+    return totals;
   }
 
   Status verify_voyages() {
     std::vector<int64_t> booked_containers(kVoyageCount + 1);
-    for (const TransactionRecord& record : history_) booked_containers[record.voyage_id] += record.container_count;
+    for (size_t index = 0; index < history_.size(); ++index) {
+      const TransactionRecord& record = history_[index];
+      if (has_written_[index]) booked_containers[record.voyage_id] += record.container_count;
+    }
     uint64_t voyage_id = 0;
     SIDEDB_TRY(execute_sql(url_, "SELECT * FROM voyages ORDER BY voyage_id", [&](const SqlRow& row) -> Status {
       const Voyage voyage = generate_voyage(++voyage_id);
@@ -131,26 +185,37 @@ class FinalVerifier {
     double last_sent_time = publish.begin_time;
     for (const TransactionRecord* record : amendments) {
       certain_count += record->sent_time > publish.end_time;
-      possible_count += record->end_time >= publish.begin_time;
+      possible_count += get_latest_commit_time(*record) >= publish.begin_time;
       last_sent_time = std::max(last_sent_time, record->sent_time);
     }
     return amendment.revision >= certain_count && amendment.revision <= possible_count &&
            (amendment.revision == 0 || std::ranges::any_of(amendments, [&](const TransactionRecord* record) {
-              return record->end_time >= last_sent_time && record->voyage_id == amendment.voyage_id;
+              return get_latest_commit_time(*record) >= last_sent_time && record->voyage_id == amendment.voyage_id;
             }));
   }
 
-  Status resolve_amendments() {
+  // For one part of the initial keys, checks the amended shipments, and returns what the amendments have changed.
+  Result<ExpectedTotals> resolve_amendments(Part part) {
+    const uint64_t first_key = 1 + part.get_begin(night_.table_rows);
+    const uint64_t last_key = part.get_end(night_.table_rows);
     absl::flat_hash_map<uint64_t, Amendment> observed;
-    SIDEDB_TRY(execute_sql(url_, "SELECT shipment_id, revision, voyage_id FROM shipments WHERE revision <> 0",
+    SIDEDB_TRY(execute_sql(url_,
+                           fmt::format("SELECT shipment_id, revision, voyage_id FROM shipments "
+                                       "WHERE revision <> 0 AND shipment_id BETWEEN {} AND {}",
+                                       first_key, last_key),
                            [&](const SqlRow& row) -> Status {
                              observed[row.get_integer(0)] = Amendment(row.get_integer(1), row.get_integer(2));
                              return Ok{};
                            }));
     absl::flat_hash_map<uint64_t, std::vector<const TransactionRecord*>> amendments_by_shipment;
-    for (const TransactionRecord& record : history_) {
-      if (record.kind == TransactionKind::kAmend) amendments_by_shipment[record.key].push_back(&record);
+    for (size_t index = 0; index < history_.size(); ++index) {
+      const TransactionRecord& record = history_[index];
+      if (has_written_[index] && record.kind == TransactionKind::kAmend && record.key >= first_key &&
+          record.key <= last_key) {
+        amendments_by_shipment[record.key].push_back(&record);
+      }
     }
+    ExpectedTotals change;
     // A revision of a shipment that no transaction amended is not adopted, so the checksum finds it.
     for (const auto& [shipment_id, amendments] : amendments_by_shipment) {
       const Amendment amendment = observed[shipment_id];
@@ -158,39 +223,23 @@ class FinalVerifier {
         report("shipment {} has revision {} and voyage {}, which its {} amendments cannot give", shipment_id,
                amendment.revision, amendment.voyage_id, amendments.size());
       } else if (amendment.revision > 0) {
-        amendments_[shipment_id] = amendment;
+        add_amendment(shipment_id, amendment, change);
       }
     }
-    return Ok{};
+    return change;
   }
 
-  void compute_expected_shipments(const ScanChecker& checker) {
-    expected_checksum_ = checker.get_final_base_checksum();
-    for (size_t query = 0; query < kAnalystQueryCount; ++query) {
-      expected_groups_[query] = checker.get_base_groups(night_.refresh_count, static_cast<AnalystQuery>(query), 0);
-    }
+  void add_amendment(uint64_t shipment_id, const Amendment& amendment, ExpectedTotals& change) const {
     Shipment shipment;
-    for (const auto& [shipment_id, amendment] : amendments_) {
-      generate_shipment(shipment_id, night_.table_rows, *night_.find_refresh_id(shipment_id, night_.refresh_count),
-                        shipment);
-      add_expected_shipment(shipment, false, -1);
-      shipment.voyage_id = amendment.voyage_id;
-      shipment.revision = amendment.revision;
-      shipment.fields[kVoyageId] = std::to_string(shipment.voyage_id);
-      shipment.fields[kRevision] = std::to_string(shipment.revision);
-      shipment.fields[kStatus] = "CONFIRMED";
-      add_expected_shipment(shipment, false, 1);
-    }
-    for (const TransactionRecord& record : history_) {
-      if (record.kind == TransactionKind::kCreate) add_expected_shipment(make_created_shipment(record), true, 1);
-    }
-  }
-
-  void add_expected_shipment(const Shipment& shipment, bool is_created, int64_t sign) {
-    expected_checksum_.add_shipment(shipment, is_created, sign);
-    for (size_t query = 0; query < kAnalystQueryCount; ++query) {
-      accumulate_shipment(static_cast<AnalystQuery>(query), 0, shipment, sign, expected_groups_[query]);
-    }
+    generate_shipment(shipment_id, night_.table_rows, *night_.find_refresh_id(shipment_id, night_.refresh_count),
+                      shipment);
+    change.add_shipment(shipment, false, -1);
+    shipment.voyage_id = amendment.voyage_id;
+    shipment.revision = amendment.revision;
+    shipment.fields[kVoyageId] = std::to_string(shipment.voyage_id);
+    shipment.fields[kRevision] = std::to_string(shipment.revision);
+    shipment.fields[kStatus] = "CONFIRMED";
+    change.add_shipment(shipment, false, 1);
   }
 
   Status verify_queries() {
@@ -198,37 +247,27 @@ class FinalVerifier {
       const auto query = static_cast<AnalystQuery>(index);
       SIDEDB_ASSIGN(SqlConnection connection, SqlConnection::connect(url_));
       SIDEDB_ASSIGN(const QueryAnswer answer, run_analyst_query(connection, query, 0));
-      if (answer != order_groups(query, 0, expected_groups_[query])) {
+      if (answer != order_groups(query, 0, expected_.groups[query])) {
         report("\"{}\" gave a wrong result", format_analyst_query(query, 0));
       }
       return Ok{};
     });
   }
 
-  Status verify_shipments(TaskDispatcher& dispatcher) {
-    SIDEDB_ASSIGN(const TableChecksum checksum, dispatcher.checksum_shipments(night_.table_rows));
-    if (checksum != expected_checksum_) {
-      report("shipments has {} rows with checksum {:016x}; expected {} rows with checksum {:016x}", checksum.row_count,
-             checksum.hash_sum, expected_checksum_.row_count, expected_checksum_.hash_sum);
-    }
-    return Ok{};
-  }
-
   NightState& night_;
-  TransactionHistory history_;
+  const TransactionHistory& history_;
   const std::vector<PublishWindow>& publishes_;
   const std::string& url_;
-  absl::flat_hash_map<uint64_t, Amendment> amendments_;  // by shipment id
-  std::array<GroupMap, kAnalystQueryCount> expected_groups_;
-  TableChecksum expected_checksum_;
+  std::vector<uint8_t> has_written_;  // by index in history_; not bits, because parts set them concurrently
+  ExpectedTotals expected_;
 };
 
 }  // namespace
 
 Result<uint64_t> verify_final_state(NightState& night, const ScanChecker& checker, TaskDispatcher& dispatcher,
-                                    TransactionHistory history, const std::vector<PublishWindow>& publishes,
+                                    const TransactionHistory& history, const std::vector<PublishWindow>& publishes,
                                     const std::string& scan_url) {
-  return FinalVerifier(night, std::move(history), publishes, scan_url).verify(checker, dispatcher);
+  return FinalVerifier(night, history, publishes, scan_url).verify(checker, dispatcher);
 }
 
 }  // namespace sidedb

@@ -14,7 +14,7 @@ namespace sidedb {
 // publishes has one window per refresh. Differences are added to night.wrong_answers; an error means that a query
 // failed. Returns the expected number of shipments.
 Result<uint64_t> verify_final_state(NightState& night, const ScanChecker& checker, TaskDispatcher& dispatcher,
-                                    TransactionHistory history, const std::vector<PublishWindow>& publishes,
+                                    const TransactionHistory& history, const std::vector<PublishWindow>& publishes,
                                     const std::string& scan_url);
 
 }  // namespace sidedb

@@ -13,15 +13,19 @@ constexpr const char* kSchema =
 constexpr std::string_view kMarkerSequence = "sidedb_booking_night";
 constexpr uint64_t kBatchRowsPerDisk = 10'000'000;
 
+std::string format_refresh_name(uint64_t refresh_id) { return fmt::format("refresh-{}", refresh_id); }
+
 }  // namespace
 
 NightLoader::NightLoader(NightState& night, const ClusterConfig& cluster, EventLoop& loop, LoadDriver& driver,
-                         TaskDispatcher& dispatcher, std::function<void(const std::string&)> show_progress)
+                         TaskDispatcher& dispatcher, bool limits_input_disk,
+                         std::function<void(const std::string&)> show_progress)
     : night_(night),
       cluster_(cluster),
       loop_(loop),
       driver_(driver),
       dispatcher_(dispatcher),
+      limits_input_disk_(limits_input_disk),
       show_progress_(std::move(show_progress)),
       run_name_(fmt::format("booking-night-{:08x}", static_cast<uint32_t>(loop.get_environment().draw_random()))) {}
 
@@ -93,8 +97,9 @@ Result<double> NightLoader::load_initial_rows() {
   SIDEDB_TRY(load_files("voyages", std::nullopt));
   const ShipmentSet shipments{night_.table_rows};
   double load_seconds = 0;
-  for (Part batch{0, 1 + (night_.table_rows - 1) / (kBatchRowsPerDisk * dispatcher_.count_input_disks())};
-       batch.index < batch.count; ++batch.index) {
+  uint64_t batch_rows = kBatchRowsPerDisk * dispatcher_.count_input_disks();
+  if (limits_input_disk_) batch_rows = std::min(batch_rows, ShipmentSet{night_.table_rows, 1}.get_row_count());
+  for (Part batch{0, 1 + (night_.table_rows - 1) / batch_rows}; batch.index < batch.count; ++batch.index) {
     const std::string name = fmt::format("batch-{}-of-{}", batch.index + 1, batch.count);
     SIDEDB_TRY(write_files(name, shipments, batch));
     SIDEDB_ASSIGN(const LoadRecord record, load_files(name, shipments));
@@ -105,21 +110,32 @@ Result<double> NightLoader::load_initial_rows() {
 }
 
 Status NightLoader::write_refresh_files() {
-  for (uint64_t refresh_id = 1; refresh_id <= night_.refresh_count; ++refresh_id) {
-    SIDEDB_TRY(write_files(fmt::format("refresh-{}", refresh_id), {night_.table_rows, refresh_id}, {}));
+  for (uint64_t refresh_id = 1; refresh_id <= (limits_input_disk_ ? 1 : night_.refresh_count); ++refresh_id) {
+    SIDEDB_TRY(write_files(format_refresh_name(refresh_id), {night_.table_rows, refresh_id}, {}));
   }
   return Ok{};
 }
 
 Result<LoadRecord> NightLoader::load_refresh(uint64_t refresh_id) {
-  return load_files(fmt::format("refresh-{}", refresh_id), ShipmentSet{night_.table_rows, refresh_id});
+  const ShipmentSet shipments{night_.table_rows, refresh_id};
+  if (limits_input_disk_ && refresh_id > 1) {
+    SIDEDB_TRY(verify_published_once());
+    SIDEDB_TRY(dispatcher_.remove_input());
+    SIDEDB_TRY(write_files(format_refresh_name(refresh_id), shipments, {}));
+  }
+  SIDEDB_ASSIGN(LoadRecord record, load_files(format_refresh_name(refresh_id), shipments));
+  unverified_publish_lsns_[refresh_id] = record.publish_lsn;
+  return record;
 }
 
-Status NightLoader::verify_published_once(uint64_t refresh_id, const LoadRecord& first_run) {
-  SIDEDB_ASSIGN(const LoadRecord second_run, load_refresh(refresh_id));
-  if (second_run.state != LoadState::kAlreadyPublished || second_run.publish_lsn != first_run.publish_lsn) {
-    night_.wrong_answers.add_problem(fmt::format("refresh {} was published at LSN {} and again at LSN {}", refresh_id,
-                                                 first_run.publish_lsn, second_run.publish_lsn));
+Status NightLoader::verify_published_once() {
+  for (const auto& [refresh_id, publish_lsn] : std::exchange(unverified_publish_lsns_, {})) {
+    SIDEDB_ASSIGN(const LoadRecord second_run,
+                  load_files(format_refresh_name(refresh_id), ShipmentSet{night_.table_rows, refresh_id}));
+    if (second_run.state != LoadState::kAlreadyPublished || second_run.publish_lsn != publish_lsn) {
+      night_.wrong_answers.add_problem(fmt::format("refresh {} was published at LSN {} and again at LSN {}", refresh_id,
+                                                   publish_lsn, second_run.publish_lsn));
+    }
   }
   return Ok{};
 }

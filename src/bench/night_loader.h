@@ -22,9 +22,10 @@ struct LoadRecord {
 // The input files are on the loaders' disks, and the destructor removes them. Not thread-safe; the methods block.
 class NightLoader {
  public:
-  // driver belongs to loop. show_progress is called on that loop.
+  // driver belongs to loop. show_progress is called on that loop. See NightOptions for limits_input_disk.
   NightLoader(NightState& night, const ClusterConfig& cluster, EventLoop& loop, LoadDriver& driver,
-              TaskDispatcher& dispatcher, std::function<void(const std::string&)> show_progress);
+              TaskDispatcher& dispatcher, bool limits_input_disk,
+              std::function<void(const std::string&)> show_progress);
   NightLoader(const NightLoader&) = delete;
   ~NightLoader();
 
@@ -32,10 +33,12 @@ class NightLoader {
   Status create_tables();
   // In batches, so that the disk need not hold the whole table as CSV. Returns the seconds spent in loads.
   Result<double> load_initial_rows();
+  // With limits_input_disk, only those of the first refresh: load_refresh() replaces them with the next.
   Status write_refresh_files();
   Result<LoadRecord> load_refresh(uint64_t refresh_id);
-  // Runs the refresh again under its label, and adds a wrong answer unless that returns the first publish.
-  Status verify_published_once(uint64_t refresh_id, const LoadRecord& first_run);
+  // Runs each loaded refresh whose files exist again under its label, and adds a wrong answer unless that returns the
+  // first publish.
+  Status verify_published_once();
 
  private:
   Status write_files(const std::string& name, const ShipmentSet& shipments, Part batch);
@@ -47,8 +50,10 @@ class NightLoader {
   EventLoop& loop_;
   LoadDriver& driver_;
   TaskDispatcher& dispatcher_;
+  const bool limits_input_disk_;
   std::function<void(const std::string&)> show_progress_;
   std::string run_name_;
+  std::map<uint64_t, Lsn> unverified_publish_lsns_;  // by refresh id
   bool has_input_files_ = false;
 };
 

@@ -75,14 +75,17 @@ std::vector<Part> TaskDispatcher::divide_keys(uint64_t table_rows) const {
 }
 
 Status TaskDispatcher::write_input(const std::optional<ShipmentSet>& shipments, Part batch) {
-  std::vector<const std::vector<NodeName>*> disks;  // one entry per loader
-  for (const auto& [disk, loaders] : loaders_by_disk_) disks.insert(disks.end(), loaders.size(), &loaders);
-  const uint64_t file_count = 1 + (shipments ? shipments->get_row_count() / batch.count / kRowsPerFile : 0);
+  // Each disk gets a file, because a load refuses an empty import directory. It reads equal copies of a file once.
+  if (!shipments) return run_on_each_disk(WriteNightInput{}, [](Ok) {});
+  size_t loader_count = 0;
+  for (const auto& [disk, loaders] : loaders_by_disk_) loader_count += loaders.size();
   std::vector<Assignment<WriteNightInput>> assignments;
-  assignments.reserve(file_count);
-  for (uint64_t i = 0; i < file_count; ++i) {
-    const Part part{batch.index * file_count + i, batch.count * file_count};
-    assignments.push_back({{shipments, part}, *disks.at(i * disks.size() / file_count)});
+  for (const auto& [disk, loaders] : loaders_by_disk_) {
+    const uint64_t row_count = shipments->get_row_count() / batch.count * loaders.size() / loader_count;
+    assignments.insert(assignments.end(), 1 + row_count / kRowsPerFile, {{shipments}, loaders});
+  }
+  for (uint64_t index = 0; index < assignments.size(); ++index) {
+    assignments[index].request.part = {batch.index * assignments.size() + index, batch.count * assignments.size()};
   }
   return run_tasks(assignments, [](Ok) {});
 }

@@ -56,6 +56,8 @@ void add_night_command(CLI::App& bench) {
   command->add_option("--idle-seconds", options.idle_seconds, "Length of each idle period")
       ->check(CLI::Range(1.0, 86'400.0));
   command->add_flag("--interactive", options.is_interactive, "Send one statement per round trip");
+  command->add_flag("--limit-input-disk", options.limits_input_disk,
+                    "Generate each refresh just before its load, and remove the previous one");
   command->add_flag("--alone", options.measures_alone,
                     "Also time the analysts, and one more refresh, with nothing else running");
   command->add_option("--plot", arguments->plot_path, "Also write the report's chart as SVG")->type_name("FILE");
