@@ -11,34 +11,36 @@ namespace {
 class AggregateNode : public PlanNode {
  public:
   AggregateNode(PlanNodePointer input, std::vector<GroupingSet> sets, std::vector<AggregateCall> calls,
-                FrameLayout layout)
-      : input_(std::move(input)), sets_(std::move(sets)), calls_(std::move(calls)), layout_(std::move(layout)) {}
+                FrameLayout layout, std::vector<SortKey> presorted_keys)
+      : input_(std::move(input)),
+        sets_(std::move(sets)),
+        calls_(std::move(calls)),
+        layout_(std::move(layout)),
+        presorted_keys_(std::move(presorted_keys)) {}
 
-  Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
     absl::FixedArray<std::optional<Groups>, 1> groups_by_set(sets_.size());
     for (size_t i = 0; i < sets_.size(); ++i) {
       Groups& groups = groups_by_set[i].emplace(sets_[i], layout_, context);
       if (groups.set.keys.empty()) SIDEDB_CO_TRY(add_group(groups));
     }
+    SortedRuns runs(presorted_keys_, layout_, context);
+    const auto emit_run = [&] { return emit_groups(*groups_by_set[0], context, consume_row); };
+    Flow flow = Flow::kContinue;
     const auto accumulate_row = [&]() -> Task<Result<Flow>> {
+      if (!presorted_keys_.empty() && runs.check_run_end()) {
+        SIDEDB_CO_ASSIGN(flow, co_await runs.finish_run(emit_run));
+        if (flow == Flow::kStop) co_return flow;
+        groups_by_set[0].emplace(sets_[0], layout_, context);
+      }
       for (std::optional<Groups>& groups : groups_by_set) SIDEDB_CO_TRY(add_current_row(*groups, context));
       co_return Flow::kContinue;
     };
-    SIDEDB_CO_TRY(co_await input_->produce_rows(context, kAllRows, accumulate_row));
-    for (std::optional<Groups>& groups : groups_by_set) {
-      const Accumulator* accumulator = groups->accumulators.data();
-      for (size_t i = 0; i < groups->first_rows.get_row_count(); ++i) {
-        if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-        groups->first_rows.move_row_to_frame(i);
-        for (const auto& [slot, value] : groups->set.constants) context.frame.slots[slot] = value;
-        for (const AggregateCall& call : calls_) {
-          SIDEDB_CO_ASSIGN(context.frame.slots[call.slot], co_await accumulator->compute_result(context));
-          ++accumulator;
-        }
-        SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
-        if (flow == Flow::kStop) co_return Ok{};
-      }
+    const uint64_t input_row_count = presorted_keys_.empty() ? kAllRows : estimate_run_input(expected_row_count);
+    SIDEDB_CO_TRY(co_await input_->produce_rows(context, input_row_count, accumulate_row));
+    for (size_t i = 0; i < sets_.size() && flow == Flow::kContinue; ++i) {
+      SIDEDB_CO_ASSIGN(flow, co_await emit_groups(*groups_by_set[i], context, consume_row));
     }
     co_return Ok{};
   }
@@ -59,6 +61,22 @@ class AggregateNode : public PlanNode {
       accumulators = std::vector<Accumulator>();
     }
   };
+
+  Task<Result<Flow>> emit_groups(Groups& groups, ExecutionContext& context, RowConsumer consume_row) const {
+    const Accumulator* accumulator = groups.accumulators.data();
+    for (size_t i = 0; i < groups.first_rows.get_row_count(); ++i) {
+      if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      groups.first_rows.move_row_to_frame(i);
+      for (const auto& [slot, value] : groups.set.constants) context.frame.slots[slot] = value;
+      for (const AggregateCall& call : calls_) {
+        SIDEDB_CO_ASSIGN(context.frame.slots[call.slot], co_await accumulator->compute_result(context));
+        ++accumulator;
+      }
+      SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
+      if (flow == Flow::kStop) co_return flow;
+    }
+    co_return Flow::kContinue;
+  }
 
   Status add_group(Groups& groups) const {
     for (const AggregateCall& call : calls_) groups.accumulators.emplace_back(call);
@@ -91,6 +109,7 @@ class AggregateNode : public PlanNode {
   std::vector<GroupingSet> sets_;
   std::vector<AggregateCall> calls_;
   FrameLayout layout_;
+  std::vector<SortKey> presorted_keys_;
 };
 
 }  // namespace
@@ -171,9 +190,11 @@ Task<Result<Value>> Accumulator::compute_result(ExecutionContext& context) const
 }
 
 PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<GroupingSet> sets,
-                                    std::vector<AggregateCall> calls, FrameLayout layout) {
+                                    std::vector<AggregateCall> calls, FrameLayout layout,
+                                    std::vector<SortKey> presorted_keys) {
   if (std::ranges::all_of(sets, [](const GroupingSet& set) { return set.keys.empty(); })) layout = {};
-  return std::make_unique<AggregateNode>(std::move(input), std::move(sets), std::move(calls), std::move(layout));
+  return std::make_unique<AggregateNode>(std::move(input), std::move(sets), std::move(calls), std::move(layout),
+                                         std::move(presorted_keys));
 }
 
 }  // namespace sidedb

@@ -59,8 +59,10 @@ struct GroupingSet {
   std::vector<std::pair<size_t, Value>> constants;
 };
 
-// Produces the slots of layout from the first row of each group of each set, with the aggregates' slots set.
+// Produces the slots of layout from the first row of each group of each set, with the aggregates' slots set. If
+// input is sorted by presorted_keys, which are keys of the only set, it produces the groups after each run of them.
 PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<GroupingSet> sets,
-                                    std::vector<AggregateCall> calls, FrameLayout layout);
+                                    std::vector<AggregateCall> calls, FrameLayout layout,
+                                    std::vector<SortKey> presorted_keys = {});
 
 }  // namespace sidedb

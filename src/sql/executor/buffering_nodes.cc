@@ -11,13 +11,38 @@ constexpr uint64_t kMaximumPartialSortRows = 1024;
 
 class SortNode : public PlanNode {
  public:
-  SortNode(PlanNodePointer input, std::vector<SortKey> keys, FrameLayout layout)
-      : input_(std::move(input)), keys_(std::move(keys)), layout_(std::move(layout)) {}
+  SortNode(PlanNodePointer input, std::vector<SortKey> keys, FrameLayout layout, size_t presorted_key_count)
+      : input_(std::move(input)),
+        keys_(std::move(keys)),
+        layout_(std::move(layout)),
+        presorted_key_count_(presorted_key_count) {}
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
     RowBuffer rows(layout_, context);
-    SIDEDB_CO_TRY(co_await rows.append_all_rows(*input_, context));
+    const auto emit_run = [&] { return emit_sorted_rows(rows, context, expected_row_count, consume_row); };
+    Flow flow = Flow::kContinue;
+    if (presorted_key_count_ == 0) {
+      SIDEDB_CO_TRY(co_await rows.append_all_rows(*input_, context));
+    } else {
+      SortedRuns runs({keys_.data(), presorted_key_count_}, layout_, context);
+      const auto append_row = [&]() -> Task<Result<Flow>> {
+        if (runs.check_run_end()) {
+          SIDEDB_CO_ASSIGN(flow, co_await runs.finish_run(emit_run));
+          rows.clear_rows();
+        }
+        SIDEDB_CO_TRY(rows.append_current_row());
+        co_return flow;
+      };
+      SIDEDB_CO_TRY(co_await input_->produce_rows(context, estimate_run_input(expected_row_count), append_row));
+    }
+    if (flow == Flow::kContinue) SIDEDB_CO_TRY(co_await emit_run());
+    co_return Ok{};
+  }
+
+ private:
+  Task<Result<Flow>> emit_sorted_rows(RowBuffer& rows, ExecutionContext& context, uint64_t expected_row_count,
+                                      RowConsumer consume_row) const {
     const RowOrder order(rows, keys_);
     std::vector<size_t> row_indexes = order.list_row_indexes();
     size_t sorted_count = 0;
@@ -30,15 +55,15 @@ class SortNode : public PlanNode {
       if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
       rows.move_row_to_frame(row_indexes[i]);
       SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
-      if (flow == Flow::kStop) break;
+      if (flow == Flow::kStop) co_return flow;
     }
-    co_return Ok{};
+    co_return Flow::kContinue;
   }
 
- private:
   PlanNodePointer input_;
   std::vector<SortKey> keys_;
   FrameLayout layout_;
+  size_t presorted_key_count_;
 };
 
 class DistinctNode : public PlanNode {
@@ -85,8 +110,9 @@ class RestoringNode : public PlanNode {
 
 }  // namespace
 
-PlanNodePointer make_sort_node(PlanNodePointer input, std::vector<SortKey> keys, FrameLayout layout) {
-  return std::make_unique<SortNode>(std::move(input), std::move(keys), std::move(layout));
+PlanNodePointer make_sort_node(PlanNodePointer input, std::vector<SortKey> keys, FrameLayout layout,
+                               size_t presorted_key_count) {
+  return std::make_unique<SortNode>(std::move(input), std::move(keys), std::move(layout), presorted_key_count);
 }
 
 PlanNodePointer make_distinct_node(PlanNodePointer input, std::vector<SortKey> keys) {

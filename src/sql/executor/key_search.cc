@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/converted_bounds.h"
 #include "sql/executor/row_buffer.h"
 #include "sql/expression/evaluator.h"
 #include "types/array.h"
@@ -122,6 +123,12 @@ Result<std::optional<KeyRange>> compute_key_range(const KeySearch& search, const
     if (!bound.value) continue;
     SIDEDB_ASSIGN(Value value, evaluate_synchronously(*bound.value, context));
     if (value.is_null()) return std::nullopt;
+    if (bound.needs_conversion) {
+      std::optional<Value> converted =
+          convert_bound(format.type.id, bound.value->type.id, value, bound.is_lower, context.get_text_options());
+      if (!converted) continue;
+      value = *std::move(converted);
+    }
     const std::optional<KeyPart> part = encode_key_part(format, std::move(value));
     if (!part) continue;
     std::string key = prefix + part->bytes;

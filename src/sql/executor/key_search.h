@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+
 #include "sql/executor/execution_context.h"
 #include "sql/expression/expression.h"
 #include "types/key_encoding.h"
@@ -26,6 +28,7 @@ struct KeyBound {
   bool is_inclusive = false;
   // An inclusive bound may continue with the next key parts, which have the same direction.
   std::vector<std::pair<KeyPartFormat, ExpressionPointer>> following_parts;
+  bool needs_conversion = false;  // the comparison casts the key part to the type of value; the bound is inclusive
 };
 
 // Equalities select exactly their rows. Bounds may select more, so their conditions are also filtered.
@@ -39,6 +42,10 @@ struct KeySearch {
   bool reads_slots = false;      // a value comes from an outer row
 
   void visit_values(absl::FunctionRef<void(ExpressionPointer&)> visit);
+  bool has_bound_value() const {
+    return std::ranges::any_of(bounds, [](const KeyBound& bound) { return bound.value != nullptr; });
+  }
+  bool has_condition() const { return !equalities.empty() || has_bound_value(); }
   // True if the search selects at most one row.
   bool is_single_key() const;
 };

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "sql/executor/candidate_rows.h"
 #include "sql/executor/plan_node.h"
 
 namespace sidedb {
@@ -27,6 +28,17 @@ class OriginalRows {
   // New index entries are not recorded: they are stale for the original rows.
   std::map<MapId, std::map<std::string, RowPointer, std::less<>>> rows_;
 };
+
+// Reads a row as it was when the statement started.
+[[gnu::always_inline]] inline Task<Result<RowPointer>> read_original_row(ExecutionContext& context,
+                                                                         const TableReference& reference, MapId map,
+                                                                         std::string_view key) {
+  const auto return_row = [](RowPointer row) -> Task<Result<RowPointer>> { co_return row; };
+  if (const CandidateRows* candidates = context.node_states.empty() ? nullptr : find_candidate_rows(context, reference))
+    return return_row(find_sorted_row(candidates->at(map), key));
+  const RowPointer* row = context.original_rows == nullptr ? nullptr : context.original_rows->find_row(map, key);
+  return row == nullptr ? context.get_engine().read_row(map, key) : return_row(*row);
+}
 
 // Sets ExecutionContext::original_rows while input runs.
 PlanNodePointer make_original_rows_node(PlanNodePointer input);

@@ -63,8 +63,9 @@ PlanNodePointer make_single_row_node();
 PlanNodePointer make_filter_node(PlanNodePointer input, ExpressionPointer predicate);
 PlanNodePointer make_projection_node(PlanNodePointer input, std::vector<Projection> projections);
 // Reads all of input before its first row, and keeps layout, which has the keys. The sort is stable, so without keys it
-// only materializes.
-PlanNodePointer make_sort_node(PlanNodePointer input, std::vector<SortKey> keys, FrameLayout layout);
+// only materializes. If input is sorted by the first presorted_key_count keys, it buffers one run of them at a time.
+PlanNodePointer make_sort_node(PlanNodePointer input, std::vector<SortKey> keys, FrameLayout layout,
+                               size_t presorted_key_count = 0);
 PlanNodePointer make_distinct_node(PlanNodePointer input, std::vector<SortKey> keys);
 // Undoes what its consumer does to layout before input continues.
 PlanNodePointer make_restoring_node(PlanNodePointer input, FrameLayout layout);

@@ -175,4 +175,23 @@ std::optional<size_t> KeyTable::find_current_key() const {
   return entry == entries_.end() ? std::nullopt : std::optional(entry->key_index);
 }
 
+bool SortedRuns::check_run_end() {
+  const bool is_first_row = run_values_.empty();
+  bool has_other_keys = false;
+  for (size_t i = 0; i < run_values_.size() && !has_other_keys; ++i)
+    has_other_keys = compare_by_key(keys_[i], run_values_[i], frame_.slots[keys_[i].slot]) != 0;
+  if (!is_first_row && !has_other_keys) return false;
+  run_values_.clear();
+  for (const SortKey& key : keys_) run_values_.push_back(frame_.slots[key.slot]);
+  return has_other_keys;
+}
+
+Task<Result<Flow>> SortedRuns::finish_run(RowConsumer emit_run) {
+  SIDEDB_CO_TRY(pending_row_.append_current_row());
+  const Result<Flow> flow = co_await emit_run();
+  pending_row_.move_row_to_frame(0);
+  pending_row_.clear_rows();
+  co_return flow;
+}
+
 }  // namespace sidedb

@@ -66,6 +66,30 @@ class RowBuffer {
 // The order of two values of key.
 std::weak_ordering compare_by_key(const SortKey& key, const Value& left, const Value& right);
 
+// Divides rows that arrive sorted by keys into runs of equal keys, for a node that emits its rows after each run.
+class SortedRuns {
+ public:
+  // layout has the slots that emitting rows overwrites.
+  SortedRuns(std::span<const SortKey> keys, const FrameLayout& layout, ExecutionContext& context)
+      : keys_(keys), frame_(context.frame), pending_row_(layout, context) {}
+
+  // Call it for each row in the frame. True if the row follows a run with other keys, and never without keys.
+  bool check_run_end();
+  // Runs emit_run, and then puts the current row into the frame again.
+  Task<Result<Flow>> finish_run(RowConsumer emit_run);
+
+ private:
+  std::span<const SortKey> keys_;
+  const RowFrame& frame_;
+  std::vector<Value> run_values_;
+  RowBuffer pending_row_;
+};
+
+// The rows to expect from the input of SortedRuns, which needs one more to find the end of the last run.
+constexpr uint64_t estimate_run_input(uint64_t output_row_count) {
+  return output_row_count == kAllRows ? kAllRows : output_row_count + 1;
+}
+
 // Compares the rows of a buffer by their indexes. The buffer's layout has the slots of keys.
 class RowOrder {
  public:

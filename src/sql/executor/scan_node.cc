@@ -16,6 +16,13 @@ constexpr uint64_t kMaximumBatchRows = 256;
 constexpr uint64_t kMaximumTableBatchRows = 2048;
 // The rows of each range that are read ahead.
 constexpr uint64_t kMaximumPrefetchedRangeRows = 32;
+// A scan of up to this many rows costs less than a look at its alternatives.
+constexpr uint64_t kRowsWithoutAlternatives = 32;
+// For each row of a scan, this many entries of each alternative are read.
+constexpr uint64_t kAlternativeEntriesPerRow = 3;
+// The range of the number of entries that are read before a scan without conditions starts.
+constexpr uint64_t kMinimumInitialEntries = 128;
+constexpr uint64_t kMaximumInitialEntries = 4096;
 
 Result<KeyList> compute_ordered_prefixes(const KeySearch& search, ExecutionContext& context) {
   Result<KeyList> prefixes = compute_key_prefixes(search.equalities, context);
@@ -27,17 +34,6 @@ uint64_t compute_memory_bytes(std::span<const KeyedRow> rows) {
   uint64_t byte_count = rows.size_bytes();
   for (const KeyedRow& row : rows) byte_count += row.row.get_memory_bytes();
   return byte_count;
-}
-
-// Reads a row as it was when the statement started.
-[[gnu::always_inline]] inline Task<Result<RowPointer>> read_original_row(ExecutionContext& context,
-                                                                         const TableReference& reference, MapId map,
-                                                                         std::string_view key) {
-  const auto return_row = [](RowPointer row) -> Task<Result<RowPointer>> { co_return row; };
-  if (const CandidateRows* candidates = context.node_states.empty() ? nullptr : find_candidate_rows(context, reference))
-    return return_row(find_sorted_row(candidates->at(map), key));
-  const RowPointer* row = context.original_rows == nullptr ? nullptr : context.original_rows->find_row(map, key);
-  return row == nullptr ? context.get_engine().read_row(map, key) : return_row(*row);
 }
 
 class KeyScanNode : public PrefetchableScan {
@@ -92,10 +88,11 @@ class KeyScanNode : public PrefetchableScan {
 
 class RangeScanNode : public PrefetchableScan {
  public:
-  RangeScanNode(const TableReference& reference, KeySearch search)
+  RangeScanNode(const TableReference& reference, KeySearch search, std::vector<SearchUnion> alternatives)
       : reference_(reference),
         table_(*reference.table),
         search_(std::move(search)),
+        alternatives_(std::move(alternatives)),
         map_(search_.index_position ? table_.indexes[*search_.index_position].id : table_.id) {}
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
@@ -103,17 +100,24 @@ class RangeScanNode : public PrefetchableScan {
     uint64_t batch_size = std::clamp<uint64_t>(expected_row_count, 1, kMaximumBatchRows);
     SIDEDB_CO_ASSIGN(const KeyList prefixes, compute_ordered_prefixes(search_, context));
     bool is_first_batch = true;
+    std::unique_ptr<Narrowing> narrowing;
+    if (!alternatives_.empty() && find_candidate_rows(context, reference_) == nullptr)
+      narrowing = std::make_unique<Narrowing>(expected_row_count);
     for (size_t i = 0; i < prefixes.size(); ++i) {
-      if (i % kMaximumPrefetchedRanges == 0 && i + 1 < prefixes.size()) {
+      if (i % kMaximumPrefetchedRanges == 0 && i + 1 < prefixes.size() && !(narrowing && narrowing->candidates)) {
         SIDEDB_CO_TRY(co_await prefetch_prefixes(context, std::span(prefixes).subspan(i), expected_row_count));
       }
       SIDEDB_CO_ASSIGN(std::optional<KeyRange> range, compute_key_range(search_, prefixes[i], context));
       while (range) {
         if (!std::exchange(is_first_batch, false)) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-        SIDEDB_CO_ASSIGN(RowBatch batch, co_await read_batch(context, *std::move(range), batch_size));
+        Task<Result<RowBatch>> read = narrowing ? read_narrowed_batch(context, *std::move(range), batch_size,
+                                                                      i + 1 == prefixes.size(), *narrowing)
+                                                : read_batch(context, *std::move(range), batch_size);
+        SIDEDB_CO_ASSIGN(RowBatch batch, co_await std::move(read));
         if (batch.rows.empty() && (prefixes.size() > 1 || search_.reads_slots))
           SIDEDB_CO_TRY(context.count_examined_rows(1));
-        SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_batch(context, batch.rows, consume_row));
+        SIDEDB_CO_ASSIGN(const Flow flow,
+                         co_await consume_batch(context, batch.rows, narrowing && narrowing->candidates, consume_row));
         if (flow == Flow::kStop) co_return Ok{};
         range = std::move(batch.remaining);
         batch_size = std::min(batch_size * 2, search_.index_position ? kMaximumBatchRows : kMaximumTableBatchRows);
@@ -125,7 +129,7 @@ class RangeScanNode : public PrefetchableScan {
   void append_reads(ExecutionContext& context, PendingReads& reads) const override {
     const Result<KeyList> prefixes = compute_ordered_prefixes(search_, context);
     // An execution with several prefixes reads them concurrently by itself.
-    if (prefixes && prefixes->size() == 1) append_ranges(context, *prefixes, reads);
+    if (prefixes && prefixes->size() == 1 && !starts_with_alternatives()) append_ranges(context, *prefixes, reads);
   }
 
   Task<Status> prefetch_reads(ExecutionContext& context, const PendingReads& reads,
@@ -145,6 +149,50 @@ class RangeScanNode : public PrefetchableScan {
  private:
   using PrefetchedBatch = std::pair<KeyRange, RowBatch>;
   using PrefetchedBatches = std::vector<PrefetchedBatch>;
+
+  // The state of an execution that has alternatives.
+  struct Narrowing {
+    uint64_t expected_row_count = 0;
+    uint64_t row_count = 0;    // read by the scan itself
+    uint64_t entry_limit = 0;  // of the latest look at the alternatives
+    std::optional<AlternativeSearches> searches;
+    std::optional<std::vector<KeyedRow>> candidates;  // once set, they replace the scan's own reads
+  };
+
+  bool starts_with_alternatives() const { return !alternatives_.empty() && !search_.has_condition(); }
+
+  Task<Status> find_candidates(ExecutionContext& context, uint64_t entry_limit, Narrowing& narrowing) const {
+    if (entry_limit < narrowing.entry_limit * 3 / 2) co_return Ok{};
+    narrowing.entry_limit = entry_limit;
+    if (!narrowing.searches) narrowing.searches.emplace(reference_, alternatives_, context);
+    SIDEDB_CO_ASSIGN(narrowing.candidates,
+                     co_await narrowing.searches->find_candidates(entry_limit, search_.index_position));
+    co_return Ok{};
+  }
+
+  Task<Result<RowBatch>> read_narrowed_batch(ExecutionContext& context, KeyRange range, uint64_t row_limit,
+                                             bool is_last_range, Narrowing& narrowing) const {
+    if (narrowing.entry_limit == 0 && starts_with_alternatives()) {
+      const uint64_t entry_count =
+          std::min(narrowing.expected_row_count, kMaximumInitialEntries) * kAlternativeEntriesPerRow;
+      SIDEDB_CO_TRY(co_await find_candidates(
+          context, std::clamp(entry_count, kMinimumInitialEntries, kMaximumInitialEntries), narrowing));
+    }
+    if (!narrowing.candidates) {
+      SIDEDB_CO_ASSIGN(RowBatch batch, co_await read_batch(context, range, row_limit));
+      narrowing.row_count += batch.rows.size();
+      // At the end of the scan, an alternative only helps if it is smaller than the last batch.
+      const bool is_last_batch = is_last_range && !batch.remaining;
+      if ((is_last_batch ? batch.rows.size() : narrowing.row_count) > kRowsWithoutAlternatives) {
+        const uint64_t entry_limit =
+            is_last_batch ? batch.rows.size() / 2 : narrowing.row_count * kAlternativeEntriesPerRow;
+        SIDEDB_CO_TRY(co_await find_candidates(context, entry_limit, narrowing));
+      }
+      if (!narrowing.candidates) co_return batch;
+    }
+    co_return search_sorted_rows(*narrowing.candidates, range, search_.direction,
+                                 std::min(row_limit, kMaximumBatchRows));
+  }
 
   void append_ranges(ExecutionContext& context, std::span<const std::string> prefixes, PendingReads& reads) const {
     for (const std::string& prefix : prefixes | std::views::take(kMaximumPrefetchedRanges - reads.ranges.size())) {
@@ -182,9 +230,10 @@ class RangeScanNode : public PrefetchableScan {
     co_return batch;
   }
 
-  Task<Result<Flow>> consume_batch(ExecutionContext& context, std::span<KeyedRow> batch,
+  // With has_candidates, batch is a part of the result of AlternativeSearches::find_candidates().
+  Task<Result<Flow>> consume_batch(ExecutionContext& context, std::span<KeyedRow> batch, bool has_candidates,
                                    RowConsumer consume_row) const {
-    if (search_.index_position) SIDEDB_CO_TRY(prefetch_indexed_rows(context, batch));
+    if (search_.index_position || has_candidates) SIDEDB_CO_TRY(prefetch_indexed_rows(context, batch));
     BufferedByteCount batch_bytes(context);
     SIDEDB_CO_TRY(batch_bytes.add_bytes(compute_memory_bytes(batch)));
     for (size_t i = 0; i < batch.size(); ++i) {
@@ -194,8 +243,11 @@ class RangeScanNode : public PrefetchableScan {
       if (search_.index_position) {
         SIDEDB_CO_ASSIGN(item, co_await read_indexed_row(context, item.key));
         if (!item.row) continue;  // a load has left the entry, so it does not count against the row budget
+      } else if (has_candidates) {
+        SIDEDB_CO_ASSIGN(item.row, co_await read_original_row(context, reference_, table_.id, item.key));
+        if (!item.row) continue;
       }
-      SIDEDB_CO_TRY(context.count_examined_rows(1));
+      if (!search_.index_position || !has_candidates) SIDEDB_CO_TRY(context.count_examined_rows(1));
       SIDEDB_CO_TRY(reference_.load_row(context.frame, std::move(item)));
       SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
       if (flow == Flow::kStop) co_return flow;
@@ -206,7 +258,7 @@ class RangeScanNode : public PrefetchableScan {
   Status prefetch_indexed_rows(ExecutionContext& context, std::span<const KeyedRow> entries) const {
     RowKeyList keys;
     for (const KeyedRow& entry : entries) {
-      SIDEDB_ASSIGN(const auto key, reference_.codec.extract_primary_key(*search_.index_position, entry.key));
+      SIDEDB_ASSIGN(const auto key, reference_.extract_primary_key(search_.index_position, entry.key));
       keys.emplace_back(table_.id).key = key;
     }
     context.get_engine().prefetch_rows(keys);
@@ -234,14 +286,16 @@ class RangeScanNode : public PrefetchableScan {
   const TableReference& reference_;
   const Table& table_;
   KeySearch search_;
+  std::vector<SearchUnion> alternatives_;
   MapId map_;
 };
 
 }  // namespace
 
-std::unique_ptr<const PrefetchableScan> make_scan_node(const TableReference& reference, KeySearch search) {
+std::unique_ptr<const PrefetchableScan> make_scan_node(const TableReference& reference, KeySearch search,
+                                                       std::vector<SearchUnion> alternatives) {
   if (search.is_point_lookup) return std::make_unique<KeyScanNode>(reference, std::move(search));
-  return std::make_unique<RangeScanNode>(reference, std::move(search));
+  return std::make_unique<RangeScanNode>(reference, std::move(search), std::move(alternatives));
 }
 
 }  // namespace sidedb

@@ -1,7 +1,7 @@
 // Reads a table by primary keys, by ranges of its primary key, or through an index.
 #pragma once
 
-#include "sql/executor/plan_node.h"
+#include "sql/executor/alternative_searches.h"
 
 namespace sidedb {
 
@@ -28,7 +28,8 @@ struct FirstScan {
   uint64_t expected_row_count = kAllRows;
 };
 
-// The expressions of search are not asynchronous.
-std::unique_ptr<const PrefetchableScan> make_scan_node(const TableReference& reference, KeySearch search);
+// The expressions of the searches are not asynchronous. The node may omit the rows that one of alternatives excludes.
+std::unique_ptr<const PrefetchableScan> make_scan_node(const TableReference& reference, KeySearch search,
+                                                       std::vector<SearchUnion> alternatives = {});
 
 }  // namespace sidedb

@@ -35,6 +35,10 @@ struct TableReference {
   }
   // Makes row the current one in frame, decoding only the referenced columns.
   Status load_row(RowFrame& frame, KeyedRow row) const;
+  // key belongs to the index at index_position, or without one to the table.
+  Result<std::string_view> extract_primary_key(std::optional<size_t> index_position, std::string_view key) const {
+    return index_position ? codec.extract_primary_key(*index_position, key) : key;
+  }
   // The cells view row.
   Status decode_row(std::string_view row, CellList& cells) const;
   // The index of the column that slot holds, if it is one of this reference.

@@ -3,11 +3,36 @@
 #include <algorithm>
 
 #include "sql/planner/key_conditions.h"
+#include "sql/planner/predicate_analysis.h"
 
 namespace sidedb {
 namespace {
 
 using OptionalCondition = std::optional<ColumnCondition>;
+
+constexpr double kRowsPerIndexValue = 10;
+constexpr size_t kMaximumAlternatives = 4;
+// These two bound the time of planning an OR.
+constexpr size_t kMaximumUnionOperands = 2000;
+constexpr size_t kMaximumUnionContextConjuncts = 16;
+
+struct CandidatePath : AccessPath {
+  std::set<size_t> used_conjuncts;  // the positions of those that restrict search
+  bool is_partial = false;          // the index has a predicate
+};
+
+double estimate_searched_rows(const AccessPath& path) {
+  const KeySearch& search = path.search;
+  double prefix_count = 1;
+  for (const KeyEquality& equality : search.equalities) {
+    prefix_count *= equality.estimate_value_count();
+  }
+  if (path.is_unique) return prefix_count;
+  const auto bound_count = std::ranges::count_if(search.bounds, [](const KeyBound& bound) { return !!bound.value; });
+  if (search.equalities.empty()) return kTableRows / (bound_count == 0 ? 1 : bound_count == 1 ? 10 : 100);
+  const size_t condition_count = search.equalities.size() + bound_count + (search.reads_slots ? 1 : 0);
+  return std::min(prefix_count * kRowsPerIndexValue * 2 / (1 + condition_count), kTableRows / 2);
+}
 
 class PathSelector {
  public:
@@ -19,25 +44,90 @@ class PathSelector {
   }
 
   AccessPath choose_path() const {
-    AccessPath best_path = build_path(std::nullopt);
-    for (size_t i = 0; i < reference_.table->indexes.size(); ++i) {
-      if (reference_.table->indexes[i].get_object_id().value > request_.newest_usable_index.value) continue;
-      const IndexCodec& index = reference_.codec.get_index_codec(i);
-      if (!IndexMatcher(reference_, &index).is_predicate_implied(conjuncts_)) continue;
-      AccessPath path =
-          index.get_expressions().empty() ? build_path(i) : PathSelector(reference_, request_, &index).build_path(i);
-      if (compute_rank(path) > compute_rank(best_path)) best_path = std::move(path);
+    std::vector<CandidatePath> paths = list_paths();
+    if (paths[0].is_unique) return std::move(paths[0]);
+    auto chosen = paths.begin();
+    // A join reads the ranges of many outer rows concurrently, which it cannot do with alternatives.
+    if (request_.has_limit && !chosen->provides_order && !chosen->search.reads_slots) {
+      const auto ordered = std::ranges::find_if(paths, &CandidatePath::provides_order);
+      if (ordered != paths.end()) chosen = ordered;
     }
-    return best_path;
+    AccessPath result = *chosen;
+    result.searched_row_count = paths[0].searched_row_count;
+    result.row_count = paths[0].row_count;
+    for (size_t i = 0; i < conjuncts_.size() && result.alternatives.size() < kMaximumAlternatives; ++i) {
+      if (conjuncts_[i]->kind != ExpressionKind::kOr) continue;
+      const auto uses_conjunct = [&](const CandidatePath& path) { return path.used_conjuncts.contains(i); };
+      if (std::ranges::none_of(paths, uses_conjunct)) add_union(i, result);
+    }
+    std::vector<const CandidatePath*> kept_paths = {&*chosen};
+    for (CandidatePath& path : paths) {
+      const auto is_narrower = [&](const CandidatePath* other) {
+        return other == &path || ((other->is_partial || !path.is_partial) &&
+                                  std::ranges::includes(other->used_conjuncts, path.used_conjuncts));
+      };
+      if (result.alternatives.size() >= kMaximumAlternatives || std::ranges::any_of(kept_paths, is_narrower)) continue;
+      kept_paths.push_back(&path);
+      result.alternatives.push_back({std::move(path.search)});
+    }
+    return result;
   }
 
  private:
   using Parts = std::vector<KeyCodec::Part>;
 
-  std::tuple<bool, bool, size_t, bool, bool, bool, bool> compute_rank(const AccessPath& path) const {
+  // One for the primary key and for each usable index, the best first.
+  std::vector<CandidatePath> list_paths() const {
+    std::vector<CandidatePath> paths = {build_path(std::nullopt)};
+    for (size_t i = 0; i < reference_.table->indexes.size(); ++i) {
+      if (reference_.table->indexes[i].get_object_id().value > request_.newest_usable_index.value) continue;
+      const IndexCodec& index = reference_.codec.get_index_codec(i);
+      if (!IndexMatcher(reference_, &index).is_predicate_implied(conjuncts_)) continue;
+      paths.push_back(index.get_expressions().empty() ? build_path(i)
+                                                      : PathSelector(reference_, request_, &index).build_path(i));
+    }
+    std::ranges::stable_sort(paths, std::greater(), [&](const CandidatePath& path) { return compute_rank(path); });
+    return paths;
+  }
+
+  // Adds an alternative to result if each operand of the OR at position restricts a search.
+  void add_union(size_t position, AccessPath& result) const {
+    // The other conjuncts can supply the leading columns of an index.
+    AccessRequest request{.newest_usable_index = request_.newest_usable_index};
+    for (const ExpressionPointer& conjunct : conjuncts_) {
+      if (conjunct->kind != ExpressionKind::kOr && request.conjuncts.size() < kMaximumUnionContextConjuncts)
+        request.conjuncts.push_back(conjunct);
+    }
+    const size_t context_size = request.conjuncts.size();
+    SearchUnion searches;
+    double row_count = 0;
+    for (ExpressionList operands = {conjuncts_[position]}; !operands.empty();) {
+      const ExpressionPointer operand = std::move(operands.back());
+      operands.pop_back();
+      if (operand->kind == ExpressionKind::kOr) {
+        std::ranges::copy(operand->arguments, std::back_inserter(operands));
+        if (searches.size() + operands.size() > kMaximumUnionOperands) return;
+        continue;
+      }
+      request.conjuncts.resize(context_size);
+      std::ranges::move(split_conjuncts(operand), std::back_inserter(request.conjuncts));
+      std::vector<CandidatePath> paths = PathSelector(reference_, request).list_paths();
+      const auto path = std::ranges::find_if(paths, [&](const CandidatePath& candidate) {
+        return candidate.is_partial ||
+               candidate.used_conjuncts.lower_bound(context_size) != candidate.used_conjuncts.end();
+      });
+      if (path == paths.end()) return;
+      row_count += path->searched_row_count;
+      searches.push_back(std::move(path->search));
+    }
+    result.alternatives.push_back(std::move(searches));
+    result.searched_row_count = std::min(result.searched_row_count, row_count);
+    result.row_count = std::min(result.row_count, row_count);
+  }
+
+  std::tuple<bool, bool, size_t, bool, bool, bool, bool> compute_rank(const CandidatePath& path) const {
     const KeySearch& search = path.search;
-    const bool has_bound =
-        std::ranges::any_of(search.bounds, [](const KeyBound& bound) { return bound.value != nullptr; });
+    const bool has_bound = search.has_bound_value();
     // Reading a whole table through an index costs more than sorting it.
     const bool is_order_useful =
         !search.index_position || request_.has_limit || has_bound || !search.equalities.empty();
@@ -46,7 +136,7 @@ class PathSelector {
             search.equalities.size(),
             search.reads_slots,
             has_bound,
-            search.index_position && reference_.codec.get_index_codec(*search.index_position).get_predicate(),
+            path.is_partial,
             path.provides_order && is_order_useful};
   }
 
@@ -73,10 +163,12 @@ class PathSelector {
   }
 
   // Adds the bounds of the first of parts.
-  void add_bounds(std::span<const KeyCodec::Part> parts, KeySearch& search) const {
+  void add_bounds(std::span<const KeyCodec::Part> parts, CandidatePath& path) const {
+    KeySearch& search = path.search;
     search.bound_format = parts[0].format;
     for (const OptionalCondition& condition : conditions_) {
       if (!condition || condition->column_index != parts[0].column_index) continue;
+      path.used_conjuncts.insert(&condition - conditions_.data());
       std::ranges::copy(condition->bounds, std::back_inserter(search.bounds));
       for (size_t i = 1; i < parts.size() && i <= condition->following_columns.size(); ++i) {
         const auto& [column_index, value] = condition->following_columns[i - 1];
@@ -94,8 +186,9 @@ class PathSelector {
            std::ranges::none_of(search.equalities, [](const KeyEquality& equality) { return equality.values.empty(); });
   }
 
-  AccessPath build_path(std::optional<size_t> index_position) const {
-    AccessPath path;
+  CandidatePath build_path(std::optional<size_t> index_position) const {
+    CandidatePath path;
+    path.is_partial = index_position && reference_.codec.get_index_codec(*index_position).get_predicate();
     KeySearch& search = path.search;
     search.index_position = index_position;
     const Parts parts = list_key_parts(index_position);
@@ -104,15 +197,18 @@ class PathSelector {
       if (const std::optional<size_t> equality = find_equality(part.column_index)) {
         search.equalities.emplace_back(*conditions_[*equality]->equality).format = part.format;
         residual_conjuncts[*equality] = nullptr;
+        path.used_conjuncts.insert(*equality);
         continue;
       }
-      add_bounds(std::span(parts).subspan(search.equalities.size()), search);
+      add_bounds(std::span(parts).subspan(search.equalities.size()), path);
       break;
     }
     search.is_point_lookup = !index_position && !parts.empty() && search.equalities.size() == parts.size();
     path.is_unique = search.is_point_lookup || covers_unique_index(search);
     search.visit_values([&](const ExpressionPointer& value) { search.reads_slots |= value->reads_slots; });
     std::erase(residual_conjuncts, nullptr);
+    path.searched_row_count = estimate_searched_rows(path);
+    path.row_count = path.searched_row_count * estimate_selectivity(residual_conjuncts);
     path.residual_predicate = make_conjunction(std::move(residual_conjuncts));
     const std::optional<Direction> direction = search.is_single_key() ? Direction::kForward : find_direction(parts);
     path.provides_order = direction.has_value();

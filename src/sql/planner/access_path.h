@@ -1,7 +1,7 @@
 // Chooses how to read one table: by its primary key or by an index, and in which direction.
 #pragma once
 
-#include "sql/executor/plan_node.h"
+#include "sql/executor/alternative_searches.h"
 
 namespace sidedb {
 
@@ -17,10 +17,17 @@ struct AccessPath {
   ExpressionPointer residual_predicate;  // what search does not guarantee; may be null
   bool provides_order = false;
   bool is_unique = false;  // the equalities cover a unique key
+  std::vector<SearchUnion> alternatives;
+  double searched_row_count = 0;  // an estimate, for the most selective of search and alternatives
+  double row_count = 0;           // an estimate of those that satisfy all conjuncts
 };
 
-// There are no statistics. It prefers a lookup by the whole primary key or another unique key, then more equalities,
-// then a join condition, then a bound, then the requested order, then the primary key.
+// The assumed size of a table.
+constexpr double kTableRows = 10'000;
+
+// It prefers a lookup by the whole primary key or another unique key, then the requested order if there is a limit,
+// then more equalities, a join condition, a bound, the requested order and the primary key. The other searches that
+// have a condition become alternatives.
 AccessPath choose_access_path(const TableReference& reference, const AccessRequest& request);
 
 }  // namespace sidedb

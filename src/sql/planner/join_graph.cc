@@ -54,6 +54,8 @@ const JoinSource* JoinedRelation::find_full_join() const {
 JoinGraph::JoinGraph(const RowSource& source, const ExpressionList& where_conjuncts) {
   for (const ExpressionPointer& conjunct : where_conjuncts) conjuncts.push_back({conjunct});
   add_source(*this, source);
+  // The conditions of joins may guard those of WHERE.
+  std::ranges::rotate(conjuncts, conjuncts.begin() + std::ssize(where_conjuncts));
   RelationSet all_relations = 0;
   for (size_t i = 0; i < relations.size(); ++i) {
     JoinedRelation& relation = relations[i];

@@ -135,6 +135,8 @@ class JoinPlanner {
       (is_nullable ? step.later_conjuncts : step.request.conjuncts).push_back(expression);
       step.is_cross_join &= relations == self;
     }
+    sort_conjuncts(step.request.conjuncts);
+    sort_conjuncts(step.later_conjuncts);
     if (order.estimate.is_single_row) request_order(step, order);
     if (needs_materialization(step, order)) materialize_step(step);
     return step;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/converted_bounds.h"
 #include "sql/expression/slot_usage.h"
 #include "sql/functions/function.h"
 
@@ -25,6 +26,7 @@ class ConditionExtractor {
     const bool has_array = conjunct.kind == ExpressionKind::kAny;
     if ((!is_call && !has_array && conjunct.kind != ExpressionKind::kIn) || conjunct.arguments.empty())
       return std::nullopt;
+    if (OptionalCondition converted = extract_converted_bounds(conjunct)) return converted;
     const bool is_commuted = is_call && conjunct.arguments.size() == 2 && !find_column_index(*conjunct.arguments[0]);
     ExpressionList values = conjunct.arguments;
     const ExpressionPointer column = values[is_commuted ? 1 : 0];
@@ -61,6 +63,30 @@ class ConditionExtractor {
            (column.type.id != TypeId::kReal || value->type.id == TypeId::kReal);
   }
 
+  // For a comparison that casts the column.
+  OptionalCondition extract_converted_bounds(const Expression& conjunct) const {
+    constexpr std::string_view kSymbols[] = {"=", "<", "<=", ">", ">="};
+    if (conjunct.kind != ExpressionKind::kCall || std::ranges::count(kSymbols, conjunct.function->name) == 0)
+      return std::nullopt;
+    const std::string_view name = conjunct.function->name;
+    for (size_t i = 0; i < 2; ++i) {
+      const Expression& cast = *conjunct.arguments[i];
+      const ExpressionPointer& value = conjunct.arguments[1 - i];
+      if (cast.kind != ExpressionKind::kCast || cast.type.id != value->type.id || find_column_index(cast) ||
+          !can_convert_bound(cast.arguments[0]->type.id, cast.type) || !is_key_value(cast, value))
+        continue;
+      const std::optional<size_t> column_index = find_column_index(*cast.arguments[0]);
+      if (!column_index) continue;
+      ColumnCondition condition{*column_index};
+      for (const bool is_lower : {true, false}) {
+        if (name == "=" || is_lower == (name.starts_with('>') == (i == 0)))
+          condition.bounds.push_back({value, is_lower, true, {}, true});
+      }
+      return condition;
+    }
+    return std::nullopt;
+  }
+
   // "a = 1 OR a = 2" is an equality with two values, and "a > 1 OR a = 1 AND b > 2" is a row comparison.
   OptionalCondition extract_alternatives(const ExpressionList& alternatives) const {
     if (const Expression& last = *alternatives.back();
@@ -83,7 +109,8 @@ class ConditionExtractor {
   }
 
   static bool has_one_bound(const OptionalCondition& condition) {
-    return condition && condition->bounds.size() == 1 && condition->bounds[0].value;
+    return condition && condition->bounds.size() == 1 && condition->bounds[0].value &&
+           !condition->bounds[0].needs_conversion;
   }
 
   // For a condition that implies "inequality OR equality AND rest". With is_exclusive, rest alone decides a tie.

@@ -31,6 +31,7 @@ struct PlannedRows {
   bool provides_order = false;
   bool is_single_row = false;
   FirstScan first_scan;
+  size_t presorted_key_count = 0;  // only within plan_query(): the rows are sorted by this many requested keys
 };
 
 class Planner {
@@ -83,6 +84,12 @@ class Planner {
   };
 
   Result<PlannedRows> plan_input(const QueryBlock& query, RowRequest request);
+  bool can_provide_order(const QueryBlock& query, const RowRequest& request);
+  // With a limit, it settles for the first keys of the requested order.
+  Result<PlannedRows> plan_presorted_input(const QueryBlock& query, RowRequest request);
+  // The first row of each of requests.
+  Result<PlannedRows> plan_extreme_rows(const QueryBlock& query, std::vector<RowRequest> requests);
+  Result<PlannedRows> plan_aggregation_input(const QueryBlock& query, RowRequest request);
   Result<PlannedRows> plan_aggregation(const QueryBlock& query, ExpressionList conjuncts, const SlotSet& used_slots);
   PlanNodePointer plan_set_calls(PlanNodePointer input, const SetCallLevels& levels);
   PlanNodePointer plan_locks(PlanNodePointer input, const QueryBlock& query, Recheck recheck);

@@ -1,6 +1,10 @@
 #include "sql/planner/predicate_analysis.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "sql/expression/partial_operations.h"
 
 namespace sidedb {
 namespace {
@@ -15,6 +19,12 @@ bool yields_null(const Expression& expression, const SlotSet& null_slots) {
                          (expression.kind == ExpressionKind::kCall && expression.function->is_strict());
   return is_strict && std::ranges::any_of(expression.arguments,
                                           [&](const auto& argument) { return yields_null(*argument, null_slots); });
+}
+
+size_t count_operations(const Expression& expression) {
+  size_t operation_count = expression.kind == ExpressionKind::kCall || expression.kind == ExpressionKind::kCast ? 1 : 0;
+  for (const ExpressionPointer& argument : expression.arguments) operation_count += count_operations(*argument);
+  return operation_count;
 }
 
 bool reads_only_keys(const ExpressionPointer& expression, std::span<const SortKey> keys, SlotSet outer_slots) {
@@ -73,6 +83,14 @@ ExpressionList list_correlated_subqueries(std::span<const ExpressionPointer> exp
     if (subqueries.size() >= kMaximumPrefetchedSubqueries) break;
   }
   return subqueries;
+}
+
+void sort_conjuncts(ExpressionList& conjuncts) {
+  if (conjuncts.size() < 2 || std::ranges::count(conjuncts, Volatility::kVolatile, &Expression::volatility) > 0) return;
+  std::multimap<size_t, ExpressionPointer> conjuncts_by_cost;
+  for (const ExpressionPointer& conjunct : conjuncts)
+    conjuncts_by_cost.emplace(contains_partial_operation(*conjunct) ? count_operations(*conjunct) : 0, conjunct);
+  std::ranges::copy(conjuncts_by_cost | std::views::values, conjuncts.begin());
 }
 
 double estimate_selectivity(std::span<const ExpressionPointer> conjuncts) {

@@ -21,6 +21,9 @@ bool rejects_nulls(const Expression& conjunct, const SlotSet& slots);
 // The correlated subqueries in expressions whose arguments can be evaluated ahead of time.
 ExpressionList list_correlated_subqueries(std::span<const ExpressionPointer> expressions);
 
+// Puts first the conjuncts that queries need not guard, and then, as PostgreSQL does, those with fewer operations.
+void sort_conjuncts(ExpressionList& conjuncts);
+
 // The assumed share of rows that satisfy conjuncts.
 double estimate_selectivity(std::span<const ExpressionPointer> conjuncts);
 

@@ -11,6 +11,10 @@
 namespace sidedb {
 namespace {
 
+// Each of these needs an estimate of the query's joins.
+constexpr size_t kMaximumPresortedKeys = 4;
+constexpr size_t kMaximumExtremeScans = 16;
+
 // Replaces the slots that projections set by those that they read.
 void trace_projections(std::span<const Projection> projections, SlotSet& slots) {
   for (const Projection& projection : projections) slots.erase(projection.slot);
@@ -58,14 +62,32 @@ FrameLayout make_layout(const SlotSet& slots, std::span<const RowLockRequest> lo
 
 bool is_volatile(const ExpressionPointer& expression) { return expression->volatility == Volatility::kVolatile; }
 
-// The order whose first row decides the query's result, if its only aggregate is the min or max of a column.
-std::optional<SortKey> find_extreme_order(const QueryBlock& query) {
-  if (query.aggregate_calls.size() != 1 || !query.has_single_group() || !query.group_projections.empty()) return {};
-  const AggregateCall& aggregate = query.aggregate_calls[0];
-  const std::string_view name = aggregate.call->function->name;
-  if ((name != "min" && name != "max") || aggregate.filter_slot) return std::nullopt;
-  const Expression& column = *aggregate.call->arguments[0];
-  return SortKey{column.index, column.type.id, name == "max", name == "max"};
+// If every aggregate of query is the min or max of a column, for each the request whose first row decides its result.
+std::vector<RowRequest> list_extreme_requests(const QueryBlock& query, const ExpressionList& conjuncts) {
+  if (!query.has_single_group() || !query.group_projections.empty()) return {};
+  std::vector<RowRequest> requests;
+  for (const AggregateCall& aggregate : query.aggregate_calls) {
+    const std::string_view name = aggregate.call->function->name;
+    if ((name != "min" && name != "max") || aggregate.filter_slot) return {};
+    const Expression& column = *aggregate.call->arguments[0];
+    requests.push_back({conjuncts, {{column.index, column.type.id, name == "max", name == "max"}}, true});
+    requests.back().conjuncts.push_back(
+        make_call(FunctionRegistry::get_instance().get_function(kIsNotNullFunction), aggregate.call->arguments));
+  }
+  return requests;
+}
+
+// The first keys of query's order, as far as they are group keys and columns of its source.
+std::vector<SortKey> list_ordered_group_keys(const QueryBlock& query) {
+  if (!query.grouping_sets.empty() || !query.group_set_calls.empty()) return {};
+  std::vector<SortKey> keys;
+  for (const SortKey& key : query.sort_keys.empty() ? query.group_keys : query.sort_keys) {
+    if (std::ranges::count(query.group_keys, key.slot, &SortKey::slot) == 0 ||
+        std::ranges::count(query.group_projections, key.slot, &Projection::slot) > 0)
+      break;
+    keys.push_back(key);
+  }
+  return keys;
 }
 
 GroupingSet make_grouping_set(const QueryBlock& query, const SlotSet& key_slots) {
@@ -146,29 +168,74 @@ Result<PlannedRows> Planner::plan_input(const QueryBlock& query, RowRequest requ
   return PlannedRows{describe_node(make_filter_node(make_single_row_node(), predicate), 0, "Result"), true, true};
 }
 
+bool Planner::can_provide_order(const QueryBlock& query, const RowRequest& request) {
+  return query.source && estimate_joins(*this, *query.source, request).provides_order;
+}
+
+Result<PlannedRows> Planner::plan_presorted_input(const QueryBlock& query, RowRequest request) {
+  RowRequest prefix_request = request;
+  if (request.has_limit && request.order.size() > 1 && !can_provide_order(query, request)) {
+    prefix_request.order.resize(std::min(request.order.size() - 1, kMaximumPresortedKeys));
+    while (!prefix_request.order.empty() && !can_provide_order(query, prefix_request)) prefix_request.order.pop_back();
+  }
+  const size_t key_count = request.order.size();
+  if (!prefix_request.order.empty()) request = std::move(prefix_request);
+  const size_t requested_key_count = request.order.size();
+  SIDEDB_ASSIGN(PlannedRows rows, plan_input(query, std::move(request)));
+  rows.presorted_key_count = rows.provides_order ? requested_key_count : 0;
+  rows.provides_order &= requested_key_count == key_count;
+  return rows;
+}
+
+Result<PlannedRows> Planner::plan_extreme_rows(const QueryBlock& query, std::vector<RowRequest> requests) {
+  PlannedRows result;
+  for (RowRequest& request : requests) {
+    SIDEDB_ASSIGN(PlannedRows rows, plan_input(query, std::move(request)));
+    if (rows.provides_order) {
+      const ExpressionPointer one = make_constant({TypeId::kBigint}, Value::make_integer(1));
+      rows.root = describe_node(make_limit_node(std::move(rows.root), one, nullptr), 1, "Limit");
+      rows.first_scan.expected_row_count = 1;
+    }
+    if (!result.root) {
+      result = std::move(rows);
+      continue;
+    }
+    result.root = describe_node(
+        make_set_operation_node(std::move(result.root), std::move(rows.root), {}, {.keeps_duplicates = true}), 2,
+        "Append");
+  }
+  return result;
+}
+
+Result<PlannedRows> Planner::plan_aggregation_input(const QueryBlock& query, RowRequest request) {
+  std::vector<RowRequest> extremes = list_extreme_requests(query, request.conjuncts);
+  const bool can_read_repeatedly = extremes.size() <= kMaximumExtremeScans && !query.is_volatile && query.source &&
+                                   std::holds_alternative<BaseTableSource>(query.source->definition);
+  const auto is_ordered = [&](const RowRequest& extreme) { return can_provide_order(query, extreme); };
+  if (extremes.size() == 1 || (!extremes.empty() && can_read_repeatedly && std::ranges::all_of(extremes, is_ordered)))
+    return plan_extreme_rows(query, std::move(extremes));
+  return plan_presorted_input(query, std::move(request));
+}
+
 Result<PlannedRows> Planner::plan_aggregation(const QueryBlock& query, ExpressionList conjuncts,
                                               const SlotSet& used_slots) {
-  RowRequest request{std::move(conjuncts)};
-  if (const std::optional<SortKey> order = find_extreme_order(query)) {
-    request.conjuncts.push_back(make_call(FunctionRegistry::get_instance().get_function(kIsNotNullFunction),
-                                          query.aggregate_calls[0].call->arguments));
-    request.order = {*order};
-    request.has_limit = true;
-  }
-  SIDEDB_ASSIGN(PlannedRows rows, plan_input(query, request));
-  if (request.has_limit && rows.provides_order) {
-    const ExpressionPointer one = make_constant({TypeId::kBigint}, Value::make_integer(1));
-    rows.root = describe_node(make_limit_node(std::move(rows.root), one, nullptr), 1, "Limit");
-    rows.first_scan.expected_row_count = 1;
-  }
+  std::vector<SortKey> ordered_keys;
+  if (query.limit && query.windows.empty() && query.set_calls.empty()) ordered_keys = list_ordered_group_keys(query);
+  SIDEDB_ASSIGN(PlannedRows rows,
+                plan_aggregation_input(query, {std::move(conjuncts), ordered_keys, !ordered_keys.empty()}));
+  ordered_keys.resize(rows.presorted_key_count);
   PlanNodePointer root =
       make_projection_node(plan_set_calls(std::move(rows.root), query.group_set_calls), query.group_projections);
   SlotSet slots = used_slots;
   for (const AggregateCall& call : query.aggregate_calls) slots.erase(call.slot);
-  root = make_aggregate_node(std::move(root), list_grouping_sets(query), query.aggregate_calls, make_layout(slots));
+  root = make_aggregate_node(std::move(root), list_grouping_sets(query), query.aggregate_calls, make_layout(slots),
+                             ordered_keys);
   root = describe_node(make_filter_node(std::move(root), query.having_predicate), 1,
-                       query.has_single_group() ? "Aggregate" : "HashAggregate");
-  return PlannedRows{std::move(root), false, query.has_single_group(), rows.first_scan};
+                       query.has_single_group() ? "Aggregate"
+                       : ordered_keys.empty()   ? "HashAggregate"
+                                                : "GroupAggregate");
+  return PlannedRows{std::move(root), false, query.has_single_group(), rows.first_scan,
+                     query.sort_keys.empty() ? 0 : ordered_keys.size()};
 }
 
 PlanNodePointer Planner::plan_set_calls(PlanNodePointer input, const SetCallLevels& levels) {
@@ -206,7 +273,7 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
     recheck.reevaluation_layout = make_locked_row_layout(query, buffered.sort);
   SIDEDB_ASSIGN(PlannedRows rows, query.is_aggregated
                                       ? plan_aggregation(query, std::move(request.conjuncts), buffered.aggregation)
-                                      : plan_input(query, std::move(request)));
+                                      : plan_presorted_input(query, std::move(request)));
   rows.is_single_row &= query.set_calls.empty();
   rows.provides_order = rows.is_single_row || (rows.provides_order && query.is_row_by_row());
 
@@ -220,9 +287,10 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
     root = describe_node(make_distinct_node(std::move(root), *query.distinct_keys), 1, "Unique");
   };
   if (query.distinct_keys && !query.is_distinct_on && !rows.is_single_row) remove_duplicates();
-  if (!query.sort_keys.empty() && !rows.provides_order) {
-    root = make_sort_node(std::move(root), query.sort_keys, make_layout(buffered.sort, query.locks));
-    root = describe_node(std::move(root), 1, "Sort");
+  if (query.sort_keys.size() > rows.presorted_key_count && !rows.provides_order) {
+    root = make_sort_node(std::move(root), query.sort_keys, make_layout(buffered.sort, query.locks),
+                          rows.presorted_key_count);
+    root = describe_node(std::move(root), 1, rows.presorted_key_count == 0 ? "Sort" : "Incremental Sort");
   }
   if (query.is_distinct_on) remove_duplicates();
   // A volatile predicate must not be evaluated for rows beyond a limit.
@@ -239,6 +307,7 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   }
   if (query.execution_count_slot) root = make_execution_count_node(std::move(root), *query.execution_count_slot);
   rows.root = std::move(root);
+  rows.presorted_key_count = 0;
   return rows;
 }
 

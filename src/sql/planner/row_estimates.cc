@@ -8,35 +8,19 @@
 namespace sidedb {
 namespace {
 
-constexpr double kTableRows = 10'000;
 constexpr double kSystemRelationRows = 1000;
-constexpr double kRowsPerIndexValue = 10;
 constexpr double kGeneratedRows = 10;  // of a function, a working table or a RETURNING list
 constexpr double kRowsPerGroup = 5;
 constexpr double kRangeReadCost = 2;
 // Each level of nested joins multiplies the number of estimates. Beyond this many, all sources look like tables.
 constexpr size_t kMaximumEstimateCount = 20'000;
 
-double estimate_searched_rows(const AccessPath& path) {
-  const KeySearch& search = path.search;
-  double prefix_count = 1;
-  for (const KeyEquality& equality : search.equalities) {
-    prefix_count *= equality.estimate_value_count();
-  }
-  if (path.is_unique) return prefix_count;
-  const auto bound_count = std::ranges::count_if(search.bounds, [](const KeyBound& bound) { return !!bound.value; });
-  if (search.equalities.empty()) return kTableRows / (bound_count == 0 ? 1 : bound_count == 1 ? 10 : 100);
-  const size_t condition_count = search.equalities.size() + bound_count + (search.reads_slots ? 1 : 0);
-  return std::min(prefix_count * kRowsPerIndexValue * 2 / (1 + condition_count), kTableRows / 2);
-}
-
 }  // namespace
 
 RowEstimate Planner::estimate_table(const TableReference& reference, const RowRequest& request) const {
   const AccessPath path = choose_path(reference, request);
-  const double row_count = estimate_searched_rows(path);
-  return {.row_count = row_count * estimate_selectivity(split_conjuncts(path.residual_predicate)),
-          .cost = row_count + (path.search.is_point_lookup ? 0 : kRangeReadCost),
+  return {.row_count = path.row_count,
+          .cost = path.searched_row_count + (path.search.is_point_lookup ? 0 : kRangeReadCost),
           .provides_order = path.provides_order,
           .is_single_row = path.search.is_single_key()};
 }

@@ -1,4 +1,6 @@
 // The methods of Planner for the items of a FROM clause.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "sql/executor/prefetch_node.h"
@@ -9,6 +11,10 @@
 namespace sidedb {
 namespace {
 
+std::string_view get_index_name(const Table& table, const KeySearch& search) {
+  return search.index_position ? table.indexes[*search.index_position].name : table.primary_key_name;
+}
+
 std::string describe_scan(const TableReference& reference, const KeySearch& search) {
   const Table& table = *reference.table;
   const std::string target = reference.name == table.name ? table.name : table.name + " " + reference.name;
@@ -16,9 +22,18 @@ std::string describe_scan(const TableReference& reference, const KeySearch& sear
   if (!search.index_position && search.equalities.empty() && search.bounds.empty() && !is_backward) {
     return "Seq Scan on " + target;
   }
-  return fmt::format("Index Scan {}using {} on {}", is_backward ? "Backward " : "",
-                     search.index_position ? table.indexes[*search.index_position].name : table.primary_key_name,
+  return fmt::format("Index Scan {}using {} on {}", is_backward ? "Backward " : "", get_index_name(table, search),
                      target);
+}
+
+std::string describe_alternatives(const Table& table, std::span<const SearchUnion> alternatives) {
+  std::string description;
+  for (const SearchUnion& searches : alternatives) {
+    std::set<std::string_view> names;
+    for (const KeySearch& search : searches) names.insert(get_index_name(table, search));
+    description += fmt::format("{} {}", description.empty() ? ", narrowed by" : " or", fmt::join(names, " + "));
+  }
+  return description;
 }
 
 PlanNodePointer filter_rows(PlanNodePointer input, ExpressionList conjuncts) {
@@ -122,21 +137,28 @@ PlannedRows Planner::plan_table(const RowSource& source, RowRequest request) {
   const TableReference& reference = *std::get<BaseTableSource>(source.definition).reference;
   AccessPath path = choose_path(reference, std::move(request));
   KeySearch& search = path.search;
-  if (search.index_position) {
-    plan_.newest_scanned_index = std::max(
-        plan_.newest_scanned_index, MapId(reference.table->indexes[*search.index_position].get_object_id().value));
-  }
   // The scan evaluates its keys synchronously, so subqueries among them run first.
   std::vector<Projection> key_values;
-  search.visit_values([&](ExpressionPointer& value) {
-    if (!value->is_asynchronous) return;
-    key_values.push_back({value, allocate_slot()});
-    value = make_slot_reference(value->type, key_values.back().slot);
-  });
+  const auto prepare_search = [&](KeySearch& prepared) {
+    if (prepared.index_position) {
+      const Index& index = reference.table->indexes[*prepared.index_position];
+      plan_.newest_scanned_index = std::max(plan_.newest_scanned_index, MapId(index.get_object_id().value));
+    }
+    prepared.visit_values([&](ExpressionPointer& value) {
+      if (!value->is_asynchronous) return;
+      key_values.push_back({value, allocate_slot()});
+      value = make_slot_reference(value->type, key_values.back().slot);
+    });
+  };
+  prepare_search(search);
+  for (SearchUnion& searches : path.alternatives) std::ranges::for_each(searches, prepare_search);
   PlannedRows rows{nullptr, path.provides_order, search.is_single_key()};
   if (rows.is_single_row) plan_.add_key_prefetch(reference.table->id, search.equalities);
-  const std::string label = plan_.description ? describe_scan(reference, search) : "";
-  std::unique_ptr<const PrefetchableScan> scan = make_scan_node(reference, std::move(search));
+  const std::string label =
+      plan_.description ? describe_scan(reference, search) + describe_alternatives(*reference.table, path.alternatives)
+                        : "";
+  std::unique_ptr<const PrefetchableScan> scan =
+      make_scan_node(reference, std::move(search), std::move(path.alternatives));
   if (key_values.empty()) {
     rows.first_scan.node = scan.get();
     rows.root = std::move(scan);
