@@ -19,7 +19,27 @@ tombstone horizon or a `TRUNCATE`. A publish erases the entry, and generated lab
 **Second attempt.** A model tester of the fix stopped the primary before the first run. That run recorded nothing and exited with 75, so the retry lost commits
 as before. It now exits with 1 and prints its start time as a `--since`. Waiting for the cluster instead would not help a command that a scheduler's timeout kills.
 
-**Limits.** A dry run uses a label's position but records none. A command that is killed before its record is durable leaves no trace.
-A retry with a new extract keeps more rows than it must; a notice gives the position.
+**Third attempt.** Schedulers also repeat after exit code 1, and a killed run prints nothing. Before its first request, the driver now syncs an empty file whose
+name has a hash of the label and the log nodes' addresses, and the start time (`RunMarkers`). It removes the file once the record is durable. A run that finds
+another run's file uses its time as `--since`, unless the log has an earlier position, and records the position of that time for other hosts.
 
-**Tests.** The first seven of `tests/cluster/test_extract_order.py`.
+| Rejected, by reasoning | Why |
+| --- | --- |
+| The modification time of the input | Pipes have none, a copy changes it, and it changes the released default of first runs |
+| Requiring `--since` | It would close every case, but break the released default |
+| Failing if the file cannot be written | Loads from read-only containers would stop working |
+
+**Accepted loss.** From reading: only log nodes had the positions. When `accept-data-loss` moved the log forward to the page servers' rows, it kept the commits
+after a position and lost the position. Every catalog now has the positions, so they are exactly as new as the rows. This costs one entry for each label that was
+never published. Page servers do not know which labels are published, so a run that finds its label published erases its entry with a second record.
+
+**What remains.** Suppose that no request of the first run reached a node, and the retry shares no storage with it. The retry's arguments, its files and the state of
+every node then equal those of a history without the first run. There the documented result is to overwrite the earlier commits, so no implementation is right in both.
+The open window is wider than that: on another host it lasts until the second request, the record, is durable, and so for a whole outage of the primary. Log nodes
+could store the label with the first request, which reads the end of the log. That needs replicated state outside the log, and was not built.
+
+**Limits.** A dry run uses a label's position but records none. A retry with a new extract keeps more rows than it must; a notice gives the position. A marker has the
+driver's time, so a clock that is ahead of the primary's leaves the commits within that difference unprotected. A change of the log nodes' addresses hides older markers.
+
+**Tests.** The first seven of `tests/cluster/test_extract_order.py`; `tests/cluster/test_unrecorded_position.py`, with an expected failure for another host;
+`test_a_default_extract_position_survives_with_the_commits_after_it`.

@@ -151,6 +151,26 @@ Task<Result<LoadResult>> abort_unless_published(LoadContext& context, Result<Loa
   co_return co_await confirm_outcome(context, std::move(result));
 }
 
+Task<Result<LoadResult>> run_to_outcome(std::shared_ptr<LoadContext> context) {
+  if (!context->source) {
+    SIDEDB_CO_ASSIGN(context->source, co_await create_file_source(*context));
+  }
+  spawn(run_stages_to_end(context));
+  Result<LoadResult> result = co_await wait_for_outcome(*context);
+  if (context->is_taken_over) {
+    if (context->loaders) context->loaders->close();
+    co_return result;
+  }
+  if (context->loaders) co_await release_loaders(*context);
+  if (!context->load) co_return result;
+  if (!result || result->state != LoadState::kPublished) {
+    co_return co_await abort_unless_published(*context, std::move(result));
+  }
+  // Only a load with a resume window can have had another driver.
+  if (context->options.resume_window == 0ms) co_return result;
+  co_return co_await confirm_outcome(*context, std::move(result));
+}
+
 SpillDirectory make_spool_directory(Environment& environment, std::string path, const Settings* node_settings) {
   FileSystem& file_system = environment.get_file_system();
   std::string name_prefix = fmt::format("sidedb-load-{:016x}-", environment.draw_random());
@@ -166,33 +186,20 @@ SpillDirectory make_spool_directory(Environment& environment, std::string path, 
 class ClusterLoadDriver : public LoadDriver {
  public:
   ClusterLoadDriver(const ClusterConfig& cluster, std::string temporary_directory, const Settings* node_settings,
-                    Environment& environment)
+                    std::string marker_directory, Environment& environment)
       : resources_{ClusterClients(cluster),
                    environment.create_thread_pool("load-file", kFileThreadCount, Priority::kBulk),
                    Semaphore(kStreamingMemoryBytes),
-                   make_spool_directory(environment, std::move(temporary_directory), node_settings)} {}
+                   make_spool_directory(environment, std::move(temporary_directory), node_settings),
+                   std::move(marker_directory)} {}
 
   Task<Result<LoadResult>> run_load(LoadOptions options) override {
     SIDEDB_CO_TRY(check_options(options));
     const auto context = std::make_shared<LoadContext>(resources_, std::move(options));
     SIDEDB_CO_TRY(co_await record_default_position(*context));
-    if (!context->source) {
-      SIDEDB_CO_ASSIGN(context->source, co_await create_file_source(*context));
-    }
-    spawn(run_stages_to_end(context));
-    Result<LoadResult> result = co_await wait_for_outcome(*context);
-    if (context->is_taken_over) {
-      if (context->loaders) context->loaders->close();
-      co_return result;
-    }
-    if (context->loaders) co_await release_loaders(*context);
-    if (!context->load) co_return result;
-    if (!result || result->state != LoadState::kPublished) {
-      co_return co_await abort_unless_published(*context, std::move(result));
-    }
-    // Only a load with a resume window can have had another driver.
-    if (context->options.resume_window == 0ms) co_return result;
-    co_return co_await confirm_outcome(*context, std::move(result));
+    Result<LoadResult> result = co_await run_to_outcome(context);
+    if (result) co_await forget_default_position(*context, result->state);
+    co_return result;
   }
 
   Task<Result<CatalogPointer>> read_latest_catalog() override { return resources_.clients.read_latest_catalog(); }
@@ -232,8 +239,9 @@ class ClusterLoadDriver : public LoadDriver {
 }  // namespace
 
 std::unique_ptr<LoadDriver> LoadDriver::create(const ClusterConfig& cluster, std::string temporary_directory,
-                                               const Settings* node_settings) {
-  return std::make_unique<ClusterLoadDriver>(cluster, std::move(temporary_directory), node_settings, get_environment());
+                                               const Settings* node_settings, std::string marker_directory) {
+  return std::make_unique<ClusterLoadDriver>(cluster, std::move(temporary_directory), node_settings,
+                                             std::move(marker_directory), get_environment());
 }
 
 std::string generate_load_label() {

@@ -114,9 +114,10 @@ class LoadDriver {
  public:
   virtual ~LoadDriver() = default;
   // Streams and decoded files are kept in nameless files in temporary_directory. On a node, pass its settings: the
-  // files then bypass the page cache and leave reserved_disk_bytes free.
+  // files then bypass the page cache and leave reserved_disk_bytes free. marker_directory must survive restarts; see
+  // driver/run_markers.h.
   static std::unique_ptr<LoadDriver> create(const ClusterConfig& cluster, std::string temporary_directory = "/tmp",
-                                            const Settings* node_settings = nullptr);
+                                            const Settings* node_settings = nullptr, std::string marker_directory = {});
 
   // After an error nothing of the load is visible and its label can be used again, except after kOutcomeUnknown, which
   // a second run under the same label resolves. is_retryable() tells whether a second run may succeed.

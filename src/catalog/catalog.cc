@@ -104,7 +104,6 @@ CatalogPointer omit_labels(const CatalogPointer& catalog) {
   const auto copy = std::make_shared<Catalog>(*catalog);
   copy->published_loads.clear();
   copy->expiring_loads.clear();
-  copy->default_positions.clear();
   copy->omits_labels = true;
   return copy;
 }

@@ -3,7 +3,10 @@
 namespace sidedb {
 
 void add_default_position(Catalog& catalog, const RecordDefaultPosition& change) {
-  if (catalog.omits_labels || catalog.find_published_load(change.label) != nullptr) return;
+  if (!change.since_lsn) {
+    catalog.default_positions.erase(change.label);
+    return;
+  }
   Lsn& lsn = catalog.default_positions[change.label];
   if (!lsn || change.since_lsn < lsn) lsn = change.since_lsn;
 }

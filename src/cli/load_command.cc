@@ -56,6 +56,17 @@ Error explain_lost_history(const Error& cause, ConflictPolicy policy) {
   return error;
 }
 
+// Follows the XDG Base Directory Specification.
+std::string get_marker_directory() {
+  const auto get_variable = [](const char* name) {
+    const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): no thread changes the environment
+    return std::string(value == nullptr ? "" : value);
+  };
+  const std::string state_directory = get_variable("XDG_STATE_HOME");
+  return (state_directory.starts_with('/') ? state_directory : get_variable("HOME") + "/.local/state") +
+         "/sidedb/load-runs";
+}
+
 Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments& arguments) {
   SIDEDB_CO_ASSIGN(LoadOptions options, make_load_options(arguments, is_interrupted));
   const std::string label = arguments.label.value_or(generate_load_label());
@@ -90,7 +101,8 @@ Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments&
 LoadDriver& get_load_driver(const ClusterConfig& cluster) {
   std::error_code error;
   const std::string directory = std::filesystem::temp_directory_path(error);
-  static const std::unique_ptr<LoadDriver> driver = LoadDriver::create(cluster, error ? "/tmp" : directory);
+  static const std::unique_ptr<LoadDriver> driver =
+      LoadDriver::create(cluster, error ? "/tmp" : directory, nullptr, get_marker_directory());
   return *driver;
 }
 

@@ -41,8 +41,7 @@ FetchedEntries make_log_continuation(const ContinueLog& request, const Catalog& 
   // The catalog of a page server omits the labels.
   const auto catalog = std::make_shared<Catalog>(**request.catalog);
   catalog->omits_labels = false;
-  catalog->default_positions = stored_catalog.default_positions;
-  catalog->last_expired_label = stored_catalog.last_expired_label;
+  catalog->last_expired_label = std::max(catalog->last_expired_label, stored_catalog.last_expired_label);
   // The log may end with publishes that were never committed.
   LoadsByLabel loads = request.labels.loads;
   for (const PublishedLoads* stored_loads : {&stored_catalog.published_loads, &stored_catalog.expiring_loads}) {

@@ -30,15 +30,20 @@ def execute(cluster, statement):
         connection.execute(statement)
 
 
+def wait_for_equal_logs(cluster):
+    wait_until(
+        lambda: len({node["metrics"].get("flush_lsn") for node in cluster.list_nodes("log_node")}) == 1,
+        "logs are equal",
+    )
+
+
 def start_cluster_without_log_3(create_cluster, *settings):
     """log-3 has stopped after the insertion of OLD_ROWS into the tables t and u."""
     cluster = create_cluster(*SMALL_CLUSTER, "--standbys=0", settings=["flush_interval_ms=100", *settings])
     for table in ("t", "u"):
         execute(cluster, f"CREATE TABLE {table} (k int PRIMARY KEY, v int UNIQUE, note text)")
         execute(cluster, f"INSERT INTO {table} SELECT k, k FROM generate_series(1, 5) k")
-    wait_until(
-        lambda: len({node["metrics"]["flush_lsn"] for node in cluster.list_nodes("log_node")}) == 1, "logs are equal"
-    )
+    wait_for_equal_logs(cluster)
     cluster.kill_node("log-3")
     return cluster
 
@@ -151,6 +156,30 @@ def test_the_log_keeps_the_labels_of_loads_when_it_moves_forward(create_cluster,
     assert "already_published" in load_rows(cluster, [(1, -1)], "--mode=update", "--label=night", "--json").stdout
     assert set(labels) <= set(cluster.run_command("loads list").stdout.split())
     assert_table_rows(cluster, "t", OLD_ROWS)
+
+
+@pytest.mark.parametrize("moves_forward", [False, True])
+def test_a_default_extract_position_survives_with_the_commits_after_it(create_cluster, moves_forward):
+    settings = [*SHORT_HISTORY, "flush_interval_ms=3600000"] if moves_forward else ["minimum_history_ms=600000"]
+    cluster = start_cluster_without_log_3(create_cluster, *settings)
+    arguments = ["load", "--table=t", "--mode=update", "--on-conflict=keep-newer", "--label=night", "-"]
+    assert "invalid" in cluster.run_command(*arguments, input="k,v\n1,invalid\n", check=False).stderr
+    execute(cluster, "UPDATE t SET v = -1 WHERE k = 1")
+    if moves_forward:
+        wait_for_collection_and_flush(cluster)
+    else:
+        cluster.start_node("log-3")
+        wait_for_equal_logs(cluster)
+        cluster.kill_node("log-3")
+        execute(cluster, "UPDATE t SET v = -2 WHERE k = 2")
+        wait_for_page_servers(cluster, "flushed_lsn")
+    lose_log_majority(cluster)
+
+    assert ("Only page servers" in cluster.run_command("log accept-data-loss").stdout) == moves_forward
+    start_nodes(cluster)
+    wait_for_recovery(cluster)
+    cluster.run_command(*arguments, input="k,v\n1,11\n2,12\n")
+    assert_table_rows(cluster, "t", [(1, -1), (2, 12), *OLD_ROWS[2:]])
 
 
 def test_the_label_of_a_rewound_load_does_not_return_with_a_second_loss(create_cluster):

@@ -2,16 +2,30 @@
 
 #include <absl/time/time.h>
 
+#include "bulk_load/driver/run_markers.h"
 #include "catalog/extract_order.h"
 #include "runtime/wall_clock.h"
 
 namespace sidedb {
 namespace {
 
-Task<Status> describe_time(LoadContext& context, BeginLoad& begin) {
+std::string format_since_option(int64_t unix_microseconds) {
+  return absl::FormatTime("--since %Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixMicros(unix_microseconds), absl::UTCTimeZone());
+}
+
+// Calls action on a file thread, unless the driver keeps no markers.
+Task<Status> access_markers(LoadContext& context, std::function<Status(const RunMarkers&)> action) {
+  DriverResources& resources = context.resources;
+  if (resources.marker_directory.empty()) co_return Ok{};
+  const RunMarkers markers(get_environment().get_file_system(), resources.marker_directory,
+                           resources.clients.get_cluster(), context.options.label);
+  co_return co_await run_blocking(resources.file_pool, [&] { return action(markers); });
+}
+
+Task<Status> describe_time(LoadContext& context, int64_t time, BeginLoad& begin) {
   const LoadOptions& options = context.options;
-  const int64_t time = *options.since_unix_microseconds;
   SIDEDB_CO_ASSIGN(const LsnBounds bounds, co_await context.resources.clients.find_lsn_at_time(time));
+  begin.has_explicit_time = true;
   begin.since_unix_microseconds = time;
   // To a load, position zero means its begin.
   begin.since_lsn = std::max(bounds.lower, Lsn(1));
@@ -38,6 +52,21 @@ void describe_default_position(LoadContext& context, const LabelPage& labels, Be
   begin.since_unix_microseconds = get_unix_microseconds();
 }
 
+// An earlier run with a marker counts as --since with its start time, unless the log has a position before that.
+Task<Status> describe_first_run(LoadContext& context, const LabelPage& labels, BeginLoad& begin) {
+  if (const std::optional<int64_t> time = context.unrecorded_run_unix_microseconds) {
+    SIDEDB_CO_ASSIGN(const LsnBounds bounds, co_await context.resources.clients.find_lsn_at_time(*time));
+    if (!labels.default_since_lsn || labels.default_since_lsn >= bounds.lower) {
+      context.report_notice(
+          fmt::format("the first run of label \"{}\" did not record its position, so this run uses {}",
+                      context.options.label, format_since_option(*time)));
+      co_return co_await describe_time(context, *time, begin);
+    }
+  }
+  describe_default_position(context, labels, begin);
+  co_return Ok{};
+}
+
 // After either record, every later extract has a later position, also if nothing commits.
 Task<Status> log_start_position(LoadContext& context, bool records_label) {
   ClusterClients& clients = context.resources.clients;
@@ -45,6 +74,13 @@ Task<Status> log_start_position(LoadContext& context, bool records_label) {
   context.default_since_lsn = context.start_lsn;
   if (records_label) {
     RecordDefaultPosition change{context.options.label, context.start_lsn};
+    if (const std::optional<int64_t> time = context.unrecorded_run_unix_microseconds) {
+      const Result<LsnBounds> bounds = co_await clients.find_lsn_at_time(*time);
+      // describe_first_run() reports a time without a position, unless the label is already published.
+      if (bounds.has_error(ErrorCode::kInvalidParameterValue)) co_return Ok{};
+      SIDEDB_CO_TRY(bounds);
+      change.since_lsn = std::min(change.since_lsn, std::max(bounds->upper, Lsn(1)));
+    }
     SIDEDB_CO_TRY(co_await clients.propose_change(std::move(change)));
   } else {
     SIDEDB_CO_TRY(co_await clients.append_empty_record());
@@ -60,18 +96,42 @@ Task<Status> record_default_position(LoadContext& context) {
     co_return Ok{};
   // Only DDL passes a source, and it never uses a label again.
   const bool may_be_repeated = !options.is_dry_run && !options.source;
-  const absl::Time start_time = absl::FromUnixMicros(get_unix_microseconds());
+  const int64_t start_time = get_unix_microseconds();
+  const Status marker_status = co_await access_markers(context, [&](const RunMarkers& markers) -> Status {
+    SIDEDB_ASSIGN(context.unrecorded_run_unix_microseconds, markers.find_earliest_time());
+    if (may_be_repeated) return markers.add_marker(start_time);
+    return Ok{};
+  });
   const Status status = co_await log_start_position(context, may_be_repeated);
+  if (status) {
+    std::ignore =
+        co_await access_markers(context, [&](const RunMarkers& markers) { return markers.remove_marker(start_time); });
+  }
   if (status || !may_be_repeated || !is_retryable(status.get_error().code)) co_return status;
   Error error = make_error(ErrorCode::kObjectNotInPrerequisiteState,
                            "load \"{}\" could not record the position of its extract: {}", options.label,
                            status.get_error().message);
-  error.detail = "This run has loaded nothing. Repeated as it is, it could overwrite the commits from now on.";
+  error.detail = marker_status ? "This run has loaded nothing. Only this host has its start time: repeated elsewhere, "
+                                 "it could overwrite the commits from now on."
+                               : fmt::format(
+                                     "This run has loaded nothing, and could not save its start time: {}. Repeated as "
+                                     "it is, it could overwrite the commits from now on.",
+                                     marker_status.get_error().message);
   error.hint = fmt::format(
-      "If this was the first run under the label, repeat it with --since {}. After an earlier run that reached the "
-      "primary, repeat it as it is.",
-      absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", start_time, absl::UTCTimeZone()));
+      "If no run under the label has reached the primary, repeat it with {}. Otherwise, repeat it as it is.",
+      format_since_option(context.unrecorded_run_unix_microseconds.value_or(start_time)));
   co_return add_reason(std::move(error), kDefaultPositionUnrecorded);
+}
+
+Task<Ok> forget_default_position(LoadContext& context, LoadState state) {
+  if (context.options.policy != ConflictPolicy::kKeepNewer || context.options.is_dry_run) co_return Ok{};
+  // Errors are ignored, because no run uses the position of a published label.
+  std::ignore = co_await access_markers(context, &RunMarkers::remove_all_markers);
+  if (state == LoadState::kAlreadyPublished && context.start_lsn) {
+    RecordDefaultPosition change{context.options.label, Lsn()};
+    std::ignore = co_await context.resources.clients.propose_change(std::move(change));
+  }
+  co_return Ok{};
 }
 
 Task<Status> describe_extract(LoadContext& context, const LabelPage& labels, BeginLoad& begin) {
@@ -83,12 +143,10 @@ Task<Status> describe_extract(LoadContext& context, const LabelPage& labels, Beg
       std::ranges::transform(planned.table->columns, std::back_inserter(columns), &Column::id);
     }
   }
-  if (context.default_since_lsn) {
-    describe_default_position(context, labels, begin);
-    co_return Ok{};
-  }
+  if (context.default_since_lsn) co_return co_await describe_first_run(context, labels, begin);
+  if (options.since_unix_microseconds)
+    co_return co_await describe_time(context, *options.since_unix_microseconds, begin);
   begin.has_explicit_time = true;
-  if (options.since_unix_microseconds) co_return co_await describe_time(context, begin);
   begin.since_lsn = options.since_lsn;
   // The position of an empty log is zero, which means the load's begin.
   if (options.since_lsn) begin.since_unix_microseconds = kTimeOfLsnExtract;

@@ -15,6 +15,7 @@ struct DriverResources {
   Executor& file_pool;
   Semaphore streaming_memory;  // input bytes that have been read for a map task that has not ended
   SpillDirectory spool_directory;
+  std::string marker_directory;       // see RunMarkers; empty if the driver keeps none
   Executor* decoding_pool = nullptr;  // created at its first use
 };
 
@@ -27,8 +28,9 @@ struct LoadContext {
   LoadProgress progress;
   LoadId load;  // zero until the load is open
   // Both are zero except for kKeepNewer without --since.
-  Lsn start_lsn;          // the end of the log before this run read any input
-  Lsn default_since_lsn;  // the least start_lsn among the known runs under the label
+  Lsn start_lsn;                                            // the end of the log before this run read any input
+  Lsn default_since_lsn;                                    // the least start_lsn among the known runs under the label
+  std::optional<int64_t> unrecorded_run_unix_microseconds;  // the earliest marker of another run under the label
   uint64_t driver_token = 0;
   uint64_t command_hash = 0;   // see LoadCheckpoint
   uint32_t first_attempt = 0;  // above the attempts of the load's earlier drivers
