@@ -25,7 +25,7 @@ another run's file uses its time as `--since`, unless the log has an earlier pos
 
 | Rejected, by reasoning | Why |
 | --- | --- |
-| The modification time of the input | Pipes have none, a copy changes it, and it changes the released default of first runs |
+| Only the modification time of the input | Pipes have none, and a copy changes it |
 | Requiring `--since` | It would close every case, but break the released default |
 | Failing if the file cannot be written | Loads from read-only containers would stop working |
 
@@ -33,13 +33,18 @@ another run's file uses its time as `--since`, unless the log has an earlier pos
 after a position and lost the position. Every catalog now has the positions, so they are exactly as new as the rows. This costs one entry for each label that was
 never published. Page servers do not know which labels are published, so a run that finds its label published erases its entry with a second record.
 
-**What remains.** Suppose that no request of the first run reached a node, and the retry shares no storage with it. The retry's arguments, its files and the state of
-every node then equal those of a history without the first run. There the documented result is to overwrite the earlier commits, so no implementation is right in both.
-The open window is wider than that: on another host it lasts until the second request, the record, is durable, and so for a whole outage of the primary. Log nodes
-could store the label with the first request, which reads the end of the log. That needs replicated state outside the log, and was not built.
+**Fourth attempt.** Suppose that no request of the first run reached a node, and the retry shares no state directory with it. The retry's arguments, its files and the state of
+every node then equal those of a history without the first run. So a default that is safe for the retry must also apply to first runs. Any first run started after its files were
+written, so a load with an explicit label now takes the earliest of three: the recorded position, a marker, and the files' modification time. A generated label has no retry, and keeps the released default.
+
+The time gets a margin of one second. Linux takes modification times from a clock that lags by up to a tick, and S3 reports whole seconds. Without the margin, a script that commits and then
+writes its file would find that commit kept. The cost is that an unrecorded first run within that second is not covered on another host.
+
+**What remains.** A pipe or a new copy that replays an old extract on another host looks exactly like a new extract. Only requiring `--since` with every label would cover that, and it would
+refuse `extract-job | sidedb load --label ...`, which is safe. The markers stay because they cover those inputs on one host.
 
 **Limits.** A dry run uses a label's position but records none. A retry with a new extract keeps more rows than it must; a notice gives the position. A marker has the
 driver's time, so a clock that is ahead of the primary's leaves the commits within that difference unprotected. A change of the log nodes' addresses hides older markers.
 
-**Tests.** The first seven of `tests/cluster/test_extract_order.py`; `tests/cluster/test_unrecorded_position.py`, with an expected failure for another host;
+**Tests.** The first seven of `tests/cluster/test_extract_order.py`; `tests/cluster/test_unrecorded_position.py`; `test_a_labelled_extract_keeps_the_commits_after_its_upload`;
 `test_a_default_extract_position_survives_with_the_commits_after_it`.

@@ -7,7 +7,7 @@ Each section has the targets of one area of work, what was last measured and on 
 | Target | State |
 | --- | --- |
 | The 18 known bugs in data, results and privileges | Each has a fix and a test. A second model tried to break all but the time zone and build fixes, and found four gaps, which are closed |
-| What remains of them | The README's three `keep-newer` bugs, **which come before any speed work**. `bench/experiments/unrecorded_extract_position.patch` fixes the first for retries on one host, and the second; its 7 new tests pass, but CI has not run it. For the third, keep an update's unmatched keys or refuse the upsert |
+| What remained of them | Three `keep-newer` bugs, now fixed. A retry on another host still takes a new position if its first run reached no node and its input is a pipe or a new copy ([why](bug-keep-newer-retry.md)) |
 | Closed up to 1a20ce81 | Mixed LF and CRLF in CSV; staged segments overwritten before a publish; a `delete` extract lost to a later `update`; a cursor that omitted a loaded row, which now gets `40001` although a load should never cause that |
 | Data of all three releases opens | Tested in CI |
 | Cluster version; retention holds | Landed. Holds have had no independent test |

@@ -70,7 +70,7 @@ struct Catalog {
   AccessPointer access = get_initial_access();
   std::vector<LegacyExtract> legacy_extracts;  // a bounded number, by position
   ClusterVersion cluster_version;
-  SharedMap<std::string, Lsn> default_positions;  // by unpublished label; see RecordDefaultPosition and omits_labels
+  SharedMap<std::string, Lsn> default_positions;  // by unpublished label; see RecordDefaultPosition
   SharedMap<MapId, std::shared_ptr<const TableExtracts>> extracts;
   std::vector<ReleasedName> released_names;                            // a bounded number, the newest last
   SharedMap<std::string, std::shared_ptr<const RetentionHold>> holds;  // by name

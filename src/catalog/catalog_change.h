@@ -127,7 +127,8 @@ constexpr size_t kMaximumLabelBytes = 256;
 constexpr size_t kMaximumTablesPerLoad = 32;
 
 // States that a kKeepNewer load without an explicit position has started at since_lsn. The least such position of a
-// label applies to all its runs, until it is published or expires.
+// label applies to all its runs, until it is published or expires. Every catalog keeps it, so that it survives
+// accept-data-loss whenever a later commit does. A since_lsn of zero erases it.
 struct RecordDefaultPosition {
   static constexpr ClusterVersion kRequiredVersion = kClusterVersion1;
   std::string label;

@@ -168,7 +168,10 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
       ->capture_default_str();
   command.add_option("--on-conflict", arguments.policy, "For a key that the table has; by default upsert fails")
       ->check(CLI::IsMember(kPoliciesByName));
-  command.add_option("--since", arguments.since, "keep-newer: rows written after it stay; by default the load's begin")
+  command
+      .add_option(
+          "--since", arguments.since,
+          "keep-newer: rows written after it stay; by default the load's begin, or with --label the time of its files")
       ->type_name("LSN|TIMESTAMP");
   command
       .add_option_function<std::string>(

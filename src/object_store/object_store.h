@@ -16,7 +16,8 @@ namespace sidedb {
 struct ObjectInfo {
   std::string name;  // relative to the store's URL, with / between its components
   uint64_t size_bytes = 0;
-  std::string version;  // changes when the object is replaced
+  std::string version;                    // changes when the object is replaced
+  int64_t modification_unix_seconds = 0;  // zero if it is unknown
 
   bool operator==(const ObjectInfo&) const = default;
 };

@@ -117,6 +117,10 @@ Result<S3Response> S3Client::send_once(const S3Request& request) {
   if (curl_header* header = nullptr; curl_easy_header(curl, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK) {
     response.entity_tag = header->value;
   }
+  if (curl_header* header = nullptr;
+      curl_easy_header(curl, "Last-Modified", 0, CURLH_HEADER, -1, &header) == CURLHE_OK) {
+    response.modification_unix_seconds = std::max<int64_t>(curl_getdate(header->value, nullptr), 0);
+  }
   curl_easy_reset(curl);
   const std::scoped_lock lock(mutex_);
   idle_handles_.push_back(std::move(handle));

@@ -35,6 +35,7 @@ struct S3Response {
   std::string body;
   std::string entity_tag;
   int64_t content_length = 0;
+  int64_t modification_unix_seconds = 0;  // zero without a Last-Modified header
 };
 
 // Thread-safe. It reuses its connections.

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
+#include <absl/time/time.h>
 #include <curl/curl.h>
 
 #include <algorithm>
@@ -80,7 +81,8 @@ class S3Store final : public ObjectStore {
   Result<ObjectInfo> get_object_info(const std::string& name) override {
     SIDEDB_ASSIGN(const S3Response response, send_object_request(name, {"HEAD"}));
     if (response.content_length < 0) return add_location({ErrorCode::kIoError, "the response has no size"}, name);
-    return ObjectInfo{name, static_cast<uint64_t>(response.content_length), response.entity_tag};
+    return ObjectInfo{name, static_cast<uint64_t>(response.content_length), response.entity_tag,
+                      response.modification_unix_seconds};
   }
 
   Result<std::string> read_object(const std::string& name) override {
@@ -135,7 +137,10 @@ class S3Store final : public ObjectStore {
       const auto key = entry.get<std::string>("Key");
       // Some tools mark a directory with an empty object.
       if (!key.starts_with(prefix_) || key.ends_with('/')) continue;
-      objects.push_back({key.substr(prefix_.size()), entry.get<uint64_t>("Size"), entry.get<std::string>("ETag")});
+      ObjectInfo& object =
+          objects.emplace_back(key.substr(prefix_.size()), entry.get<uint64_t>("Size"), entry.get<std::string>("ETag"));
+      if (absl::Time time; absl::ParseTime(absl::RFC3339_full, entry.get("LastModified", ""), &time, nullptr))
+        object.modification_unix_seconds = absl::ToUnixSeconds(time);
     }
     return listing.get("IsTruncated", false) ? listing.get<std::string>("NextContinuationToken") : "";
   }

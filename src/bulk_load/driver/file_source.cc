@@ -55,6 +55,7 @@ class FileSource final : public InputSource {
   Task<Result<uint64_t>> list_input(LoadContext& context) override {
     SIDEDB_CO_ASSIGN(files_, co_await list_input_files(context, streams_));
     streams_.clear();
+    context.input_unix_microseconds = find_earliest_modification_time(files_);
     co_return compute_input_fingerprint(files_);
   }
 
