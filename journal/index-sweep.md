@@ -1,6 +1,6 @@
 # Sweeping stale index entries
 
-Code: `src/page_server/indexes/index_sweeper.cc`, `stale_entry_finder.cc`. Benchmark: `bench/measure_index_sweep.py`.
+Code: `src/page_server/indexes/index_sweeper.cc`, `sweep_coordinator.cc`, `stale_entry_filter.cc`. Benchmark: `bench/measure_index_sweep.py`.
 
 ## The problem
 
@@ -101,16 +101,27 @@ entries per row instead of 1.1: about every second refresh of that benchmark's k
 instead of the table, but it needs a shuffle between page servers, a schema in the merge, and still a sweep for what a
 crash loses. Entries would also stay until their shard's turn to be merged.
 
-## One scan for all servers: a prototype
+## One scan for all servers
 
-In `bench/experiments/cooperative_index_sweep.patch`, one server coordinates a sweep. One replica of each table shard scans it, and sends each key to the
-servers that sweep it. `measure_growth.py sweep` gave 1.0 table scans on 3 and on 12 servers, against 2.9 and 11.7, for the same removed entries.
+Every server that held a part of the index scanned the whole table: 128 scans of 6 billion rows at full size. Now one server coordinates a sweep. One
+replica of each table shard scans it, and sends each key to the servers that sweep it. The selection by the first column, above, went with the old scan.
 
-It passes the existing sweep tests, but fails 4 of its own 14 restart tests, for unknown reasons: three with a double free, and one in which a server never
-counts a sweep. The cluster simulation was not run on it. Its work still follows the size of the table, not of the change.
+| `measure_growth.py sweep`, table scans | 3 servers | 12 servers |
+| --- | --- | --- |
+| A scan on each server | 2.9 | 11.7 |
+| One for all | 1.0 | 1.0 |
+
+Both removed 99% of the stale entries. A lost key would lose a current entry, so any failure of the scan abandons the round, and a server that restarts or
+misses its renewals has no filter to finish. The keys now cross the network, compressed; those bytes were not measured.
+
+The prototype failed 4 of its 14 restart tests. Neither cause was in the protocol.
+
+- Three had a double free. The coordinator, its lease and its channels were locals of a coroutine, and its subtasks referred to them. A simulated kill
+  destroys frames in any order. They are members of the node now.
+- One waited for `index_sweeps` on a server that had swept before its restart, which resets the metric. The test now waits until the stale entries are gone.
 
 ## Not done
 
-- Every server that holds a part of the index scans the whole table, so the cost grows with the number of servers.
-  Column bounds would help only if the indexed column follows the primary key.
+- The work of a sweep follows the table, not the change. `index_sweep_percent` bounds it at 10 scanned rows for each changed value, but 50,000 deleted keys
+  start a sweep of a table of any size, because [reads pass their entries](bug-stale-entries-exceed-row-budget.md) until then.
 - A sweep that fails starts again from its first partition.

@@ -17,6 +17,7 @@
 #include "page_server/history/catalog_history_copier.h"
 #include "page_server/history/history_restorer.h"
 #include "page_server/history/hold_usage.h"
+#include "page_server/indexes/current_key_sender.h"
 #include "page_server/indexes/index_sweeper.h"
 #include "page_server/indexes/index_warmer.h"
 #include "page_server/loads/load_confirmation.h"
@@ -177,10 +178,13 @@ class PageServer : public Node {
         checkpointer_(store_, *directory_, labels_, executors.checkpoint_pool, std::move(orphan_files)),
         flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
         compactor_(cluster, store_, *directory_, checkpointer_, flusher_, merge_claims_, executors.bulk_loop),
-        merge_receiver_(
-            store_, *directory_, checkpointer_, flusher_, merge_claims_, executors.merge_output_pool,
-            [this](ShardId shard) { executors_.repair_loop.post([this, shard] { sweeper_.forget_sweep(shard); }); }),
-        sweeper_(cluster, store_, *directory_, checkpointer_, executors.apply_loop, executors.sweep_pool),
+        merge_receiver_(store_, *directory_, checkpointer_, flusher_, merge_claims_, executors.merge_output_pool,
+                        [this](ShardId shard) {
+                          executors_.repair_loop.post([this, shard] { sweep_participant_.forget_sweep(shard); });
+                        }),
+        sweep_participant_(store_, *directory_, checkpointer_, executors.apply_loop, executors.sweep_pool),
+        sweeper_(cluster, store_, sweep_participant_),
+        key_sender_(cluster, store_, executors.sweep_pool),
         transfer_(*directory_, executors.repair_loop, executors.repair_pool),
         exporter_(store_, *directory_, checkpointer_, flusher_, executors.salvage_pool),
         copier_(cluster, store_, *directory_, checkpointer_, flusher_, transfer_, executors.salvage_pool),
@@ -242,6 +246,11 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, *this, &PageServer::stop_applying_log);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::discard_lost_commits);
     add_method(foreground_server_, apply_loop, *this, &PageServer::get_node_status);
+    add_method(foreground_server_, executors_.repair_loop, sweep_participant_, &SweepParticipant::join_sweep);
+    add_method(foreground_server_, executors_.repair_loop, sweep_participant_, &SweepParticipant::begin_round);
+    add_method(foreground_server_, executors_.repair_loop, sweep_participant_, &SweepParticipant::finish_round);
+    add_method(bulk_server_, executors_.repair_loop, sweep_participant_, &SweepParticipant::add_current_keys);
+    add_method(bulk_server_, key_sender_, &CurrentKeySender::send_current_keys);
     add_method(bulk_server_, scan_service_, &ScanService::scan_range);
     add_method(bulk_server_, scan_service_, &ScanService::find_load_conflict);
     add_method(bulk_server_, scan_service_, &ScanService::probe_load);
@@ -373,8 +382,8 @@ class PageServer : public Node {
         {"received_compactions", merge_receiver_.get_installed_count()},
         {"pending_compactions", pending.total_count},
         {"pending_load_compactions", pending.load_count},
-        {"index_sweeps", sweeper_.get_sweep_count()},
-        {"swept_index_entries", sweeper_.get_swept_entry_count()},
+        {"index_sweeps", sweep_participant_.get_sweep_count()},
+        {"swept_index_entries", sweep_participant_.get_swept_entry_count()},
         {"index_versions", count_index_versions(*view)},
         {"cache_capacity_bytes", config_.settings.cache_bytes},
         {"index_cache_bytes", cache.pages.get_high_priority_bytes()},
@@ -405,7 +414,9 @@ class PageServer : public Node {
   MergeClaims merge_claims_;
   Compactor compactor_;
   MergeReceiver merge_receiver_;
+  SweepParticipant sweep_participant_;
   IndexSweeper sweeper_;
+  CurrentKeySender key_sender_;
   FileTransfer transfer_;
   ReplicaExporter exporter_;
   ReplicaCopier copier_;

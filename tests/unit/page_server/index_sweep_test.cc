@@ -93,6 +93,32 @@ TEST_F(IndexSweepTest, EntryThatIsWrittenAgainDuringOrAfterASweepIsKept) {
   }
 }
 
+TEST_F(IndexSweepTest, OneReplicaScansTheTableForBoth) {
+  publish_load(prepare_sweep());
+  for (const NodeName& server : {kServerA, kServerB})
+    ASSERT_TRUE(wait_until([&] { return get_metric(server, "index_sweeps") == 1; }));
+  EXPECT_EQ(std::min(get_metric(kServerA, "scan_sent_bytes"), get_metric(kServerB, "scan_sent_bytes")), 0);
+}
+
+class InterruptedIndexSweepTest : public IndexSweepTest, public testing::WithParamInterface<int> {};
+
+TEST_P(InterruptedIndexSweepTest, RestartOfAServerLosesNoEntry) {
+  const TestLoad load = prepare_sweep();
+  simulation.get_network().conditions.minimum_latency = 40ms;
+  simulation.get_network().conditions.maximum_latency = 60ms;
+  publish_load(load);
+  simulation.run_for(GetParam() * 150ms);
+  restart_server(GetParam() % 2 == 0 ? kServerA : kServerB);
+  for (const NodeName& server : {kServerA, kServerB}) {
+    // index_sweeps stays 0 on a server whose tombstones were durable before its restart.
+    ASSERT_TRUE(wait_until([&] { return is_complete(server) && read_entries(server).size() < kRowCount * 102 / 100; }));
+    const std::set<std::string> entries = read_entries(server);
+    for (int64_t key = 0; key < kRowCount; ++key) ASSERT_TRUE(entries.contains(encode_row(key, kInitialValue).entry));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Times, InterruptedIndexSweepTest, testing::Range(2, 16));
+
 class SharedIndexSweepTest : public IndexSweepTest {
  protected:
   SharedIndexSweepTest() : IndexSweepTest(make_settings()) {}
