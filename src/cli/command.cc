@@ -52,6 +52,12 @@ void set_cluster_action(CLI::App& command, std::function<Status(const ClusterCon
   });
 }
 
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, uint32_t& seconds,
+                                 const std::string& description) {
+  const std::map<std::string, uint32_t> time_units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+  return command.add_option(name, seconds, description)->transform(CLI::AsNumberWithUnit(time_units));
+}
+
 EventLoop& get_main_loop() {
   static const std::unique_ptr<SystemEnvironment> environment = SystemEnvironment::create();
   static EventLoop& loop = environment->create_event_loop("main", Priority::kForeground);

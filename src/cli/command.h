@@ -29,6 +29,10 @@ Result<ClusterConfig> open_cluster(const std::string& path);
 // Adds the required option --cluster, and an action that receives the parsed file.
 void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action);
 
+// An option such as 12h, in s, m, h or d.
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, uint32_t& seconds,
+                                 const std::string& description);
+
 // A foreground event loop that lives until the process exits, for run_synchronously().
 EventLoop& get_main_loop();
 

@@ -108,9 +108,8 @@ void add_holds_command(CLI::App& application) {
   create->add_option("name", arguments->hold.name, "The hold's name")->required();
   create->add_option("--table", arguments->table_names, "A table to keep; the default is all")->allow_extra_args(false);
   create->add_option("--owner", arguments->hold.owner, "Who needs the hold");
-  const std::map<std::string, uint32_t> time_units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", kSecondsPerHoldDay}};
-  create->add_option("--expires", arguments->lifetime_seconds, "Its lifetime: 1d by default, and 0 for no limit")
-      ->transform(CLI::AsNumberWithUnit(time_units));
+  add_duration_option(*create, "--expires", arguments->lifetime_seconds,
+                      "Its lifetime: 1d by default, and 0 for no limit");
   create->add_option("--budget", arguments->hold.budget_bytes, "Release it once it takes more space, such as 50GiB")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
   add_action("release", "Release a hold", release_named_hold)

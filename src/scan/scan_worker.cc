@@ -6,6 +6,7 @@
 #include "runtime/file_system.h"
 #include "runtime/loop_threads.h"
 #include "runtime/rpc.h"
+#include "scan/export/export_service.h"
 #include "scan/first_row_query.h"
 #include "scan/offload/offload_handlers.h"
 #include "scan/page_releasing_pool.h"
@@ -94,6 +95,9 @@ class ScanWorker final : public Node {
                              config_.settings.thread_count);
     fragment_runner_->add_handlers(fragment_server_);
     add_offload_handlers(fragment_server_, get_services());
+    add_export_handlers(
+        fragment_server_, get_services(),
+        gate_->create_thread_pool("scan-export", kMaximumRunningExportParts, gate_->get_priority(), BulkClass::kScan));
     spawn(fragment_runner_->drop_expired_fragments());
     fragment_server_.set_stream_wrapper(gate_->make_stream_pacer(/*is_repair=*/false));
     return fragment_server_.listen(config_.get_bulk_address());

@@ -36,6 +36,8 @@ class SnapshotSource {
   SnapshotRowReader create_row_reader(SnapshotPointer snapshot, StatementPacer& pacer) {
     return {std::move(snapshot), *page_client_, copy_budget_, pacer};
   }
+  // It routes to the tables of the pinned snapshots.
+  PageClient& get_page_client() { return *page_client_; }
   // The memory of the row readers' copies of maps.
   uint64_t get_copied_bytes() const { return copy_capacity_bytes_ - copy_budget_.available_bytes; }
 

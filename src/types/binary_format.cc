@@ -94,6 +94,11 @@ Result<Value> parse_fixed_size_value(TypeId type, std::string_view bytes) {
 
 }  // namespace
 
+bool has_complete_binary_format(TypeId type) {
+  const TypeId scalar_type = is_array_type(type) ? get_element_type(type) : type;
+  return check_binary_format_support(type) && scalar_type != TypeId::kRecord && !is_object_reference_type(scalar_type);
+}
+
 Result<Value> parse_binary_value(TypeId type, std::string_view bytes) {
   if (const int16_t size = get_type_size(type);
       size > 0 && type != TypeId::kName && type != TypeId::kVoid && type != TypeId::kAclItem) {

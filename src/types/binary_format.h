@@ -8,6 +8,8 @@ namespace sidedb {
 // kFeatureNotSupported unless type is supported or void.
 Status check_binary_format_support(TypeId type);
 
+// False also if the format omits the name of an object or the field names of a record.
+bool has_complete_binary_format(TypeId type);
 // Validates type and the untrusted bytes.
 Result<Value> parse_binary_value(TypeId type, std::string_view bytes);
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "types/big_endian.h"
+#include "types/cast.h"
 #include "types/scalar_text.h"
 #include "types/utf8.h"
 
@@ -98,6 +99,35 @@ void skip_value(ByteReader& reader, SqlType type, char mask) {
   }
 }
 
+Result<Numeric> decode_numeric_key(std::string part) {
+  const auto numeric_class = static_cast<NumericClass>(part.front());
+  if (numeric_class == NumericClass::kZero) return Numeric();
+  if (numeric_class == NumericClass::kNan) return Numeric::make_nan();
+  const bool is_negative = numeric_class == NumericClass::kNegative;
+  if (is_negative) invert_bytes(part, 1);
+  const auto exponent = static_cast<int32_t>(load_big_endian<uint32_t>(&part[1]) ^ uint32_t{1} << 31);
+  return Numeric::parse_text(fmt::format("{}0.{}e{}", is_negative ? "-" : "", &part[1 + sizeof(uint32_t)], exponent));
+}
+
+// part is complete.
+Result<Value> decode_ascending_value(std::string part, SqlType type) {
+  if (get_cell_kind(type) == CellKind::kInteger) {
+    const auto integer = static_cast<int64_t>(load_big_endian<uint64_t>(part.data()) ^ uint64_t{1} << 63);
+    if (!is_float_type(type.id)) return convert_cell_to_value(type, Cell::make_integer(integer));
+    const auto magnitude =
+        std::bit_cast<double>(integer < 0 ? 0 - static_cast<uint64_t>(integer) : static_cast<uint64_t>(integer));
+    return Value::make_float(integer < 0 ? -magnitude : magnitude);
+  }
+  if (type.id == TypeId::kUuid) return Value::make_string(std::move(part));
+  if (type.id == TypeId::kNumeric) {
+    SIDEDB_ASSIGN(Numeric number, decode_numeric_key(std::move(part)));
+    return apply_modifier(type, Value::make_numeric(std::move(number)), CastContext::kAssignment);
+  }
+  std::string bytes;
+  for (size_t i = 0; i + 2 < part.size(); i += part[i] == '\0' ? 2 : 1) bytes += part[i];
+  return apply_modifier(type, Value::make_string(std::move(bytes)), CastContext::kAssignment);
+}
+
 }  // namespace
 
 bool is_key_type(TypeId type) {
@@ -125,6 +155,17 @@ std::optional<size_t> get_key_part_size(std::string_view key, const KeyPartForma
   if (!format.is_nullable || read_masked_byte(reader, mask) == kValueMarker) skip_value(reader, format.type, mask);
   if (reader.has_failed()) return std::nullopt;
   return key.size() - reader.get_remaining().size();
+}
+
+Result<Value> read_key_part(std::string_view& key, const KeyPartFormat& format) {
+  const std::optional<size_t> size = get_key_part_size(key, format);
+  if (!size)
+    return make_error(ErrorCode::kDataCorrupted, "a key ends within a part of type {}", format_type_name(format.type));
+  std::string part(key.substr(0, *size));
+  key.remove_prefix(*size);
+  if (format.is_descending) invert_bytes(part, 0);
+  if (format.is_nullable && part.front() != kValueMarker) return Value();
+  return decode_ascending_value(part.substr(format.is_nullable ? 1 : 0), format.type);
 }
 
 }  // namespace sidedb

@@ -37,5 +37,8 @@ void append_numeric_key(std::string& key, const Numeric& number);
 
 // The size of the part at the start of key, or nullopt if key ends within it.
 std::optional<size_t> get_key_part_size(std::string_view key, const KeyPartFormat& format);
+// Consumes the part at the start of key. The result equals the encoded value, but may have another scale or sign of
+// zero. kDataCorrupted if the part is malformed.
+Result<Value> read_key_part(std::string_view& key, const KeyPartFormat& format);
 
 }  // namespace sidedb

@@ -4,24 +4,15 @@
 #include "primary/ddl/bulk_ddl_client.h"
 #include "primary/session.h"
 #include "runtime/detachable_section.h"
-#include "runtime/node.h"
+#include "runtime/watched_call.h"
 
 namespace sidedb {
 namespace {
 
-// A statement runs until it is canceled. Status requests find a worker that has failed.
-constexpr Duration kRequestTimeout = 24h * 365;
-constexpr Duration kHealthCheckInterval = 1s;
-constexpr Duration kHealthCheckTimeout = 5s;
 // A transaction that waits for one of the session's row locks is delayed by up to this.
 constexpr Duration kLockWaiterCheckInterval = 2ms;
 constexpr Duration kInterruptCheckInterval = 20ms;
 constexpr uint64_t kMaximumExportedWriteBytes = uint64_t{64} << 20;
-
-bool is_worker_failure(const Error& error) {
-  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
-         error.code == ErrorCode::kOutcomeUnknown;
-}
 
 Error make_prepared_load_error() {
   return {ErrorCode::kFeatureNotSupported, "after a large write, its transaction can only read other tables and end",
@@ -104,13 +95,13 @@ Task<Status> SessionOffload::commit_prepared_load() {
 
 Task<Status> SessionOffload::publish_load() {
   WorkerConnection& connection = load_->connection;
-  const auto response = start_task(connection.channel->call(PublishQueryLoad{load_->label}, kRequestTimeout));
+  const auto response = start_task(connection.channel->call(PublishQueryLoad{load_->label}, kWatchedCallTimeout));
   const Status status = co_await wait_for_worker(*connection.worker, response);
   if (close_load() || status) {
     session_.observe_latest_commit();
     co_return Ok{};
   }
-  if (!is_worker_failure(status.get_error())) co_return status;
+  if (!is_node_failure(status.get_error())) co_return status;
   co_return Error{ErrorCode::kSerializationFailure, "the scan worker of a large write has failed",
                   status.get_error().message, "Nothing was written. Retry the transaction."};
 }
@@ -149,8 +140,8 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
     connection.channel.emplace(worker.get_bulk_address());
     // A failed worker may still have its label open. Without a PublishQueryLoad, that load can only abort.
     if constexpr (std::is_same_v<Request, PrepareQueryLoad>) load_->label = request.label = generate_load_label();
-    auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kRequestTimeout)));
-    if (result || !is_worker_failure(result.get_error())) co_return result;
+    auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kWatchedCallTimeout)));
+    if (result || !is_node_failure(result.get_error())) co_return result;
     failure = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);
   }
   co_return Error{ErrorCode::kUnavailable, std::move(failure)};
@@ -161,18 +152,7 @@ Task<Result<Response>> SessionOffload::wait_for_worker(const NodeConfig& worker,
   // The time must not count as the latency of a transaction, which would throttle the workers further.
   const TracedWait wait(session_.owner_.get_trace(), DelayCause::kClient);
   const Duration interval = session_.get_row_lock_count() > 0 ? kLockWaiterCheckInterval : kInterruptCheckInterval;
-  RpcChannel status_channel(worker.get_rpc_address());
-  std::optional<Future<Result<NodeStatus>>> health_check;
-  for (TimePoint health_check_time = get_monotonic_time() + kHealthCheckInterval;;) {
-    if (std::optional<Result<Response>> result = co_await response.wait_for(interval)) co_return *std::move(result);
-    SIDEDB_CO_TRY(check_may_wait());
-    if (get_monotonic_time() < health_check_time) continue;
-    if (!health_check) health_check = start_task(status_channel.call(GetNodeStatus{}, kHealthCheckTimeout));
-    if (!health_check->is_ready()) continue;
-    SIDEDB_CO_TRY(co_await *health_check);
-    health_check.reset();
-    health_check_time = get_monotonic_time() + kHealthCheckInterval;
-  }
+  co_return co_await wait_while_responsive(worker, std::move(response), interval, [this] { return check_may_wait(); });
 }
 
 }  // namespace sidedb

@@ -1,5 +1,6 @@
 #include "scan/offload/offloaded_statement.h"
 
+#include "runtime/wall_clock.h"
 #include "scan/duckdb_calls.h"
 #include "scan/offload/transaction_tables.h"
 #include "sql/binder/statement_binder.h"
@@ -133,6 +134,25 @@ Task<Status> OffloadedStatement::prepare_query(OffloadedQuery query) {
   const auto get_type = [](const ResultColumn& column) { return column.type.id; };
   if (!std::ranges::equal(statement_->columns, query.result_types, {}, get_type))
     co_return Error{ErrorCode::kFeatureNotSupported, "its query has other result types outside the statement"};
+  co_return Ok{};
+}
+
+Task<Status> OffloadedStatement::prepare_administrator_query(std::string text, Lsn lsn) {
+  SIDEDB_CO_ASSIGN(tables_, co_await context_.services.snapshots.pin_snapshot(lsn, /*is_recent=*/false));
+  const int64_t timestamp = get_unix_microseconds() - kUnixEpochOffsetMicroseconds;
+  SIDEDB_CO_TRY(restore_session({.session_role = kAdministratorRole,
+                                 .session_user_name = std::string(kAdministratorName),
+                                 .database = std::string(kAdministratorName),
+                                 .is_read_only = true,
+                                 .transaction_timestamp = timestamp,
+                                 .statement_timestamp = timestamp}));
+  SIDEDB_CO_ASSIGN(statement_->tree, ParseTree::parse(text));
+  if (statement_->tree->get_statement_count() != 1)
+    co_return Error{ErrorCode::kSyntaxError, "exactly one query is expected"};
+  SIDEDB_CO_TRY(check_is_query(statement_->get_node()));
+  SIDEDB_CO_TRY(co_await ExecutorSelector(context_).prepare_query(*statement_, tables_));
+  if (!statement_->parameter_types.empty())
+    co_return Error{ErrorCode::kUndefinedParameter, "the query cannot have parameters"};
   co_return Ok{};
 }
 

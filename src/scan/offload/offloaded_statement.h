@@ -17,6 +17,8 @@ class OffloadedStatement final : private SessionContext {
 
   // kFeatureNotSupported, also from execute_query(), means that only the primary can run the query.
   Task<Status> prepare_query(OffloadedQuery query);
+  // The same for a query that no session has sent. It has the default settings.
+  Task<Status> prepare_administrator_query(std::string text, Lsn lsn);
   std::span<const ResultColumn> get_columns() const { return statement_->columns; }
   Task<Status> execute_query(ResultWriter& writer);
   void interrupt(const Error& error);

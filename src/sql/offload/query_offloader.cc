@@ -8,11 +8,8 @@
 namespace sidedb {
 namespace {
 
-// The binary format has neither the name of an object nor the field names of a record.
 Status check_is_transferable(TypeId type) {
-  const TypeId scalar_type = is_array_type(type) ? get_element_type(type) : type;
-  if (check_binary_format_support(type) && scalar_type != TypeId::kRecord && !is_object_reference_type(scalar_type))
-    return Ok{};
+  if (has_complete_binary_format(type)) return Ok{};
   return make_offload_refusal(fmt::format("it has a parameter or a result column of type {}", format_type_name(type)));
 }
 

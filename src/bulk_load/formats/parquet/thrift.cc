@@ -140,10 +140,23 @@ void append_thrift_string(std::string& output, int64_t id, std::string_view text
 }
 
 void append_thrift_structs(std::string& output, int64_t id, size_t struct_count, std::string_view encoded_structs) {
+  append_thrift_list(output, id, kStruct, struct_count, encoded_structs);
+}
+
+void append_thrift_list(std::string& output, int64_t id, ThriftType type, size_t size, std::string_view elements) {
   append_field_header(output, id, kList);
-  append_fixed<uint8_t>(output, kLongListSize << 4 | static_cast<uint8_t>(kStruct));
-  append_varint(output, struct_count);
-  output += encoded_structs;
+  append_fixed<uint8_t>(output, kLongListSize << 4 | static_cast<uint8_t>(type));
+  append_varint(output, size);
+  output += elements;
+}
+
+void append_thrift_boolean(std::string& output, int64_t id, bool value) {
+  append_field_header(output, id, value ? kTrue : kFalse);
+}
+
+void append_thrift_struct(std::string& output, int64_t id, std::string_view fields) {
+  append_field_header(output, id, kStruct);
+  end_thrift_struct(output += fields);
 }
 
 void end_thrift_struct(std::string& output) { append_fixed(output, kStop); }

@@ -62,6 +62,10 @@ class ThriftStruct {
 void append_thrift_integer(std::string& output, int64_t id, ThriftType type, int64_t value);
 void append_thrift_string(std::string& output, int64_t id, std::string_view text);
 void append_thrift_structs(std::string& output, int64_t id, size_t struct_count, std::string_view encoded_structs);
+void append_thrift_list(std::string& output, int64_t id, ThriftType type, size_t size, std::string_view elements);
+void append_thrift_boolean(std::string& output, int64_t id, bool value);
+// It ends the struct of fields.
+void append_thrift_struct(std::string& output, int64_t id, std::string_view fields);
 void end_thrift_struct(std::string& output);
 
 }  // namespace sidedb

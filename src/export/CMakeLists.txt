@@ -1,0 +1,1 @@
+sidedb_add_library(export sidedb_bulk_load sidedb_holds sidedb_object_store sidedb_pgwire z-ng zstd)
