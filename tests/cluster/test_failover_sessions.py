@@ -250,10 +250,11 @@ def test_a_switchover_to_an_unavailable_node_changes_nothing(cluster, connect):
     cluster.start_node(standby)
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.DatabaseError, reason="the new primary does not find the role")
-def test_a_session_of_the_administrator_keeps_its_role(cluster, connect):
+@pytest.mark.parametrize("command", ["SET ROLE", "SET SESSION AUTHORIZATION"])
+def test_a_session_of_the_administrator_keeps_its_role(cluster, connect, command):
     connection = connect()
+    connection.execute("DROP ROLE IF EXISTS assumed")
     connection.execute("CREATE ROLE assumed")
-    connection.execute("SET ROLE assumed")
+    connection.execute(f"{command} assumed")
     replace_primary(cluster)
     assert read_value(connection, "SELECT current_user") == "assumed"
