@@ -402,7 +402,9 @@ class ChangeApplier {
 
   Status apply(const PutMember& change) {
     const auto member = std::make_shared<Member>(change.member);
-    SIDEDB_TRY(check_role_is_elastic(member->role));
+    if (is_quorum_role(member->role) != (member->configuration_number > 0)) {
+      return make_error(ErrorCode::kProtocolViolation, "{} has an invalid configuration_number", member->name);
+    }
     if (const auto entry = catalog_.members->find(member->name); entry != catalog_.members->end()) {
       const Member& existing = *entry->second;
       if (existing.state == MemberState::kRemoved && member->state != MemberState::kRemoved) {
@@ -412,7 +414,7 @@ class ChangeApplier {
       if (std::tie(existing.role, existing.host, existing.port) != std::tie(member->role, member->host, member->port)) {
         return make_error(ErrorCode::kDuplicateObject, "{} has another role or address", existing.name);
       }
-      if (existing.state == member->state) return Ok{};
+      if (existing.state == member->state && !is_quorum_role(member->role)) return Ok{};
     }
     if (member->state == MemberState::kRemoved && count_replicas_by_server(catalog_).contains(member->name)) {
       return make_error(ErrorCode::kObjectInUse, "{} still holds replicas", member->name);

@@ -62,7 +62,9 @@ Result<NodeConfig> define_new_node(const ClusterConfig& cluster, const NodeArgum
   } else {
     node = {arguments.name, role, arguments.host, arguments.port};
   }
-  if (const std::vector<const NodeConfig*> peers = cluster.list_nodes(role); !peers.empty()) {
+  if (const std::vector<const NodeConfig*> peers =
+          role == Role::kStandby ? cluster.list_primary_candidates() : cluster.list_nodes(role);
+      !peers.empty()) {
     const uint64_t metrics_port = node.settings.metrics_port;
     node.settings = peers.front()->settings;
     node.settings.metrics_port = metrics_port;
@@ -104,20 +106,31 @@ Status replace_file_entry(const ClusterDirectory& directory, const NodeName& nam
   return replace_file(get_system_file_system(), directory.get_cluster_path(), text);
 }
 
+Task<Status> wait_until_active(MembershipEditor& editor, NodeName name) {
+  for (std::string printed_delay;; co_await sleep_for(kDrainPollInterval)) {
+    SIDEDB_CO_ASSIGN(const std::string delay, co_await editor.activate_node(name));
+    if (delay.empty()) co_return Ok{};
+    if (std::exchange(printed_delay, delay) != delay) print_diagnostic("{} {}\n", name, delay);
+  }
+}
+
 Status add_node(const ClusterConfig& cluster, MembershipEditor& editor, const NodeArguments& arguments) {
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.refresh_catalog(); }));
   SIDEDB_ASSIGN(const NodeConfig node, define_node(cluster, arguments));
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.add_node(node); }));
-  print_output("{} is an active {} at {}\n", node.name, format_role(node.role), node.get_rpc_address());
-  if (!arguments.is_local()) {
+  if (arguments.is_local()) {
+    if (std::ranges::count(cluster.nodes, node.name, &NodeConfig::name) == 0) {
+      SIDEDB_TRY(replace_file_entry(arguments.directory, node.name, node));
+    }
+    SIDEDB_TRY(start_nodes(arguments.directory, cluster, {node}, false));
+  } else {
     print_output("unless it runs already, start it on {}: sidedb serve --cluster FILE --node {}\n", node.host,
                  node.name);
-    return Ok{};
+    std::fflush(stdout);
   }
-  if (std::ranges::count(cluster.nodes, node.name, &NodeConfig::name) == 0) {
-    SIDEDB_TRY(replace_file_entry(arguments.directory, node.name, node));
-  }
-  return start_nodes(arguments.directory, cluster, {node}, false);
+  SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_until_active(editor, node.name); }));
+  print_output("{} is an active {} at {}\n", node.name, format_role(node.role), node.get_rpc_address());
+  return Ok{};
 }
 
 Task<Status> wait_until_drained(const ClusterConfig& cluster, MembershipEditor& editor, NodeName name) {
@@ -147,6 +160,10 @@ Status remove_node(const ClusterConfig& cluster, MembershipEditor& editor, const
   if (arguments.is_local()) {
     SIDEDB_TRY(kill_node_processes(arguments.get_cluster_path(), cluster, node.name));
     SIDEDB_TRY(replace_file_entry(arguments.directory, node.name, std::nullopt));
+  }
+  if (node.role == Role::kLogNode && !arguments.is_local()) {
+    print_output(
+        "list the current log nodes in each cluster file: a starting process finds the log only through them\n");
   }
   if (const NodeConfig* other = find_node_sharing_directory(cluster, node)) {
     print_output("{} is removed; keep its data directory {}, which overlaps that of {}\n", node.name,
@@ -195,12 +212,13 @@ CLI::App& add_node_subcommand(CLI::App& parent, const std::string& name, const s
 
 void add_node_command(CLI::App& application) {
   const auto arguments = std::make_shared<NodeArguments>();
-  CLI::App& node = *application.add_subcommand("node", "Add, drain or remove a page server, loader or scan worker");
+  CLI::App& node = *application.add_subcommand("node", "Add, drain or remove a node");
   node.require_subcommand(1);
 
   CLI::App& add = add_node_subcommand(node, "add", "Add a node, or make a draining one active", arguments, add_node);
   CLI::Option* role = add.add_option("--role", arguments->role, "The role of a node that the cluster file lacks")
-                          ->check(CLI::IsMember({"page_server", "loader", "scan_worker"}));
+                          ->check(CLI::IsMember({"page_server", "loader", "scan_worker", "log_node", "standby",
+                                                 "gateway", "controller"}));
   add.add_option("--host", arguments->host, "The address on which it listens (with --cluster)")->needs(role);
   add.add_option("--port", arguments->port, "The first of its three ports")
       ->check(CLI::Range(1, 65'536 - NodeConfig::kPortsPerNode))

@@ -29,19 +29,18 @@ struct AvailableLog {
 };
 
 Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
-  ConcurrentCalls<LogNodeState> calls(channels, GetLogNodeState{}, kRequestTimeout);
-  LogNodeStates states(channels.size());
-  while (auto response = co_await calls.wait_for_response()) {
-    if (response->result) states[response->node_index] = *std::move(response->result);
-  }
+  LogNodeStates states = co_await discover_log_nodes(channels, StoredIdentity(), kRequestTimeout);
+  const LogConfiguration& configuration = channels.get_configuration();
   AvailableLog log{.cluster_id = remove_foreign_states(states, StoredIdentity())};
   for (size_t index = 0; index < states.size(); ++index) {
     if (!states[index]) continue;
-    record_log_location(index, states[index]->location_hash);
+    record_log_location(states[index]->node_index, states[index]->location_hash);
     log.end = std::max(log.end, states[index]->flushed);
     if (log.end == states[index]->flushed) log.latest_node_index = index;
     log.committed_term = std::max(log.committed_term, states[index]->committed.term);
-    if (states[index]->is_recovering) {
+    if (!configuration.is_voter(index)) {
+      states[index].reset();
+    } else if (states[index]->is_recovering) {
       log.recovering_indexes.push_back(index);
     } else {
       ++log.active_count;
@@ -49,11 +48,11 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
   }
   log.latest_term_count =
       std::ranges::count_if(states, [&](const auto& state) { return state && state->flushed.term == log.end.term; });
-  if (const size_t count = log.active_count + log.recovering_indexes.size(); count < get_majority(states.size())) {
+  if (const size_t count = log.active_count + log.recovering_indexes.size(); count < configuration.get_majority()) {
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                          "only {} of {} log nodes respond, and a majority is required; start the others, with empty "
                          "directories if their disks are lost",
-                         count, states.size());
+                         count, configuration.count_voters());
   }
   co_return log;
 }
@@ -69,14 +68,15 @@ Task<Status> wait_for_later_term(LogNodeChannels& channels, Term term) {
 }
 
 Address get_bulk_address(const ClusterConfig& cluster, const AvailableLog& log) {
-  return cluster.list_nodes(Role::kLogNode)[log.latest_node_index]->get_bulk_address();
+  return get_log_configuration(cluster).nodes[log.latest_node_index]->get_bulk_address();
 }
 
 // Returns once a majority of the log nodes is active, and has the last term of the best log.
 Task<Status> activate_log_nodes(LogNodeChannels& channels) {
   for (const TimePoint deadline = get_monotonic_time() + kTotalTimeout; get_monotonic_time() < deadline;) {
     SIDEDB_CO_ASSIGN(const AvailableLog log, co_await find_available_log(channels));
-    if (std::min(log.active_count, log.latest_term_count) >= get_majority(channels.size())) co_return Ok{};
+    if (std::min(log.active_count, log.latest_term_count) >= channels.get_configuration().get_majority())
+      co_return Ok{};
     for (const size_t index : log.recovering_indexes) {
       SIDEDB_CO_TRY(co_await channels[index].call(AcceptDataLoss{}, kRequestTimeout));
     }
@@ -110,7 +110,7 @@ Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool i
     SIDEDB_CO_TRY(co_await activate_log_nodes(channels));
     loss.end_lsn = request.position.lsn;
     if (request.catalog) loss.previous_end_lsn = log.end.lsn;
-  } else if (log.active_count < get_majority(channels.size())) {
+  } else if (log.active_count < channels.get_configuration().get_majority()) {
     SIDEDB_CO_TRY(co_await rewinder.check_shards_are_available(log_channel, log.end));
     SIDEDB_CO_TRY(co_await activate_log_nodes(channels));
     if (const Status status = co_await wait_for_later_term(channels, log.end.term); !status) {

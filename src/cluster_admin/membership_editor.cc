@@ -7,6 +7,7 @@
 
 #include "catalog/placement_summary.h"
 #include "cluster_admin/cluster_observer.h"
+#include "cluster_admin/log_node_checks.h"
 #include "common/connection_url.h"
 #include "protocol/primary_messages.h"
 #include "runtime/node.h"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr Duration kAttemptTimeout = 2s;
 constexpr Duration kTotalTimeout = 10s;
+// A log node gets its vote once it is at most this far behind the commits.
+constexpr Duration kMaximumJoiningLag = 50ms;
 constexpr size_t kMaximumNameLength = 63;
 constexpr RetryPolicy kConcurrentChangePolicy{
     10ms, 200ms, 60s, [](const Error& error) { return error.code == ErrorCode::kPreconditionFailed; }};
@@ -91,7 +94,22 @@ Task<Status> MembershipEditor::try_add_node(NodeConfig node) {
                          format_role(existing->role), existing->get_rpc_address());
   }
   SIDEDB_CO_TRY(check_address_is_unused(node));
-  co_return co_await propose_state(node, MemberState::kActive);
+  co_return co_await propose_state(node, is_quorum_role(node.role) ? MemberState::kJoining : MemberState::kActive);
+}
+
+Task<Result<std::string>> MembershipEditor::activate_node(NodeName name) {
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await read_node(name));
+  if (!is_quorum_role(node->role) || cluster_.get_state(name) == MemberState::kActive) co_return std::string();
+  if (node->role == Role::kLogNode && cluster_.get_state(name) != MemberState::kRemoved) {
+    SIDEDB_CO_ASSIGN(const Lsn lsn, co_await log_reader_->read_latest_lsn(kTotalTimeout));
+    co_await sleep_for(kMaximumJoiningLag);
+    if (std::string delay = co_await describe_log_node_delay(cluster_, name, lsn); !delay.empty()) co_return delay;
+  }
+  const Status status = co_await propose_state(*node, MemberState::kActive);
+  if (status.has_error(ErrorCode::kPreconditionFailed))
+    co_return std::string("waits for the previous membership change");
+  SIDEDB_CO_TRY(status);
+  co_return std::string();
 }
 
 Task<Status> MembershipEditor::drain_node(NodeName name) {
@@ -99,13 +117,16 @@ Task<Status> MembershipEditor::drain_node(NodeName name) {
 }
 
 Task<Status> MembershipEditor::try_drain_node(NodeName name) {
-  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await get_elastic_node(name));
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await read_node(name));
   SIDEDB_CO_TRY(check_node_is_dispensable(*node));
+  if (node->role == Role::kLogNode && cluster_.get_state(name) == MemberState::kActive) {
+    SIDEDB_CO_TRY(co_await check_majority_without_node(cluster_, name));
+  }
   co_return co_await propose_state(*node, MemberState::kDraining);
 }
 
 Task<Result<std::string>> MembershipEditor::describe_remaining_work(NodeName name) {
-  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await get_elastic_node(name));
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await read_node(name));
   if (std::string replicas = describe_replicas(*node); !replicas.empty()) co_return replicas;
   co_return co_await describe_running_work(*node);
 }
@@ -117,8 +138,12 @@ Task<Status> MembershipEditor::remove_node(NodeName name, bool interrupts_work) 
 }
 
 Task<Status> MembershipEditor::try_remove_node(NodeName name, bool interrupts_work) {
-  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await get_elastic_node(name));
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await read_node(name));
   if (cluster_.get_state(name) == MemberState::kRemoved) co_return Ok{};
+  if (is_quorum_role(node->role) && cluster_.get_state(name) == MemberState::kActive) {
+    SIDEDB_CO_TRY(co_await try_drain_node(name));
+    SIDEDB_CO_TRY(co_await refresh_catalog());
+  }
   SIDEDB_CO_TRY(check_node_is_dispensable(*node));
   if (const std::string replicas = describe_replicas(*node); !replicas.empty()) {
     co_return make_refusal(fmt::format("{} {}; removing it would lose data or redundancy", name, replicas),
@@ -133,10 +158,9 @@ Task<Status> MembershipEditor::try_remove_node(NodeName name, bool interrupts_wo
   co_return co_await propose_state(*node, MemberState::kRemoved);
 }
 
-Task<Result<const NodeConfig*>> MembershipEditor::get_elastic_node(NodeName name) {
+Task<Result<const NodeConfig*>> MembershipEditor::read_node(NodeName name) {
   SIDEDB_CO_TRY(co_await refresh_catalog());
   SIDEDB_CO_ASSIGN(const NodeConfig* node, cluster_.get_node(name));
-  SIDEDB_CO_TRY(check_role_is_elastic(node->role));
   co_return node;
 }
 
@@ -156,6 +180,7 @@ Status MembershipEditor::check_address_is_unused(const NodeConfig& node) const {
 }
 
 Status MembershipEditor::check_node_is_dispensable(const NodeConfig& node) const {
+  if (is_quorum_role(node.role)) return Ok{};  // the primary checks these
   std::vector<const NodeConfig*> others = cluster_.list_active_nodes(node.role);
   std::erase(others, &node);
   const std::string hint = fmt::format("Add another {} first, with \"sidedb node add\".", format_role(node.role));
@@ -193,6 +218,7 @@ std::string MembershipEditor::describe_replicas(const NodeConfig& node) const {
 }
 
 Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node) {
+  if (is_quorum_role(node.role)) co_return "";
   if (node.role == Role::kLoader) {
     const bool is_draining = cluster_.get_state(node.name) == MemberState::kDraining;
     const auto member = catalog_->members->find(node.name);
@@ -206,7 +232,8 @@ Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node
   const Result<NodeStatus> status =
       co_await retry_with_backoff(kStatusPolicy, [&] { return channel.call(GetNodeStatus{}, kAttemptTimeout); });
   if (!status) co_return "";
-  if (const uint64_t connection_count = status->get_metric("connections")) {
+  if (const uint64_t connection_count = status->get_metric("connections") + status->get_metric("scan_connections") +
+                                        status->get_metric("primary_connections")) {
     co_return fmt::format("has {} open sessions", connection_count);
   }
   if (const uint64_t replica_count = status->get_metric("replica_count")) {

@@ -1,4 +1,4 @@
-// Adds, drains and removes page servers, loaders and scan workers, for the command line. Each step is one log record.
+// Adds, drains and removes nodes, for the command line. Each step is one log record.
 #pragma once
 
 #include "log_client/log_reader.h"
@@ -13,13 +13,15 @@ const NodeConfig* find_node_sharing_directory(const ClusterConfig& cluster, cons
 class MembershipEditor {
  public:
   explicit MembershipEditor(const ClusterConfig& cluster)
-      : cluster_(cluster), log_reader_(LogReader::create(cluster)), primary_(cluster.list_primary_candidates()) {}
+      : cluster_(cluster), log_reader_(LogReader::create(cluster)), primary_(cluster, Role::kPrimary) {}
 
   // Brings the cluster's membership up to date.
   Task<Status> refresh_catalog();
 
-  // Also makes a draining node active again.
+  // Also makes a draining node active again. A log node or standby needs activate_node() afterwards.
   Task<Status> add_node(NodeConfig node);
+  // Returns what the node still lacks, as a phrase that follows its name; empty once it is active.
+  Task<Result<std::string>> activate_node(NodeName name);
   // Starts the drain. kObjectNotInPrerequisiteState if the other nodes cannot take the node's shards or work.
   Task<Status> drain_node(NodeName name);
   // What the node still holds or runs, as a phrase that follows its name; empty if it is drained.
@@ -33,7 +35,7 @@ class MembershipEditor {
   Task<Status> try_drain_node(NodeName name);
   Task<Status> try_remove_node(NodeName name, bool interrupts_work);
 
-  Task<Result<const NodeConfig*>> get_elastic_node(NodeName name);
+  Task<Result<const NodeConfig*>> read_node(NodeName name);
   Status check_address_is_unused(const NodeConfig& node) const;
   Status check_node_is_dispensable(const NodeConfig& node) const;
   std::string describe_replicas(const NodeConfig& node) const;

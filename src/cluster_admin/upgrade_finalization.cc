@@ -44,7 +44,7 @@ Task<Result<VersionChange>> finalize_upgrade(const ClusterConfig& cluster, LogRe
     RpcChannel channel(node.get_rpc_address());
     SIDEDB_CO_TRY(co_await channel.call(WriteVersionMarker{change.version}, kTimeout));
   }
-  FailoverChannel primary(cluster.list_primary_candidates());
+  FailoverChannel primary(cluster, Role::kPrimary);
   const ProposeChange request{.change = RaiseClusterVersion{change.version}, .checked_members_lsn = catalog->lsn};
   SIDEDB_CO_TRY(co_await primary.call(request, kTimeout, kTimeout));
   co_return change;

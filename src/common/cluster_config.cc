@@ -117,7 +117,7 @@ Result<ClusterConfig> parse_cluster(const toml::table& document, const std::file
     cluster.nodes.push_back(std::move(config));
   }
   for (const Role role : {Role::kPrimary, Role::kLogNode, Role::kPageServer}) {
-    if (cluster.list_nodes(role).empty()) {
+    if ((role == Role::kPrimary ? cluster.list_primary_candidates() : cluster.list_nodes(role)).empty()) {
       return make_config_error(document, fmt::format("the cluster has no node with role \"{}\"", format_role(role)));
     }
   }
@@ -152,6 +152,11 @@ NodeConfig make_node_config(const Member& member) {
   return node;
 }
 
+void assign_member(MemberRegistry::Entry& entry, const std::shared_ptr<const Member>& member) {
+  entry.member = member;
+  if (!entry.config) entry.config = std::make_shared<NodeConfig>(make_node_config(*member));
+}
+
 MemberState get_member_state(const MemberRegistry::Entries& entries, std::string_view name) {
   const auto entry = entries.find(name);
   return entry == entries.end() ? MemberState::kActive : entry->second.member->state;
@@ -164,12 +169,6 @@ std::string_view format_role(Role role) { return kRoleNames.at(static_cast<size_
 std::optional<Role> parse_role(std::string_view name) {
   const size_t index = std::ranges::find(kRoleNames, name) - kRoleNames.begin();
   return index == kRoleNames.size() ? std::nullopt : std::optional(static_cast<Role>(index));
-}
-
-Status check_role_is_elastic(Role role) {
-  if (role == Role::kPageServer || role == Role::kLoader || role == Role::kScanWorker) return Ok{};
-  return make_error(ErrorCode::kFeatureNotSupported,
-                    "only page servers, loaders and scan workers can be added, drained and removed");
 }
 
 Member make_member(const NodeConfig& node) {
@@ -224,6 +223,7 @@ MemberRegistry& MemberRegistry::operator=(const MemberRegistry& other) {
   const std::scoped_lock lock(mutex_, other.mutex_);
   entries_ = other.entries_;
   version_ = other.get_version();
+  configuration_number_ = other.get_configuration_number();
   return *this;
 }
 
@@ -234,13 +234,32 @@ void MemberRegistry::update_members(const Members& members) {
   for (const auto& [name, member] : members) {
     if (member->version <= get_version()) continue;
     if (!entries) entries = std::make_shared<Entries>(*entries_);
-    Entry& entry = (*entries)[name];
-    entry.member = member;
-    if (!entry.config) entry.config = std::make_shared<NodeConfig>(make_node_config(*member));
+    if (!is_quorum_role(member->role)) assign_member((*entries)[name], member);
     version = std::max(version, member->version);
   }
   if (entries) entries_ = std::move(entries);
   version_ = version;
+}
+
+void MemberRegistry::update_quorum_members(const Members& members) {
+  const uint64_t number = sidedb::get_configuration_number(members);
+  if (number <= configuration_number_) return;
+  const std::scoped_lock lock(mutex_);
+  if (number <= configuration_number_) return;
+  const auto entries = std::make_shared<Entries>(*entries_);
+  for (const auto& [name, member] : members) {
+    if (is_quorum_role(member->role)) assign_member((*entries)[member->name], member);
+  }
+  entries_ = entries;
+  configuration_number_ = number;
+}
+
+Members MemberRegistry::list_quorum_members() const {
+  Members members;
+  for (const auto entries = get_entries(); const auto& [name, entry] : *entries) {
+    if (is_quorum_role(entry.member->role)) members.emplace(name, entry.member);
+  }
+  return members;
 }
 
 std::shared_ptr<const MemberRegistry::Entries> MemberRegistry::get_entries() const {
@@ -249,7 +268,12 @@ std::shared_ptr<const MemberRegistry::Entries> MemberRegistry::get_entries() con
 }
 
 MemberState ClusterConfig::get_state(std::string_view name) const {
-  return get_member_state(*members.get_entries(), name);
+  const bool has_logged_configuration = members.get_configuration_number() > 0;
+  const auto entries = members.get_entries();
+  if (has_logged_configuration && !entries->contains(name)) {
+    if (const NodeConfig* node = find_node(name); node && is_quorum_role(node->role)) return MemberState::kJoining;
+  }
+  return get_member_state(*entries, name);
 }
 
 const NodeConfig* ClusterConfig::find_node(std::string_view name) const {
@@ -279,7 +303,6 @@ std::vector<const NodeConfig*> ClusterConfig::list_nodes(std::optional<Role> rol
   for (const auto& [name, entry] : *entries) {
     if (!members_in_file.contains(name)) add_if_matching(*entry.config);
   }
-  // All processes must agree on a log node's index, whatever the order of the entries in their copies of the file.
   if (role == Role::kLogNode) std::ranges::sort(matches, {}, &NodeConfig::name);
   return matches;
 }

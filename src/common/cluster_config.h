@@ -15,8 +15,6 @@ namespace sidedb {
 
 std::string_view format_role(Role role);
 std::optional<Role> parse_role(std::string_view name);
-// Succeeds for the roles whose nodes can be added, drained and removed while the cluster runs.
-Status check_role_is_elastic(Role role);
 
 struct Address {
   std::string host;
@@ -62,7 +60,13 @@ class MemberRegistry {
   MemberRegistry& operator=(const MemberRegistry& other);
 
   // members is committed, and has every member that changed between get_version() and its own greatest version.
+  // Members of the quorum roles are ignored.
   void update_members(const Members& members);
+  // Takes the members of the quorum roles if their configuration is newer. It must be committed and complete.
+  void update_quorum_members(const Members& members);
+  Members list_quorum_members() const;
+  // LogConfiguration::number. It takes no lock.
+  uint64_t get_configuration_number() const { return configuration_number_; }
   // The greatest Member::version. It takes no lock.
   Lsn get_version() const { return version_; }
   std::shared_ptr<const Entries> get_entries() const;
@@ -71,6 +75,7 @@ class MemberRegistry {
   mutable std::mutex mutex_;
   std::shared_ptr<const Entries> entries_ = std::make_shared<Entries>();
   std::atomic<Lsn> version_;
+  std::atomic<uint64_t> configuration_number_ = 0;
 };
 
 // The files of the credentials directory that libpq reads: the administrator's password, and the trusted certificates.

@@ -37,7 +37,7 @@ std::string format_file_parameter(std::string_view name, const ClusterConfig& cl
 
 std::vector<Address> list_addresses(const ClusterConfig& cluster, SqlEndpoint endpoint) {
   std::vector<const NodeConfig*> nodes =
-      endpoint == SqlEndpoint::kPrimary ? cluster.list_primary_candidates() : cluster.list_nodes(Role::kGateway);
+      endpoint == SqlEndpoint::kPrimary ? cluster.list_primary_candidates() : cluster.list_active_nodes(Role::kGateway);
   if (endpoint == SqlEndpoint::kScan && nodes.empty()) nodes = cluster.list_nodes(Role::kScanWorker);
   std::vector<Address> addresses;
   addresses.reserve(nodes.size());

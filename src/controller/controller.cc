@@ -58,7 +58,7 @@ class Controller final : public Node {
       : cluster_(cluster),
         config_(config),
         log_reader_(LogReader::create(cluster)),
-        primary_(cluster.list_primary_candidates()),
+        primary_(cluster, Role::kPrimary),
         monitor_(cluster, config.settings) {}
 
   Status start() {

@@ -14,9 +14,19 @@ constexpr Duration kTermProbeIntervalWithWaiters = 3ms;
 }  // namespace
 
 PrimaryLocator::PrimaryLocator(const ClusterConfig& cluster, std::function<void(Term)> handle_new_term)
-    : handle_new_term_(std::move(handle_new_term)) {
-  for (const NodeConfig* node : cluster.list_primary_candidates()) candidates_.emplace_back(*node);
-  for (Candidate& candidate : candidates_) spawn(probe_candidate(candidate));
+    : cluster_(cluster), handle_new_term_(std::move(handle_new_term)) {
+  spawn(probe_new_candidates());
+}
+
+Task<> PrimaryLocator::probe_new_candidates() {
+  for (;;) {
+    const uint64_t configuration_number = cluster_.members.get_configuration_number();
+    for (const NodeConfig* node : cluster_.list_primary_candidates()) {
+      const auto is_node = [node](const Candidate& candidate) { return &candidate.config == node; };
+      if (std::ranges::none_of(candidates_, is_node)) spawn(probe_candidate(candidates_.emplace_back(*node)));
+    }
+    while (cluster_.members.get_configuration_number() == configuration_number) co_await sleep_for(kTermProbeInterval);
+  }
 }
 
 Task<std::optional<PrimaryLocation>> PrimaryLocator::wait_for_primary(TimePoint probe_time, Duration timeout) {
@@ -31,7 +41,8 @@ Task<std::optional<PrimaryLocation>> PrimaryLocator::wait_for_primary(TimePoint 
 }
 
 Task<> PrimaryLocator::probe_candidate(Candidate& candidate) {
-  for (RpcChannel channel(candidate.config.get_rpc_address());;) {
+  for (RpcChannel channel(candidate.config.get_rpc_address());
+       cluster_.get_state(candidate.config.name) != MemberState::kRemoved;) {
     const TimePoint probe_time = get_monotonic_time();
     const Result<Term> term = co_await channel.call(GetServedTerm{}, kTermProbeTimeout);
     candidate.term = term ? *term : Term();
@@ -45,6 +56,7 @@ Task<> PrimaryLocator::probe_candidate(Candidate& candidate) {
     const Duration interval = waiters_.empty() ? kTermProbeInterval : kTermProbeIntervalWithWaiters;
     co_await candidate.probe_request.wait_for(interval);
   }
+  candidate.term = {};
 }
 
 }  // namespace sidedb

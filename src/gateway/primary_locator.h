@@ -32,8 +32,10 @@ class PrimaryLocator {
     Notifier probe_request;
   };
 
+  Task<> probe_new_candidates();
   Task<> probe_candidate(Candidate& candidate);
 
+  const ClusterConfig& cluster_;
   std::function<void(Term)> handle_new_term_;
   std::deque<Candidate> candidates_;
   PrimaryLocation primary_;

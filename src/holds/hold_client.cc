@@ -19,7 +19,7 @@ uint64_t sum_held_bytes(const HoldUsageByServer& usages, Lsn hold_lsn) {
 }
 
 HoldClient::HoldClient(const ClusterConfig& cluster)
-    : cluster_(cluster), log_reader_(LogReader::create(cluster)), primary_(cluster.list_primary_candidates()) {}
+    : cluster_(cluster), log_reader_(LogReader::create(cluster)), primary_(cluster, Role::kPrimary) {}
 
 Task<Result<CatalogPointer>> HoldClient::read_latest_catalog() {
   SIDEDB_CO_ASSIGN(const Lsn lsn, co_await log_reader_->read_latest_lsn(kTotalTimeout));

@@ -34,13 +34,29 @@ Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Durati
     ConcurrentCalls<LogNodeState> calls(state_channels, GetLogNodeState{}, timeout);
     while (const auto response = co_await calls.wait_for_response()) {
       if (!response->result || response->result->is_recovering) continue;
-      record_log_location(response->node_index, response->result->location_hash);
+      state_channels.learn_configuration(*response->result);
+      record_log_location(response->result->node_index, response->result->location_hash);
       holder.adopt_cluster_id(response->result->cluster_id);
       break;
     }
   }
   if (const ClusterId cluster_id = holder.get_identity().cluster_id) co_return cluster_id;
   co_return make_error(ErrorCode::kUnavailable, "none of {} log nodes is available", state_channels.size());
+}
+
+Task<LogNodeStates> discover_log_nodes(LogNodeChannels& state_channels, StoredIdentity own, Duration timeout) {
+  for (state_channels.refresh_configuration();;) {
+    ConcurrentCalls<LogNodeState> calls(state_channels, GetLogNodeState{}, timeout);
+    LogNodeStates states(state_channels.size());
+    while (auto response = co_await calls.wait_for_response()) {
+      if (response->result) states[response->node_index] = *std::move(response->result);
+    }
+    remove_foreign_states(states, own);
+    for (const std::optional<LogNodeState>& state : states) {
+      if (state) state_channels.learn_configuration(*state);
+    }
+    if (!state_channels.refresh_configuration()) co_return states;
+  }
 }
 
 Task<Term> read_skipped_term(LogNodeChannels& state_channels, Duration timeout) {
@@ -61,11 +77,12 @@ Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term fir
     const Result<LogNodeState>& state = response->result;
     if (!state || state->is_recovering) continue;
     if (state->cluster_id == own_id) {
+      state_channels.learn_configuration(*state);
       if (!first_term || state->skipped_term <= first_term) continue;
       co_return get_environment().restart_node(
           fmt::format("an operator has accepted a loss of commits since term {}", first_term));
     }
-    if (++foreign_count < get_majority(state_channels.size())) continue;
+    if (++foreign_count < state_channels.get_configuration().get_majority()) continue;
     co_return get_environment().restart_node(
         fmt::format("the log nodes now belong to cluster {}, not to cluster {}", state->cluster_id, own_id));
   }

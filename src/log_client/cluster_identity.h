@@ -27,6 +27,10 @@ ClusterId remove_foreign_states(LogNodeStates& states, StoredIdentity own);
 // state_channels, which a majority has confirmed.
 Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Duration timeout);
 
+// Moves state_channels to the latest configuration that the log nodes know, also recovering ones, and returns their
+// states without those that remove_foreign_states() removes.
+Task<LogNodeStates> discover_log_nodes(LogNodeChannels& state_channels, StoredIdentity own, Duration timeout);
+
 // The greatest LogNodeState::skipped_term among the log nodes that respond.
 Task<Term> read_skipped_term(LogNodeChannels& state_channels, Duration timeout);
 

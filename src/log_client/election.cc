@@ -23,11 +23,11 @@ constexpr int kRunTimeAfterHeartbeatDivisor = 4;
 
 bool has_lease_holder(const std::optional<LogNodeState>& state) { return state && state->has_lease_holder; }
 
-bool has_established_primary(const LogNodeStates& states) {
-  const auto count = std::ranges::count_if(select_quorum_members(states), [&](size_t index) {
+bool has_established_primary(const LogConfiguration& configuration, const LogNodeStates& states) {
+  const auto count = std::ranges::count_if(select_quorum_members(configuration, states), [&](size_t index) {
     return states[index]->has_lease_holder && states[index]->committed.term == states[index]->term;
   });
-  return std::cmp_greater_equal(count, get_majority(states.size()));
+  return std::cmp_greater_equal(count, configuration.get_majority());
 }
 
 }  // namespace
@@ -67,16 +67,19 @@ Task<> Candidate::probe_lease_holder(NodeName holder, Term term) {
 }
 
 Task<> Candidate::release_lease(ReleaseLease request) {
+  channels_.refresh_configuration();
+  const LogConfiguration configuration = channels_.get_configuration();
   ConcurrentCalls<Ok> calls(channels_, request, lease_duration_ / kPreVoteTimeoutDivisor);
-  for (size_t count = 0; count < get_majority(channels_.size());) {
+  for (size_t count = 0; count < configuration.get_majority();) {
     const auto response = co_await calls.wait_for_response();
     if (!response) break;
-    if (response->result) ++count;
+    if (response->result && configuration.is_voter(response->node_index)) ++count;
   }
 }
 
 Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote request, Duration timeout) {
   const TimePoint start_time = get_monotonic_time();
+  const LogConfiguration configuration = channels_.get_configuration();
   ConcurrentCalls<LogVote> calls(channels_, request, timeout);
   LogNodeStates states(channels_.size());
   LogNodeStates voters(channels_.size());
@@ -85,7 +88,10 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
   while (auto response = co_await calls.wait_for_response(response_timeout)) {
     if (!response->result) continue;
     LogVote& vote = *response->result;
-    if (const Status status = check_log_node_count(vote.state, channels_.size()); !status) {
+    channels_.learn_configuration(vote.state);
+    if (vote.state.configuration_number > configuration.number) break;
+    if (const Status status = check_log_node_count(vote.state, channels_.size());
+        configuration.number == 0 && !status) {
       if (!std::exchange(has_reported_count_mismatch_, true)) spdlog::error("{}", status.get_error().message);
       continue;
     }
@@ -95,34 +101,40 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
     count.highest_term = std::max(count.highest_term, vote.state.term);
     start_tokens_[response->node_index] = vote.state.start_token;
     states[response->node_index] = vote.state;
-    if (!highest_term_ && select_quorum_members(states).size() >= get_majority(states.size())) {
+    if (!highest_term_ && select_quorum_members(configuration, states).size() >= configuration.get_majority()) {
       highest_term_ = count.highest_term;
     }
-    if (!request.term && has_established_primary(states)) established_primary_time_ = start_time;
+    if (!request.term && has_established_primary(configuration, states)) established_primary_time_ = start_time;
     // A silent log node must not delay the next round, which may find the lease ended.
     if (!request.term && had_primary_recently() && std::ranges::any_of(states, has_lease_holder) &&
-        select_quorum_members(states).size() >= get_majority(states.size())) {
+        select_quorum_members(configuration, states).size() >= configuration.get_majority()) {
       response_timeout = lease_duration_ / kPollIntervalDivisor;
     }
-    if (!vote.is_granted) continue;
+    if (!vote.is_granted || !configuration.is_voter(response->node_index)) continue;
     count.add_vote(vote, lease_duration_);
     voters[response->node_index] = std::move(vote.state);
     // A node that has not finished its first start counts as one that has lost its disk. If the first term began
     // without it, one real loss would leave too few intact nodes to rebuild either.
-    const size_t required_count = count.highest_term ? get_majority(voters.size()) : voters.size();
-    if (select_quorum_members(voters).size() >= required_count) co_return count;
+    const size_t required_count = count.highest_term ? configuration.get_majority() : configuration.count_voters();
+    if (select_quorum_members(configuration, voters).size() >= required_count) co_return count;
   }
   co_return std::nullopt;
+}
+
+std::optional<CandidateReport> Candidate::make_report() {
+  if (channels_.refresh_configuration()) start_tokens_.resize(channels_.size());
+  if (!highest_term_) return std::nullopt;
+  return CandidateReport{name_, start_tokens_, *highest_term_, term_end_, cluster_.members.list_quorum_members()};
 }
 
 Task<ElectionResult> Candidate::win_votes() {
   for (Duration vote_timeout = 2 * lease_duration_;;) {
     const Duration timeout = lease_duration_ / kPreVoteTimeoutDivisor;
     std::optional<VoteCount> pre_votes;
-    RequestVote pre_vote{.ended_term = ended_term_};
-    if (highest_term_) pre_vote.report = {name_, start_tokens_, *highest_term_, term_end_};
+    const RequestVote pre_vote{.report = make_report(), .ended_term = ended_term_};
     if (co_await learn_cluster_id(channels_, timeout)) pre_votes = co_await collect_votes(pre_vote, timeout);
-    if (pre_votes) {
+    // A standby that is joining or draining only sends its reports.
+    if (pre_votes && cluster_.get_state(name_) == MemberState::kActive) {
       if (std::exchange(defers_to_primary_, false)) {
         co_await sleep_for(lease_duration_);
         continue;
@@ -152,14 +164,16 @@ Task<ElectionResult> Candidate::win_votes() {
 
 Task<> Candidate::report_until_majority_is_active() {
   for (TimePoint vacancy_time = get_monotonic_time();; co_await sleep_for(lease_duration_ / kPollIntervalDivisor)) {
-    const RequestVote pre_vote{.report = CandidateReport{name_, start_tokens_, *highest_term_, term_end_}};
+    const RequestVote pre_vote{.report = make_report()};
+    const LogConfiguration configuration = channels_.get_configuration();
     ConcurrentCalls<LogVote> calls(channels_, pre_vote, lease_duration_ / kPreVoteTimeoutDivisor);
     LogNodeStates states(channels_.size());
     while (const auto response = co_await calls.wait_for_response()) {
       if (!response->result) continue;
+      channels_.learn_configuration(response->result->state);
       start_tokens_[response->node_index] = response->result->state.start_token;
       states[response->node_index] = response->result->state;
-      if (select_quorum_members(states).size() >= get_majority(states.size())) co_return;
+      if (select_quorum_members(configuration, states).size() >= configuration.get_majority()) co_return;
     }
     if (std::ranges::none_of(states, has_lease_holder)) {
       vacancy_time = get_monotonic_time();

@@ -50,6 +50,8 @@ class Candidate {
 
   // Returns nullopt unless a majority grants request, or every node if none has seen a term.
   Task<std::optional<VoteCount>> collect_votes(RequestVote request, Duration timeout);
+  // Also moves to the latest LogConfiguration.
+  std::optional<CandidateReport> make_report();
   bool had_primary_recently() const { return get_monotonic_time() < established_primary_time_ + lease_duration_ / 2; }
   // Sets ended_term_ if the process of holder has ended. A closed connection alone may be a reset by the network.
   Task<> probe_lease_holder(NodeName holder, Term term);

@@ -36,11 +36,11 @@ class ReplicatedLogReader : public LogReader {
       : cluster_(cluster),
         state_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
         read_channels_(create_log_node_channels(cluster, &NodeConfig::get_bulk_address)),
-        node_count_(read_channels_.size()),
+        member_indexes_(read_channels_.get_configuration().list_member_indexes()),
+        node_count_(member_indexes_.size()),
         reader_id_(get_environment().draw_random()),
         home_index_(reader_id_ % node_count_),
-        current_index_(home_index_),
-        sent_filter_versions_(node_count_) {}
+        current_index_(home_index_) {}
 
   Task<Result<Lsn>> read_latest_lsn(Duration timeout) override {
     return retry_until_timeout(timeout,
@@ -53,12 +53,14 @@ class ReplicatedLogReader : public LogReader {
     SIDEDB_CO_ASSIGN(const CatalogUpdate update, co_await call_until_timeout(request, timeout));
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, update.apply_to(known_catalog));
     if (catalog->lsn > catalog_->lsn) catalog_ = catalog;
+    cluster_.members.update_quorum_members(*catalog->members);
     cluster_.members.update_members(*catalog->members);
     co_return catalog;
   }
 
   Task<Status> refresh_members(Lsn minimum_lsn, Duration timeout) override {
     SIDEDB_CO_ASSIGN(const Members members, co_await call_until_timeout(ReadMembers{minimum_lsn}, timeout));
+    cluster_.members.update_quorum_members(members);
     cluster_.members.update_members(members);
     co_return Ok{};
   }
@@ -109,6 +111,7 @@ class ReplicatedLogReader : public LogReader {
       co_return LogBatch{.end_lsn = from_lsn};
     }
     probe_other_nodes(from_lsn);
+    refresh_read_channels();
     const size_t first_index = current_index_;
     ConcurrentCalls<LogBatch> calls;
     size_t started_count = 0;
@@ -150,17 +153,30 @@ class ReplicatedLogReader : public LogReader {
   }
 
  private:
+  void refresh_read_channels() {
+    if (!read_channels_.refresh_configuration()) return;
+    member_indexes_ = read_channels_.get_configuration().list_member_indexes();
+    node_count_ = member_indexes_.size();
+    current_index_ = home_index_ = reader_id_ % node_count_;
+    sent_filter_versions_.clear();
+  }
+
+  // index may be from before the last refresh_read_channels().
+  RpcChannel& get_read_channel(size_t index) { return read_channels_[member_indexes_[index % node_count_]]; }
+
   // Every acknowledged record is on one node of any majority. Commit positions would not do: they trail the
   // acknowledgments.
   Task<Result<Lsn>> try_read_latest_lsn(Duration timeout) {
     const LogPosition known_position = history_guard_.get_position();
+    state_channels_.refresh_configuration();
+    const LogConfiguration configuration = state_channels_.get_configuration();
     ConcurrentCalls<LogNodeState> calls(state_channels_, GetLogNodeState{}, timeout);
     LogIdentityHolder& identity = get_environment().log_identity;
     LogPosition flushed;
     LogPosition committed;
     Term term;
     std::vector<LogPosition> limits;  // of what each active node may have acknowledged
-    const size_t majority = get_majority(node_count_);
+    const size_t majority = configuration.get_majority();
     // If votes have ended the term of the last record, only a primary can commit it. Further nodes may then show that
     // it was never acknowledged.
     while (limits.size() < majority || (committed < flushed && flushed.term < term)) {
@@ -169,12 +185,20 @@ class ReplicatedLogReader : public LogReader {
       if (!response) {
         if (limits.size() >= majority) break;
         co_return make_error(ErrorCode::kUnavailable, "only {} of {} log nodes are available", limits.size(),
-                             node_count_);
+                             configuration.count_voters());
       }
       if (!response->result || response->result->is_recovering) continue;
       identity.adopt_cluster_id(response->result->cluster_id);
       SIDEDB_CO_TRY(check_cluster_id(response->result->cluster_id, identity.get_identity().cluster_id));
-      record_log_location(response->node_index, response->result->location_hash);
+      record_log_location(response->result->node_index, response->result->location_hash);
+      state_channels_.learn_configuration(*response->result);
+      if (response->result->configuration_number > configuration.number) {
+        co_return make_error(ErrorCode::kUnavailable, "the log's membership has changed");
+      }
+      if (configuration.get_index_count() < response->result->incarnations.size()) {
+        SIDEDB_CO_TRY(check_log_node_count(*response->result, configuration.get_index_count()));
+      }
+      if (!configuration.is_voter(response->node_index)) continue;
       limits.push_back(response->result->acknowledgment_limit.value_or(response->result->flushed));
       term = std::max(term, response->result->term);
       flushed = std::max(flushed, response->result->flushed);
@@ -197,6 +221,7 @@ class ReplicatedLogReader : public LogReader {
 
   Task<Result<std::pair<Lsn, CatalogPointer>>> try_read_checkpoint(Duration timeout) {
     SIDEDB_CO_TRY(co_await learn_cluster_id(state_channels_, timeout));
+    refresh_read_channels();
     ConcurrentCalls<LogCheckpoint> calls(read_channels_, ReadCheckpoint{}, timeout);
     Result<std::pair<Lsn, CatalogPointer>> earliest = make_error(ErrorCode::kUnavailable, "no log node is available");
     while (const auto response = co_await calls.wait_for_response(earliest ? kHedgeDelay : Duration(1h))) {
@@ -219,18 +244,19 @@ class ReplicatedLogReader : public LogReader {
   template <typename Request>
   Task<Result<typename Request::Response>> call_with_hedging(Request request, Duration timeout) {
     SIDEDB_CO_TRY(co_await learn_cluster_id(state_channels_, timeout));
+    refresh_read_channels();
     const size_t first_index = current_index_;
     ConcurrentCalls<typename Request::Response> calls;
     for (size_t started_count = 0;;) {
       if (started_count < node_count_) {
         const size_t index = (first_index + started_count++) % node_count_;
-        calls.add_call(index, read_channels_[index].call(request, timeout));
+        calls.add_call(index, get_read_channel(index).call(request, timeout));
       }
       auto response = co_await calls.wait_for_response(started_count < node_count_ ? kHedgeDelay : timeout);
       if (!response) continue;
       if (response->result) current_index_ = response->node_index;
       if (response->result || response->result.has_error(ErrorCode::kObjectNotInPrerequisiteState) ||
-          (started_count == node_count_ && calls.get_pending_count() == 0)) {
+          (started_count >= node_count_ && calls.get_pending_count() == 0)) {
         co_return std::move(response->result);
       }
     }
@@ -239,14 +265,14 @@ class ReplicatedLogReader : public LogReader {
   // A host that has restarted after a power loss resets a connection only when something is sent on it. The timeout is
   // long because a timeout would close a connection that is in the middle of a large record.
   void detect_half_open_connections() {
-    for (RpcChannel& channel : read_channels_) start_task(channel.call(WaitForCommit{}, kBatchTimeout));
+    for (const size_t index : member_indexes_) start_task(read_channels_[index].call(WaitForCommit{}, kBatchTimeout));
   }
 
   void request_batch(ConcurrentCalls<LogBatch>& calls, size_t node_index, Lsn from_lsn) {
     ReadLogBatch request{
         .reader_id = reader_id_, .filter_version = filter_version_, .from_lsn = from_lsn, .position = position_};
     if (std::exchange(sent_filter_versions_[node_index], filter_version_) != filter_version_) request.filter = filter_;
-    calls.add_call(node_index, read_channels_[node_index].call(request, kBatchTimeout));
+    calls.add_call(node_index, get_read_channel(node_index).call(request, kBatchTimeout));
   }
 
   // Hedging does not notice a node that responds promptly but lags, so the other nodes are asked in turn for their
@@ -266,7 +292,7 @@ class ReplicatedLogReader : public LogReader {
     next_probe_time_ = now + kProbeInterval;
     probe_lsn_ = from_lsn;
     const size_t index = (current_index_ + 1 + probe_count_++ % (node_count_ - 1)) % node_count_;
-    probes_.add_call(index, read_channels_[index].call(WaitForCommit{}, kHedgeDelay));
+    probes_.add_call(index, get_read_channel(index).call(WaitForCommit{}, kHedgeDelay));
   }
 
   struct AlternativeNode {
@@ -279,15 +305,16 @@ class ReplicatedLogReader : public LogReader {
   CatalogPointer catalog_ = std::make_shared<Catalog>();  // the newest that was read
   LogNodeChannels state_channels_;
   LogNodeChannels read_channels_;
-  const size_t node_count_;
+  std::vector<size_t> member_indexes_;  // of read_channels_; the other indexes refer to this list
+  size_t node_count_;
   const uint64_t reader_id_;
-  const size_t home_index_;
+  size_t home_index_;
   size_t current_index_;  // the node that is asked first
   LogPosition position_;  // the furthest that was returned or confirmed
   HistoryGuard history_guard_;
   std::vector<MapRange> filter_;
   uint64_t filter_version_ = 1;
-  std::vector<uint64_t> sent_filter_versions_;  // by node
+  std::map<size_t, uint64_t> sent_filter_versions_;  // by node
   ConcurrentCalls<LogPosition> probes_;
   size_t probe_count_ = 0;
   Lsn probe_lsn_;  // the reader's position when the last probe was sent

@@ -57,6 +57,9 @@ class ElectedLogWriter : public LogWriter {
     return proposer_->request_confirmation(round, awaited_lsn);
   }
   LsnWatermark& get_confirmation_watermark() override { return proposer_->get_confirmation_watermark(); }
+  uint64_t get_installed_configuration_number() const override {
+    return proposer_->get_installed_configuration_number();
+  }
   void set_truncation_lsn(Lsn lsn) override { proposer_->set_truncation_lsn(lsn); }
 
   Task<> release_lease(NodeName successor) override {

@@ -47,6 +47,9 @@ class LogWriter {
   virtual Lsn request_confirmation(Lsn round, Lsn awaited_lsn) = 0;
   virtual LsnWatermark& get_confirmation_watermark() = 0;
 
+  // The last LogConfiguration that this primary uses and that a majority of its voters has stored, in this term.
+  virtual uint64_t get_installed_configuration_number() const { return 0; }
+
   // Allows log nodes to drop records up to lsn.
   virtual void set_truncation_lsn(Lsn lsn) = 0;
 

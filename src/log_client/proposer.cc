@@ -54,7 +54,8 @@ int64_t compute_first_commit_time(const ElectionResult& election) {
 }  // namespace
 
 Proposer::Proposer(const ClusterConfig& cluster, const NodeConfig& config, ElectionResult election)
-    : environment_(get_environment()),
+    : cluster_(cluster),
+      environment_(get_environment()),
       loop_(get_current_loop()),
       name_(config.name),
       election_(election),
@@ -75,13 +76,31 @@ Proposer::Proposer(const ClusterConfig& cluster, const NodeConfig& config, Elect
 template <typename T>
 T Proposer::find_majority_value(T Follower::* member) const {
   absl::InlinedVector<T, 5> values;
-  for (const Follower& follower : followers_) values.push_back(follower.*member);
+  for (size_t index = 0; index < followers_.size(); ++index) {
+    if (get_configuration().is_voter(index)) values.push_back(followers_[index].*member);
+  }
   std::ranges::sort(values, std::greater());
   return values[get_majority(values.size()) - 1];
 }
 
 void Proposer::start_heartbeats() {
   for (size_t index = 0; index < followers_.size(); ++index) spawn(send_heartbeats(shared_from_this(), index));
+}
+
+void Proposer::refresh_configuration() {
+  if (cluster_.members.get_configuration_number() <= get_configuration().number) return;
+  if (!get_log_configuration(cluster_).has_indexes_of(get_configuration())) {
+    stop_replication();
+    return environment_.restart_node("the log's membership differs from the cluster file");
+  }
+  append_channels_.refresh_configuration();
+  const size_t index_count = append_channels_.size();
+  states_.resize(index_count);
+  flush_lsns_.resize(index_count);
+  flush_incarnations_.resize(index_count);
+  size_t index = followers_.size();
+  followers_.resize(index_count, {.is_streaming = false, .response_time = get_monotonic_time()});
+  for (; index < index_count; ++index) spawn(send_heartbeats(shared_from_this(), index));
 }
 
 void Proposer::stop_replication() {
@@ -129,7 +148,7 @@ bool Proposer::start_requested_round() {
   last_requested_round_ = ++started_round_;
   last_round_time_ = get_monotonic_time();
   for (size_t index = 0; index < followers_.size(); ++index) {
-    if (followers_[index].pending_round_count < kMaximumPendingRounds) {
+    if (!get_configuration().is_removed(index) && followers_[index].pending_round_count < kMaximumPendingRounds) {
       spawn(send_round_request(shared_from_this(), index));
     }
   }
@@ -262,7 +281,8 @@ void Proposer::record_latency(Follower& follower, Duration latency) {
 
 Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self, size_t node_index) {
   Follower& follower = followers_[node_index];
-  while (!is_stopped_) {
+  RpcChannel& channel = heartbeat_channels_.get_channel(*get_configuration().nodes[node_index]);
+  while (!is_stopped_ && !get_configuration().is_removed(node_index)) {
     const TimePoint send_time = get_monotonic_time();
     // Holding a minority's leases without reaching a majority would only block a standby that can reach one.
     const bool requests_lease = send_time - find_majority_value(&Follower::response_time) < lease_duration_;
@@ -275,20 +295,31 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
                                 truncation_lsn_,
                                 flush_lsns_,
                                 flush_incarnations_,
-                                {name_, {follower.start_token}, election_.term, {election_.term, get_end_lsn()}},
+                                {name_,
+                                 {follower.start_token},
+                                 election_.term,
+                                 {election_.term, get_end_lsn()},
+                                 cluster_.members.list_quorum_members()},
                                 std::max(get_unix_microseconds(), minimum_unix_microseconds),
                                 commit_unix_microseconds_,
                                 confirms_reads_};
     const uint64_t round = started_round_;
-    auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
+    auto state = co_await channel.call(request, lease_duration_);
     if (is_stopped_) break;
     if (state.has_error(ErrorCode::kInvalidParameterValue)) environment_.terminate_node(state.get_error().message);
     record_capacity(follower, state);
     const bool has_responded = state.is_ok();
     if (has_responded) {
+      append_channels_.learn_configuration(*state);
+      refresh_configuration();
+      if (is_stopped_) break;
       follower.start_token = state->start_token;
       if (state->term == election_.term && !state->is_recovering) {
         follower.response_time = get_monotonic_time();
+        follower.configuration_number = state->configuration_number;
+        if (find_majority_value(&Follower::configuration_number) == get_configuration().number) {
+          installed_configuration_number_ = get_configuration().number;
+        }
         if (requests_lease) follower.lease_start_time = send_time;
         lease_expiration_time_ = find_majority_value(&Follower::lease_start_time) +
                                  (lease_duration_ - lease_duration_ / kDriftMarginDivisor);
@@ -301,6 +332,7 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
     const bool awaits_catch_up = has_responded && !follower.is_streaming;
     co_await sleep_for(lease_duration_ / (awaits_catch_up ? kResumeIntervalDivisor : kHeartbeatIntervalDivisor));
   }
+  follower.is_streaming = false;
 }
 
 void Proposer::record_capacity(Follower& follower, const Result<LogNodeState>& state) {
@@ -339,8 +371,11 @@ void Proposer::record_state(size_t node_index, LogNodeState state) {
     flush_lsns_[node_index] = state.flushed.lsn;
     flush_incarnations_[node_index] = state.get_incarnation(node_index);
   }
+  // Only this primary creates configurations in its term, so a later one is the successor of its own, and their
+  // majorities overlap.
+  state.configuration_number = 0;
   recorded = std::move(state);
-  const Lsn commit_lsn = compute_commit_lsn(states_, election_.term);
+  const Lsn commit_lsn = compute_commit_lsn(get_configuration(), states_, election_.term);
   if (commit_lsn <= commit_watermark_.get_lsn()) return;
   {
     const std::scoped_lock lock(commit_advances_mutex_);

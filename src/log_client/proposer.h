@@ -31,6 +31,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   Lsn get_next_round() const { return Lsn(started_round_ + 1); }
   Lsn request_confirmation(Lsn round, Lsn awaited_lsn);
   LsnWatermark& get_confirmation_watermark() { return confirmation_watermark_; }
+  uint64_t get_installed_configuration_number() const { return installed_configuration_number_; }
   void set_truncation_lsn(Lsn lsn) { truncation_lsn_ = lsn; }
 
  private:
@@ -43,13 +44,17 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
     Lsn capacity_lsn;  // zero unless the last heartbeat found the follower active
     uint64_t confirmed_round = 0;
     uint64_t start_token = 0;
-    Duration mean_latency{};  // of appends
+    uint64_t configuration_number = 0;  // in the last heartbeat response of this term
+    Duration mean_latency{};            // of appends
     size_t pending_request_count = 0;
     size_t pending_round_count = 0;
     TimePoint response_time;                        // of the last heartbeat
     TimePoint lease_start_time = TimePoint::min();  // when the last granted heartbeat was sent
   };
 
+  const LogConfiguration& get_configuration() const { return append_channels_.get_configuration(); }
+  // Moves to the latest configuration that the process has learned.
+  void refresh_configuration();
   Lsn get_first_retained_lsn() const;
   void schedule_send();
   bool has_unconfirmed_round() const { return confirmation_watermark_.get_lsn().value < last_requested_round_; }
@@ -72,10 +77,11 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   void record_capacity(Follower& follower, const Result<LogNodeState>& state);
   void resume_stream(size_t node_index, LogPosition follower_end);
   void record_state(size_t node_index, LogNodeState state);
-  // The greatest value that a majority of followers has reached in member.
+  // The greatest value that a majority of the voters has reached in member.
   template <typename T>
   T find_majority_value(T Follower::* member) const;
 
+  const ClusterConfig& cluster_;
   Environment& environment_;
   EventLoop& loop_;
   const NodeName name_;
@@ -84,7 +90,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   const size_t retention_bytes_;
   LogNodeChannels append_channels_;
   LogNodeChannels heartbeat_channels_;  // separate, so that a heartbeat never waits behind entries
-  std::vector<Follower> followers_;
+  std::deque<Follower> followers_;      // grows while coroutines refer to its elements
+  std::atomic<uint64_t> installed_configuration_number_ = 0;
   LogNodeStates states_;
   std::vector<Lsn> flush_lsns_;  // this and flush_incarnations_: see LogAcknowledgments
   std::vector<uint64_t> flush_incarnations_;

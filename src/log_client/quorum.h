@@ -3,15 +3,38 @@
 
 #include <deque>
 
+#include "common/log_configuration.h"
 #include "protocol/log_messages.h"
 #include "runtime/rpc.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {
 
-// Both are indexed by log node.
-using LogNodeChannels = std::deque<RpcChannel>;
+// Indexed by log node.
 using LogNodeStates = std::vector<std::optional<LogNodeState>>;
+
+// A channel to each log node of a configuration. It belongs to one loop. References to channels stay valid.
+class LogNodeChannels {
+ public:
+  LogNodeChannels(const ClusterConfig& cluster, Address (NodeConfig::*get_address)() const);
+
+  // Moves to the latest configuration that the process has learned. Returns true if that is a change.
+  bool refresh_configuration();
+  // Gives the process the configuration of state, which must be from a log node of its cluster.
+  void learn_configuration(const LogNodeState& state) const {
+    cluster_.members.update_quorum_members(state.quorum_members);
+  }
+  const LogConfiguration& get_configuration() const { return configuration_; }
+  RpcChannel& get_channel(const NodeConfig& node);
+  RpcChannel& operator[](size_t index) { return get_channel(*configuration_.nodes[index]); }
+  size_t size() const { return configuration_.get_index_count(); }
+
+ private:
+  const ClusterConfig& cluster_;
+  Address (NodeConfig::*get_address_)() const;
+  LogConfiguration configuration_;
+  std::map<const NodeConfig*, RpcChannel> channels_;
+};
 
 LogNodeChannels create_log_node_channels(const ClusterConfig& cluster, Address (NodeConfig::*get_address)() const);
 
@@ -21,12 +44,13 @@ constexpr size_t get_majority(size_t node_count) { return node_count / 2 + 1; }
 // counts node_count log nodes too.
 Status check_log_node_count(const LogNodeState& state, size_t node_count);
 
-// The indexes of the states that may be counted together. It omits recovering nodes, and nodes of which another state
-// knows a later incarnation: such a node may have lost its disk, and been rebuilt without what it reported here.
-std::vector<size_t> select_quorum_members(const LogNodeStates& states);
+// The indexes of the states that may be counted together. It omits nodes that do not vote, are recovering or have a
+// later configuration, and nodes of which another state knows a later incarnation: such a node may have lost its disk,
+// and been rebuilt without what it reported here.
+std::vector<size_t> select_quorum_members(const LogConfiguration& configuration, const LogNodeStates& states);
 
 // The greatest LSN that a majority has flushed in term, while term was their current one; zero if there is none.
-Lsn compute_commit_lsn(const LogNodeStates& states, Term term);
+Lsn compute_commit_lsn(const LogConfiguration& configuration, const LogNodeStates& states, Term term);
 
 // Yields the results of calls in the order of their completion. It belongs to one loop. Calls that are pending when it
 // is destroyed run to their end unobserved.
@@ -42,7 +66,9 @@ class ConcurrentCalls {
   // Sends request to every node.
   template <typename Request>
   ConcurrentCalls(LogNodeChannels& channels, const Request& request, Duration timeout) {
-    for (size_t index = 0; index < channels.size(); ++index) add_call(index, channels[index].call(request, timeout));
+    for (const size_t index : channels.get_configuration().list_member_indexes()) {
+      add_call(index, channels[index].call(request, timeout));
+    }
   }
 
   void add_call(size_t node_index, Task<Result<Response>> call) {

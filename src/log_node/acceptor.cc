@@ -24,9 +24,9 @@ constexpr int kStoredTimeDivisor = 2;
 
 Error make_flush_error() { return make_error(ErrorCode::kUnavailable, "the log's disk is full or stalled"); }
 
-std::vector<NodeName> list_log_node_names(const ClusterConfig& cluster) {
+std::vector<NodeName> list_log_node_names(const LogConfiguration& configuration) {
   std::vector<NodeName> names;
-  for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) names.push_back(node->name);
+  for (const NodeConfig* node : configuration.nodes) names.push_back(node->name);
   return names;
 }
 
@@ -59,7 +59,7 @@ Acceptor::Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig
       lease_duration_(config.settings.primary_lease_ms * 1ms),
       can_disk_roll_back_(config.settings.log_disks_can_roll_back != 0),
       location_hash_(compute_checksum(config.host, config.port)),
-      node_names_(list_log_node_names(cluster)),
+      name_(config.name),
       proof_(cluster, get_environment().draw_random()) {}
 
 Task<Status> Acceptor::recover_state() {
@@ -74,23 +74,24 @@ Task<Status> Acceptor::recover_state() {
   } else if (!record.has_error(ErrorCode::kUndefinedFile)) {
     co_return record.get_error();
   }
-  if (record_.node_names.size() > node_count_) {
-    co_return make_error(ErrorCode::kConfigFileError,
-                         "the cluster file has {} log nodes, but this log has {}; leaving some out could lose commits",
-                         node_count_, record_.node_names.size());
-  }
-  if (record_.node_names.size() != node_count_) SIDEDB_CO_TRY(co_await check_node_count_of_peers());
+  SIDEDB_CO_TRY(co_await recover_configuration());
   // Release 0.1.0 has no flush mark. So it does not list its files, and its backup leaves a later mark in place.
   const bool is_control_file_older =
       record && record_.node_names.empty() && recovered.mark && recovered.mark->primary_unix_microseconds != 0;
   const bool has_mixed_files = is_control_file_older || (record_.has_continuous_mark && recovered.has_unlisted_file);
-  if (std::exchange(record_.node_names, node_names_) != node_names_) {
+  const std::vector<NodeName> node_names = list_log_node_names(configuration_);
+  const bool has_same_indexes =
+      configuration_.number == 0
+          ? record_.node_names == node_names
+          : std::ranges::mismatch(record_.node_names, node_names).in1 == record_.node_names.end();
+  record_.node_names = node_names;
+  if (!has_same_indexes) {
     // After an upgrade or a renaming, an index may stand for another node. Every log node discards these values then.
     record_.incarnations = {};
     record_.acknowledgments = {};
     record_.rebuilt_incarnation = 0;
   }
-  record_.incarnations.resize(node_count_);
+  record_.incarnations.resize(node_names.size());
   // Only votes are written to the control file at once: stored entries prove their own term.
   record_.term = std::max(record_.term, recovered.highest_term);
   if (!record_.cluster_id && recovered.mark) record_.cluster_id = recovered.mark->cluster_id;
@@ -101,17 +102,81 @@ Task<Status> Acceptor::recover_state() {
   }
   proposed_cluster_id_ = 1 + get_environment().draw_random() % (kUpgradedClusterFlag - 1);
   // Later writes replace the evidence, so the control file must have its result first.
-  if (record_lost_entries(recovered, has_mixed_files)) SIDEDB_CO_TRY(co_await write_record());
+  const bool has_new_configuration =
+      configuration_.number > (record ? get_configuration_number(record->quorum_members) : 0);
+  if (record_lost_entries(recovered, has_mixed_files) || has_new_configuration) SIDEDB_CO_TRY(co_await write_record());
   if (!recovered.mark || recovered.mark->position <= recovered.highest_boundary) co_return Ok{};
   co_return co_await directory_.update_mark([](FlushRecord& mark) { mark.position = {}; });
 }
 
-Task<Status> Acceptor::check_node_count_of_peers() const {
-  LogNodeChannels channels = create_log_node_channels(cluster_, &NodeConfig::get_rpc_address);
-  ConcurrentCalls<LogNodeState> calls(channels, GetLogNodeState{}, kPeerCountTimeout);
-  while (const auto response = co_await calls.wait_for_response()) {
-    if (response->result) SIDEDB_CO_TRY(check_log_node_count(*response->result, node_count_));
+Status Acceptor::check_logged_addresses_apply() const {
+  if (record_.quorum_members.empty() || record_.location_hash == location_hash_) return Ok{};
+  for (const NodeConfig* node : cluster_.list_nodes(Role::kLogNode)) {
+    if (std::ranges::count(cluster_.nodes, node->name, &NodeConfig::name) > 0) continue;
+    return make_error(
+        ErrorCode::kConfigFileError,
+        "{} has a new address, as in a copy of a cluster, so the cluster file needs an entry for log node {}", name_,
+        node->name);
   }
+  return Ok{};
+}
+
+Task<Status> Acceptor::recover_configuration() {
+  learn_configuration(record_.quorum_members);
+  SIDEDB_CO_TRY(check_logged_addresses_apply());
+  LogNodeChannels channels = create_log_node_channels(cluster_, &NodeConfig::get_rpc_address);
+  LogNodeStates peers;
+  if (record_.node_names != list_log_node_names(channels.get_configuration())) {
+    peers = co_await discover_log_nodes(channels, {record_.cluster_id}, kPeerCountTimeout);
+  }
+  do {
+    configuration_ = get_log_configuration(cluster_);
+    record_.quorum_members = cluster_.members.list_quorum_members();
+  } while (configuration_.number != get_configuration_number(record_.quorum_members));
+  const std::optional<size_t> node_index = configuration_.find_index(name_);
+  if (!node_index) {
+    co_return make_error(ErrorCode::kConfigFileError, "{} is not a member of the log; add it with \"sidedb node add\"",
+                         name_);
+  }
+  node_index_ = *node_index;
+  proof_.update_candidates(cluster_);
+  if (configuration_.number > 0) {
+    record_.location_hash = location_hash_;
+    co_return Ok{};
+  }
+  const size_t node_count = configuration_.get_index_count();
+  if (record_.node_names.size() > node_count) {
+    co_return make_error(ErrorCode::kConfigFileError,
+                         "the cluster file has {} log nodes, but this log has {}; leaving some out could lose commits",
+                         node_count, record_.node_names.size());
+  }
+  for (const std::optional<LogNodeState>& peer : peers) {
+    if (peer) SIDEDB_CO_TRY(check_log_node_count(*peer, node_count));
+  }
+  co_return Ok{};
+}
+
+Task<Status> Acceptor::store_configuration() {
+  if (cluster_.members.get_configuration_number() <= configuration_.number) co_return Ok{};
+  const Semaphore::Permit permit = co_await record_mutex_.acquire();
+  record_.location_hash = location_hash_;
+  AcceptorRecord new_record = record_;
+  new_record.quorum_members = cluster_.members.list_quorum_members();
+  LogConfiguration configuration = get_log_configuration(cluster_);
+  if (configuration.number != get_configuration_number(new_record.quorum_members)) co_return Ok{};
+  if (configuration.number == configuration_.number || !configuration.find_index(name_)) co_return Ok{};
+  const bool has_same_indexes = configuration.has_indexes_of(configuration_);
+  if (has_same_indexes) new_record.node_names = list_log_node_names(configuration);
+  SIDEDB_CO_TRY(co_await write_control_file(new_record));
+  if (!has_same_indexes) {
+    get_environment().restart_node("the log's membership differs from the cluster file");
+    co_return Ok{};
+  }
+  record_.quorum_members = std::move(new_record.quorum_members);
+  record_.node_names = std::move(new_record.node_names);
+  record_.incarnations.resize(configuration.get_index_count());
+  configuration_ = std::move(configuration);
+  proof_.update_candidates(cluster_);
   co_return Ok{};
 }
 
@@ -186,7 +251,7 @@ void Acceptor::merge_peer_state(const LogNodeState& peer) {
   record_.term = std::max(record_.term, peer.term);
   record_.skipped_term = std::max(record_.skipped_term, peer.skipped_term);
   heartbeat_unix_microseconds_ = std::max(heartbeat_unix_microseconds_, peer.heartbeat_unix_microseconds);
-  for (size_t index = 0; index < node_count_; ++index) {
+  for (size_t index = 0; index < configuration_.get_index_count(); ++index) {
     record_.incarnations[index] = std::max(record_.incarnations[index], peer.get_incarnation(index));
   }
 }
@@ -216,6 +281,12 @@ Task<Status> Acceptor::finish_recovery(uint64_t incarnation) {
 }
 
 LogNodeState Acceptor::get_state() const {
+  LogNodeState state = get_state_without_members();
+  state.quorum_members = record_.quorum_members;
+  return state;
+}
+
+LogNodeState Acceptor::get_state_without_members() const {
   const LogPositions positions = store_.get_positions();
   const bool is_intact = !record_.is_state_lost && positions.flushed >= record_.lost_position;
   const bool has_uncertain_tail = positions.flushed < record_.uncertain_position;
@@ -231,7 +302,8 @@ LogNodeState Acceptor::get_state() const {
           .acknowledgments = record_.acknowledgments,
           .has_damaged_entry = store_.has_damaged_entry(),
           .has_uncertain_tail = has_uncertain_tail,
-          .is_proven = is_intact && proof_.is_log_current(positions.flushed) && !can_disk_roll_back_,
+          .is_proven = is_intact && proof_.is_log_current(positions.flushed) && !can_disk_roll_back_ &&
+                       configuration_.number >= cluster_.members.get_configuration_number(),
           .cluster_id = cluster_id_,
           .proposed_cluster_id = get_cluster_id() ? 0 : proposed_cluster_id_,
           .rebuilt_incarnation = record_.rebuilt_incarnation,
@@ -239,12 +311,15 @@ LogNodeState Acceptor::get_state() const {
           .available_bytes = directory_.get_available_bytes(),
           .skipped_term = record_.skipped_term,
           .location_hash = location_hash_,
-          .acknowledgment_limit = exceeds_vote ? std::optional(record_.voted_position) : std::nullopt};
+          .acknowledgment_limit = exceeds_vote ? std::optional(record_.voted_position) : std::nullopt,
+          .node_index = static_cast<uint32_t>(node_index_),
+          .configuration_number = configuration_.number};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
 
 Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
+  if (request.report) learn_configuration(request.report->quorum_members);
   if (request.report) proof_.add_report(*request.report);
   const TimePoint now = get_monotonic_time();
   const LogPositions positions = store_.get_positions();
@@ -292,7 +367,7 @@ Task<Result<AppendResult>> Acceptor::handle_append(AppendEntries request) {
     streaming_expiration_time_ = get_monotonic_time() + kStreamingTimeout;
     if (!co_await store_.wait_for_flush(kFlushTimeout)) co_return make_flush_error();
   }
-  co_return AppendResult{is_accepted, get_state()};
+  co_return AppendResult{is_accepted, get_state_without_members()};
 }
 
 Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request, DisconnectCheck is_disconnected) {
@@ -304,6 +379,7 @@ Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request, Dis
   }
   const TimePoint now = get_monotonic_time();
   record_.term = request.term;
+  learn_configuration(request.report.quorum_members);
   proof_.add_report(request.report);
   heartbeat_unix_microseconds_ = request.unix_microseconds;
   store_heartbeat_time();
@@ -333,9 +409,9 @@ Task<> Acceptor::write_acknowledgments() {
 
 Task<Result<LogNodeState>> Acceptor::handle_announcement(AnnounceIncarnation request) {
   SIDEDB_CO_TRY(check_sender(request.cluster_id));
-  if (request.node_index >= node_count_) {
+  if (request.node_index >= configuration_.get_index_count()) {
     co_return make_error(ErrorCode::kProtocolViolation, "node_index is {}, but the cluster has {} log nodes",
-                         request.node_index, node_count_);
+                         request.node_index, configuration_.get_index_count());
   }
   const auto raise_incarnation = [&request](AcceptorRecord& record) {
     record.incarnations[request.node_index] = std::max(record.incarnations[request.node_index], request.incarnation);

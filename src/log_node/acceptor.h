@@ -2,6 +2,7 @@
 // that serves the node's RPC address.
 #pragma once
 
+#include "common/log_configuration.h"
 #include "log_node/log_store.h"
 #include "log_node/primary_lease.h"
 #include "log_node/restart_proof.h"
@@ -30,6 +31,8 @@ struct AcceptorRecord {
   // The last vote. In earlier terms, the node has acknowledged nothing after voted_position.
   Term voted_term;
   LogPosition voted_position;
+  Members quorum_members;      // of the latest LogConfiguration; empty for that of the cluster file
+  uint64_t location_hash = 0;  // of the node's address; zero without quorum_members
 };
 
 class Acceptor {
@@ -51,6 +54,16 @@ class Acceptor {
   Task<Status> finish_recovery(uint64_t incarnation);
   // Writes the control file anew if a restart would not read what was last written to it.
   Task<Status> repair_record();
+
+  // quorum_members must be committed. Thread-safe.
+  void learn_configuration(const Members& quorum_members) const {
+    cluster_.members.update_quorum_members(quorum_members);
+  }
+  // Durably moves to the latest configuration that the process has learned, if this node is part of it.
+  Task<Status> store_configuration();
+  const LogConfiguration& get_configuration() const { return configuration_; }
+  // Constant after recover_state().
+  size_t get_node_index() const { return node_index_; }
 
   LogNodeState get_state() const;
   bool has_mixed_files() const { return record_.has_mixed_files; }
@@ -79,7 +92,11 @@ class Acceptor {
   bool record_lost_entries(const LogStore::RecoveryResult& recovered, bool has_mixed_files);
   // The flush mark gets a slightly later time, so that heartbeats do not each cause a sync.
   void store_heartbeat_time();
-  Task<Status> check_node_count_of_peers() const;
+  // Takes the configuration of the control file, of the peers or of the cluster file.
+  Task<Status> recover_configuration();
+  // The logged addresses in a copy of the directory lead to the original's nodes.
+  Status check_logged_addresses_apply() const;
+  LogNodeState get_state_without_members() const;
   Task<Status> write_record();
   // Requires record_mutex_.
   Task<Status> write_control_file(AcceptorRecord record);
@@ -91,11 +108,12 @@ class Acceptor {
   const Duration lease_duration_;
   const bool can_disk_roll_back_;
   const uint64_t location_hash_;
-  const std::vector<NodeName> node_names_;
-  const size_t node_count_ = node_names_.size();
+  const NodeName name_;
+  LogConfiguration configuration_;
+  size_t node_index_ = 0;
   RestartProof proof_;
   AcceptorRecord record_;
-  std::vector<uint64_t> announced_incarnations_ = std::vector<uint64_t>(node_count_);  // known to be durable
+  std::map<size_t, uint64_t> announced_incarnations_;  // by node index; known to be durable
   Semaphore record_mutex_{1};
   std::atomic<ClusterId> cluster_id_;  // that of record_, once it is durable
   uint64_t proposed_cluster_id_ = 0;

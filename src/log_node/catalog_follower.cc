@@ -170,6 +170,7 @@ void CatalogFollower::publish_catalog(CatalogPointer catalog, Lsn applied_lsn) {
   }
   applied_watermark_.advance_to(applied_lsn);
   if (catalog_->members == catalog->members) return;
+  acceptor_.learn_configuration(*catalog_->members);
   for (const auto& [name, member] : *catalog_->members) membership_watermark_.advance_to(member->version);
 }
 
@@ -248,7 +249,9 @@ Task<Result<Members>> CatalogFollower::wait_for_members(WaitForMembers request) 
     co_return Members();
   }
   SIDEDB_CO_ASSIGN(Members members, co_await read_members({}));
-  std::erase_if(members, [&](const auto& entry) { return entry.second->version <= request.known_version; });
+  std::erase_if(members, [&](const auto& entry) {
+    return entry.second->version <= request.known_version && !is_quorum_role(entry.second->role);
+  });
   co_return members;
 }
 

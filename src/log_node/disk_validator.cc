@@ -18,8 +18,9 @@ constexpr Duration kReportInterval = 10s;
 // An operator's decision must not apply to a later situation. The command repeats its request.
 constexpr Duration kAcceptanceDuration = 5s;
 
-size_t count_responses(const LogNodeStates& states) {
-  return std::ranges::count_if(states, [](const auto& state) { return state.has_value(); });
+size_t count_responses(const LogConfiguration& configuration, const LogNodeStates& states) {
+  return std::ranges::count_if(configuration.list_member_indexes(),
+                               [&](size_t index) { return configuration.is_voter(index) && states[index]; });
 }
 
 bool has_any_term(const LogNodeStates& states) {
@@ -37,20 +38,22 @@ std::string_view describe_disk(const LogNodeState& state) {
 
 }  // namespace
 
-bool may_finish_recovery(const LogNodeStates& states, size_t node_index) {
+bool may_finish_recovery(const LogConfiguration& configuration, const LogNodeStates& states, size_t node_index) {
   size_t active_peer_count = 0;
   size_t intact_peer_count = 0;
   for (size_t index = 0; index < states.size(); ++index) {
-    if (!states[index] || index == node_index) continue;
+    if (!states[index] || index == node_index || !configuration.is_voter(index)) continue;
     active_peer_count += states[index]->is_recovering ? 0 : 1;
     intact_peer_count += states[index]->is_intact ? 1 : 0;
   }
-  const size_t majority = get_majority(states.size());
-  const size_t intersecting_count = states.size() - majority + 1;
+  // Half of an even number would intersect the quorums of this configuration, but not those of an adjacent one.
+  const size_t majority = configuration.get_majority();
   const LogNodeState& own = *states[node_index];
-  if (active_peer_count >= intersecting_count) return true;
-  if (count_responses(states) < states.size()) return own.is_proven && intact_peer_count + 1 >= majority;
-  if (!has_any_term(states) || intact_peer_count >= intersecting_count) return true;
+  if (active_peer_count >= majority) return true;
+  if (count_responses(configuration, states) < configuration.count_voters()) {
+    return own.is_proven && intact_peer_count + (configuration.is_voter(node_index) ? 1 : 0) >= majority;
+  }
+  if (!has_any_term(states) || intact_peer_count >= majority) return true;
   // A committed write is on a majority. If no node has it, it was torn, or more than a minority is damaged.
   return own.is_intact && (states.size() > 1 || !own.has_uncertain_tail);
 }
@@ -64,9 +67,8 @@ bool has_rollback_evidence(const LogNodeState& initial_state, size_t node_index,
          initial_state.term <= term && initial_state.flushed < LogPosition{term, flush_lsns[node_index]};
 }
 
-DiskValidator::DiskValidator(const ClusterConfig& cluster, size_t node_index, Acceptor& acceptor)
-    : log_nodes_(cluster.list_nodes(Role::kLogNode)),
-      node_index_(node_index),
+DiskValidator::DiskValidator(const ClusterConfig& cluster, Acceptor& acceptor)
+    : node_index_(acceptor.get_node_index()),
       acceptor_(acceptor),
       initial_state_(acceptor.get_state()),
       channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)) {}
@@ -76,10 +78,11 @@ void DiskValidator::accept_data_loss() { acceptance_deadline_ = get_monotonic_ti
 template <typename Request>
 Task<Result<LogNodeStates>> DiskValidator::query_peers(Request request) {
   ConcurrentCalls<LogNodeState> calls;
-  for (size_t index = 0; index < channels_.size(); ++index) {
-    if (index != node_index_) calls.add_call(index, channels_[index].call(request, kPeerTimeout));
+  for (const size_t index : configuration_.list_member_indexes()) {
+    if (index == node_index_) continue;
+    calls.add_call(index, channels_.get_channel(*configuration_.nodes[index]).call(request, kPeerTimeout));
   }
-  LogNodeStates responses(channels_.size());
+  LogNodeStates responses(configuration_.get_index_count());
   while (auto response = co_await calls.wait_for_response()) {
     if (response->result) responses[response->node_index] = *std::move(response->result);
   }
@@ -87,15 +90,25 @@ Task<Result<LogNodeStates>> DiskValidator::query_peers(Request request) {
   LogNodeStates states = responses;
   std::ranges::replace_if(states, is_of_earlier_release, std::nullopt);
   remove_foreign_states(states, get_stored_identity(*states[node_index_]));
+  uint64_t latest_number = 0;
+  for (const std::optional<LogNodeState>& state : states) {
+    if (!state) continue;
+    acceptor_.learn_configuration(state->quorum_members);
+    latest_number = std::max(latest_number, state->configuration_number);
+  }
+  if (latest_number > configuration_.number) {
+    co_return make_error(ErrorCode::kUnavailable, "the log has configuration {}, but this node has {}", latest_number,
+                         configuration_.number);
+  }
   if (!is_rolled_back_ && std::ranges::any_of(states, [this](const auto& state) { return shows_rollback(state); })) {
     if (initial_state_.is_intact) spdlog::warn("the log's disk is older than peers remember; it will be rebuilt");
     SIDEDB_CO_TRY(co_await acceptor_.mark_state_lost());
     is_rolled_back_ = true;
     states[node_index_] = acceptor_.get_state();
   }
-  const bool is_accepted =
-      get_monotonic_time() < acceptance_deadline_ && count_responses(states) >= get_majority(states.size());
-  if (is_accepted || may_finish_recovery(states, node_index_)) {
+  const bool is_accepted = get_monotonic_time() < acceptance_deadline_ &&
+                           count_responses(configuration_, states) >= configuration_.get_majority();
+  if (is_accepted || may_finish_recovery(configuration_, states, node_index_)) {
     wait_.reset();
     co_return states;
   }
@@ -111,8 +124,8 @@ RecoveryWait DiskValidator::describe_wait(const LogNodeStates& responses, const 
   }
   std::vector<std::string> damaged_nodes;
   size_t foreign_count = 0;
-  for (size_t index = 0; index < states.size(); ++index) {
-    const NodeName& name = log_nodes_[index]->name;
+  for (const size_t index : configuration_.list_member_indexes()) {
+    const NodeName& name = configuration_.nodes[index]->name;
     if (index == node_index_ || (states[index] && states[index]->is_intact)) continue;
     (states[index] ? damaged_nodes : wait.awaited_nodes).push_back(name);
     if (states[index]) {
@@ -126,7 +139,7 @@ RecoveryWait DiskValidator::describe_wait(const LogNodeStates& responses, const 
       wait.reason += fmt::format(", {} does not respond", name);
     }
   }
-  if (foreign_count >= get_majority(states.size())) {
+  if (foreign_count >= configuration_.get_majority()) {
     return {"its directory belongs to another cluster than those of the other log nodes"};
   }
   if (wait.awaited_nodes.empty()) wait.awaited_nodes = std::move(damaged_nodes);
@@ -150,6 +163,8 @@ Task<Status> DiskValidator::agree_on_cluster_id(LogNodeStates states) {
 }
 
 Task<Status> DiskValidator::try_validation() {
+  SIDEDB_CO_TRY(co_await acceptor_.store_configuration());
+  configuration_ = acceptor_.get_configuration();
   SIDEDB_CO_ASSIGN(LogNodeStates states, co_await query_peers(GetLogNodeState{}));
   if (!acceptor_.get_cluster_id()) SIDEDB_CO_TRY(co_await agree_on_cluster_id(states));
 
@@ -176,7 +191,7 @@ Task<Status> DiskValidator::try_validation() {
     }
     co_await sleep_for(kRetryInterval);
   }
-  if (!may_finish_recovery(states, node_index_)) {
+  if (!may_finish_recovery(configuration_, states, node_index_)) {
     spdlog::warn("an operator has accepted the loss of any commit after LSN {}", target.lsn);
     SIDEDB_CO_TRY(co_await acceptor_.skip_forgotten_terms());
   }

@@ -9,7 +9,8 @@
 //   proven        enough intact ones to form a majority with this node; see RestartProof
 //   any           enough to form a majority with this node, and an operator accepts the loss of data
 //
-// No timeout replaces a condition. LogNodeState defines the terms, and journal/log-recovery.md has the reasons.
+// Only voters count as peers. No timeout replaces a condition. LogNodeState defines the terms, and
+// journal/log-recovery.md has the reasons.
 #pragma once
 
 #include "log_client/quorum.h"
@@ -19,7 +20,7 @@
 namespace sidedb {
 
 // Applies the table above, without its last row. states has the node's own state at node_index.
-bool may_finish_recovery(const LogNodeStates& states, size_t node_index);
+bool may_finish_recovery(const LogConfiguration& configuration, const LogNodeStates& states, size_t node_index);
 
 // True if observer has seen the node in a later state than initial_state, which the node read from its disk.
 bool has_rollback_evidence(const LogNodeState& initial_state, size_t node_index, const LogNodeState& observer);
@@ -28,7 +29,7 @@ bool has_rollback_evidence(const LogNodeState& initial_state, size_t node_index,
 class DiskValidator {
  public:
   // Construct it after Acceptor::recover_state(), before the node accepts any request.
-  DiskValidator(const ClusterConfig& cluster, size_t node_index, Acceptor& acceptor);
+  DiskValidator(const ClusterConfig& cluster, Acceptor& acceptor);
 
   // Returns once the acceptor has finished its recovery. A PeerSynchronizer does the copying.
   Task<> validate_disk();
@@ -47,7 +48,7 @@ class DiskValidator {
   bool shows_rollback(std::optional<LogNodeState> observer) const;
   uint64_t choose_incarnation(const LogNodeStates& states) const;
 
-  const std::vector<const NodeConfig*> log_nodes_;
+  LogConfiguration configuration_;  // of the current attempt
   const size_t node_index_;
   Acceptor& acceptor_;
   const LogNodeState initial_state_;

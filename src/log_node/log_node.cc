@@ -24,21 +24,20 @@ constexpr Duration kContinuationFlushTimeout = 30s;
 // The calling loop serves the primary. Readers and peers that catch up have their own address and loops.
 class LogNode : public Node {
  public:
-  LogNode(const ClusterConfig& cluster, const NodeConfig& config, size_t node_index)
+  LogNode(const ClusterConfig& cluster, const NodeConfig& config)
       : cluster_(cluster),
         config_(config),
-        node_index_(node_index),
         directory_(config),
         store_(directory_, config.settings),
         acceptor_(directory_, store_, cluster, config),
-        synchronizer_(cluster, node_index, acceptor_, store_),
+        synchronizer_(cluster, acceptor_, store_),
         scanner_(store_),
         catalog_follower_(directory_, store_, scanner_, acceptor_),
         subscriptions_(store_, scanner_) {}
 
   Task<Status> start_services() {
     SIDEDB_CO_TRY(co_await acceptor_.recover_state());
-    validator_.emplace(cluster_, node_index_, acceptor_);
+    validator_.emplace(cluster_, acceptor_);
     acceptor_.notify_gap = [this] { synchronizer_.request_poll(); };
     std::vector<EventLoop*> read_loops(std::max<uint64_t>(config_.settings.thread_count, 1));
     for (EventLoop*& loop : read_loops) loop = &get_environment().create_event_loop("log-read", Priority::kForeground);
@@ -175,6 +174,7 @@ class LogNode : public Node {
                       .wait = state.is_recovering ? validator_->get_wait() : synchronizer_.describe_repair_wait()};
     status.metrics = {{"cluster_id", state.cluster_id.value},
                       {"term", get_election_number(state.term)},
+                      {"configuration_number", state.configuration_number},
                       {"commit_lsn", state.committed.lsn.value},
                       {"flush_lsn", state.flushed.lsn.value},
                       {"start_lsn", store_.get_positions().start.lsn.value},
@@ -221,7 +221,6 @@ class LogNode : public Node {
 
   const ClusterConfig& cluster_;
   const NodeConfig& config_;
-  const size_t node_index_;
   LogDirectory directory_;
   LogStore store_;
   Acceptor acceptor_;
@@ -236,10 +235,7 @@ class LogNode : public Node {
 };
 
 Task<Result<std::unique_ptr<Node>>> start_on_current_loop(const ClusterConfig& cluster, const NodeConfig& config) {
-  const std::vector<const NodeConfig*> log_nodes = cluster.list_nodes(Role::kLogNode);
-  const auto own_entry = std::ranges::find(log_nodes, config.name, &NodeConfig::name);
-  SIDEDB_CHECK(own_entry != log_nodes.end());
-  auto node = std::make_unique<LogNode>(cluster, config, own_entry - log_nodes.begin());
+  auto node = std::make_unique<LogNode>(cluster, config);
   SIDEDB_CO_TRY(co_await node->start_services());
   co_return std::unique_ptr<Node>(std::move(node));
 }

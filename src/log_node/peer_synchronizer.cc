@@ -13,30 +13,57 @@ constexpr Duration kRepairDelay = 2 * kStateTimeout;
 
 }  // namespace
 
-PeerSynchronizer::PeerSynchronizer(const ClusterConfig& cluster, size_t node_index, Acceptor& acceptor, LogStore& store)
-    : log_nodes_(cluster.list_nodes(Role::kLogNode)),
-      node_index_(node_index),
+PeerSynchronizer::PeerSynchronizer(const ClusterConfig& cluster, Acceptor& acceptor, LogStore& store)
+    : configuration_(acceptor.get_configuration()),
       acceptor_(acceptor),
       store_(store),
       state_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
-      fetch_channels_(create_log_node_channels(cluster, &NodeConfig::get_bulk_address)),
-      poll_requests_(state_channels_.size()),
-      states_(state_channels_.size()) {}
+      fetch_channels_(create_log_node_channels(cluster, &NodeConfig::get_bulk_address)) {}
 
 void PeerSynchronizer::start_polling() {
-  for (size_t index = 0; index < states_.size(); ++index) spawn(poll_peer(index));
+  node_index_ = acceptor_.get_node_index();
+  add_new_peers();
+}
+
+void PeerSynchronizer::add_new_peers() {
+  size_t index = states_.size();
+  if (index == configuration_.get_index_count()) return;
+  states_.resize(configuration_.get_index_count());
+  {
+    const std::scoped_lock lock(poll_requests_mutex_);
+    poll_requests_.resize(states_.size());
+  }
+  for (; index < states_.size(); ++index) spawn(poll_peer(index));
+}
+
+std::vector<size_t> PeerSynchronizer::list_voting_peers() const {
+  std::vector<size_t> indexes = configuration_.list_member_indexes();
+  std::erase_if(indexes, [this](size_t index) { return index == node_index_ || !configuration_.is_voter(index); });
+  return indexes;
+}
+
+const LogNodeState* PeerSynchronizer::find_state(size_t index) const {
+  return index < states_.size() && states_[index] ? &*states_[index] : nullptr;
 }
 
 void PeerSynchronizer::request_poll() {
+  const std::scoped_lock lock(poll_requests_mutex_);
   for (Notifier& notifier : poll_requests_) notifier.notify();
 }
 
-// For the node's own index it only derives the commit position, which matters if there is no peer.
+// For the node's own index it stores new configurations, and derives the commit position even without a peer.
 Task<> PeerSynchronizer::poll_peer(size_t peer_index) {
   for (;; co_await poll_requests_[peer_index].wait_for(kPollInterval)) {
-    if (peer_index != node_index_) {
-      auto state = co_await state_channels_[peer_index].call(GetLogNodeState{}, kStateTimeout);
+    if (peer_index == node_index_) {
+      std::ignore = co_await acceptor_.store_configuration();  // after an error, the next poll repeats it
+    } else if (configuration_.is_removed(peer_index)) {
+      states_[peer_index].reset();
+      co_return;
+    } else {
+      auto state = co_await state_channels_.get_channel(*configuration_.nodes[peer_index])
+                       .call(GetLogNodeState{}, kStateTimeout);
       const bool is_peer = state && state->cluster_id && state->cluster_id == acceptor_.get_cluster_id();
+      if (is_peer) acceptor_.learn_configuration(state->quorum_members);
       states_[peer_index] = is_peer ? std::optional(*std::move(state)) : std::nullopt;
       while (co_await fetch_entries(peer_index)) co_await store_.wait_for_flush(kFlushTimeout);
       co_await adopt_later_incarnation(peer_index);
@@ -57,7 +84,7 @@ Task<bool> PeerSynchronizer::fetch_entries(size_t peer_index) {
   if (!is_peer_ahead()) co_return false;
   const LogPosition start = store_.get_positions().start;
   const FetchEntries request{store_.get_history().get_term_ends(), acceptor_.get_cluster_id()};
-  auto fetched = co_await fetch_channels_[peer_index].call(request, kFetchTimeout);
+  auto fetched = co_await fetch_channels_.get_channel(*configuration_.nodes[peer_index]).call(request, kFetchTimeout);
   // The acceptor compares a peer's checkpoint with the start of the log that the request has described.
   if (!fetched || (fetched->checkpoint && store_.get_positions().start != start)) co_return false;
   co_return co_await acceptor_.apply_fetched_entries(*std::move(fetched));
@@ -74,30 +101,29 @@ Task<> PeerSynchronizer::adopt_later_incarnation(size_t peer_index) {
 }
 
 void PeerSynchronizer::derive_commit_position() {
+  add_new_peers();
   states_[node_index_] = acceptor_.get_state();
   for (const std::optional<LogNodeState>& state : states_) {
     if (state) store_.advance_commit(state->committed);
   }
   const Term term = states_[node_index_]->flushed.term;
-  store_.advance_commit({term, compute_commit_lsn(states_, term)});
+  store_.advance_commit({term, compute_commit_lsn(configuration_, states_, term)});
 }
 
 std::optional<RecoveryWait> PeerSynchronizer::describe_repair_wait() const {
   if (!store_.has_damaged_entry()) return std::nullopt;
   RecoveryWait wait{"a file of its log is damaged or lost"};
-  for (size_t index = 0; index < states_.size(); ++index) {
-    if (index != node_index_ && (!states_[index] || states_[index]->is_recovering)) {
-      wait.awaited_nodes.push_back(log_nodes_[index]->name);
-    }
+  for (const size_t index : list_voting_peers()) {
+    const LogNodeState* state = find_state(index);
+    if (!state || state->is_recovering) wait.awaited_nodes.push_back(configuration_.nodes[index]->name);
   }
   return wait.awaited_nodes.empty() && states_.size() > 1 ? std::nullopt : std::optional(wait);
 }
 
 bool PeerSynchronizer::are_peers_complete() const {
   const LogPosition committed = store_.get_positions().committed;
-  for (size_t index = 0; index < states_.size(); ++index) {
-    if (index == node_index_) continue;
-    const std::optional<LogNodeState>& state = states_[index];
+  for (const size_t index : list_voting_peers()) {
+    const LogNodeState* state = find_state(index);
     if (!state || state->is_recovering || state->has_damaged_entry || state->flushed < committed) return false;
   }
   return states_.size() > 1;
@@ -112,9 +138,11 @@ void PeerSynchronizer::restart_if_damaged() {
   if (acceptor_.is_recovering() && store_.has_lost_file()) {
     return get_environment().restart_node("a log file was lost during recovery, which therefore starts again");
   }
-  if (select_quorum_members(states_).size() < states_.size()) return;
-  if (std::ranges::none_of(std::span(states_).first(node_index_),
-                           [](const auto& state) { return state->has_damaged_entry; })) {
+  add_new_peers();
+  const std::vector<size_t> voters = select_quorum_members(configuration_, states_);
+  if (voters.size() < configuration_.count_voters()) return;
+  if (std::ranges::none_of(voters,
+                           [this](size_t index) { return index < node_index_ && states_[index]->has_damaged_entry; })) {
     get_environment().restart_node("the log has a damaged entry, which recovery repairs from peers");
   }
 }

@@ -12,7 +12,7 @@ namespace sidedb {
 // Belongs to the acceptor's loop.
 class PeerSynchronizer {
  public:
-  PeerSynchronizer(const ClusterConfig& cluster, size_t node_index, Acceptor& acceptor, LogStore& store);
+  PeerSynchronizer(const ClusterConfig& cluster, Acceptor& acceptor, LogStore& store);
 
   void start_polling();
   // Polls all peers now. Thread-safe.
@@ -23,19 +23,24 @@ class PeerSynchronizer {
   bool are_peers_complete() const;
 
  private:
+  // Starts to poll the nodes that the configuration has gained.
+  void add_new_peers();
+  std::vector<size_t> list_voting_peers() const;
+  const LogNodeState* find_state(size_t index) const;
   Task<> poll_peer(size_t peer_index);
   Task<bool> fetch_entries(size_t peer_index);
   Task<> adopt_later_incarnation(size_t peer_index);
   void derive_commit_position();
   void restart_if_damaged();
 
-  const std::vector<const NodeConfig*> log_nodes_;
-  const size_t node_index_;
+  const LogConfiguration& configuration_;  // the acceptor's
+  size_t node_index_ = 0;
   Acceptor& acceptor_;
   LogStore& store_;
   LogNodeChannels state_channels_;
   LogNodeChannels fetch_channels_;
-  std::vector<Notifier> poll_requests_;
+  std::mutex poll_requests_mutex_;
+  std::deque<Notifier> poll_requests_;
   LogNodeStates states_;
   Semaphore fetch_mutex_{1};
   std::optional<TimePoint> repair_time_;  // the earliest restart because of a damaged entry

@@ -3,7 +3,14 @@
 namespace sidedb {
 
 RestartProof::RestartProof(const ClusterConfig& cluster, uint64_t start_token) : start_token_(start_token) {
-  for (const NodeConfig* candidate : cluster.list_primary_candidates()) awaited_candidates_.insert(candidate->name);
+  update_candidates(cluster);
+}
+
+void RestartProof::update_candidates(const ClusterConfig& cluster) {
+  awaited_candidates_.clear();
+  for (const NodeConfig* candidate : cluster.list_primary_candidates()) {
+    if (!reported_candidates_.contains(candidate->name)) awaited_candidates_.insert(candidate->name);
+  }
 }
 
 void RestartProof::add_report(const CandidateReport& report) {

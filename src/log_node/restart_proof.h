@@ -16,6 +16,8 @@ class RestartProof {
   RestartProof(const ClusterConfig& cluster, uint64_t start_token);
 
   uint64_t get_start_token() const { return start_token_; }
+  // Call it when the LogConfiguration has changed.
+  void update_candidates(const ClusterConfig& cluster);
   // Ignores a report that may be older than this process.
   void add_report(const CandidateReport& report);
   // True if every candidate has reported, and a log that is durable up to flushed lacks nothing.

@@ -88,7 +88,7 @@ Task<> warm_cache(SharedState& shared, LoopState& loop, std::vector<HotKey> keys
 }
 
 Task<> HotKeyCopy::follow_primary(const ClusterConfig& cluster, uint64_t limit_bytes) {
-  FailoverChannel primary(cluster.list_primary_candidates());
+  FailoverChannel primary(cluster, Role::kPrimary);
   for (uint64_t slice_index = 0; !is_taken_; co_await sleep_for(kSliceInterval)) {
     Result<HotKeySlice> slice = co_await primary.call(ListHotKeys{slice_index}, kRequestTimeout, Duration::zero());
     if (!slice || is_taken_ || slice->slice_count == 0) continue;

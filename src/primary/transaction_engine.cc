@@ -1,6 +1,7 @@
 #include "primary/transaction_engine.h"
 
 #include "common/election_number.h"
+#include "log_client/configuration_change.h"
 #include "primary/hot_keys.h"
 #include "primary/publish/publisher.h"
 #include "primary/retention.h"
@@ -35,9 +36,9 @@ struct LoopCatalogSource {
 }  // namespace
 
 struct TransactionEngine::Components {
-  Components(const Settings& settings, LogWriter& log, const ClusterConfig& cluster,
+  Components(const Settings& settings, LogWriter& log, const ClusterConfig& cluster_config,
              PageClientFactory page_client_factory)
-      : shared(settings, log, cluster), create_page_client(std::move(page_client_factory)) {}
+      : cluster(cluster_config), shared(settings, log, cluster), create_page_client(std::move(page_client_factory)) {}
 
   // The state of the calling loop, which is created at its first use.
   LoopState& get_loop_state() {
@@ -54,6 +55,18 @@ struct TransactionEngine::Components {
       return make_error(ErrorCode::kPreconditionFailed, "another command has changed the state of {}", name);
     }
     return Ok{};
+  }
+
+  Task<Result<ProposalResult>> change_configuration(const Member& member) {
+    const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
+    const uint64_t number = shared.log.get_installed_configuration_number();
+    SIDEDB_CO_ASSIGN(const auto changes, plan_configuration_change(cluster, *catalog, number, member));
+    if (changes.empty()) co_return ProposalResult{catalog->lsn};
+    SIDEDB_CO_ASSIGN(const Lsn lsn, shared.sequencer.append_changes(changes));
+    // An added node then finds itself in the configuration of its peers.
+    while (shared.log.get_installed_configuration_number() == number && shared.log.has_lease())
+      co_await sleep_for(10ms);
+    co_return ProposalResult{lsn};
   }
 
   // It takes the lock of nextval(), but does not wait for it: the caller would repeat the request, and skip values.
@@ -84,6 +97,9 @@ struct TransactionEngine::Components {
     }
     // Only this loop changes the members, and it does not suspend before the append.
     if (request.checked_members_lsn) SIDEDB_CO_TRY(check_members_are_unchanged(request.checked_members_lsn));
+    if (const auto* put = std::get_if<PutMember>(&request.change); put && is_quorum_role(put->member.role)) {
+      co_return co_await change_configuration(put->member);
+    }
     if (const auto* reservation = std::get_if<ReserveSequenceValues>(&request.change)) {
       co_return reserve_sequence_values(*reservation);
     }
@@ -116,6 +132,7 @@ struct TransactionEngine::Components {
     co_return result;
   }
 
+  const ClusterConfig& cluster;
   SharedState shared;
   const PageClientFactory create_page_client;
   std::mutex loops_mutex;

@@ -1,4 +1,4 @@
-// The RPCs that log nodes serve. A node's index is its position among the log nodes, sorted by name.
+// The RPCs that log nodes serve. LogConfiguration defines a node's index.
 #pragma once
 
 #include <optional>
@@ -45,6 +45,9 @@ struct LogNodeState {
   int64_t heartbeat_unix_microseconds = 0;
   // If set, the node has copied the entries after it when a vote had ended their term, so it has not acknowledged them.
   std::optional<LogPosition> acknowledgment_limit;
+  uint32_t node_index = 0;
+  uint64_t configuration_number = 0;  // of the LogConfiguration in the node's control file
+  Members quorum_members;             // of that configuration; omitted in the response to AppendEntries
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;
@@ -58,6 +61,7 @@ struct CandidateReport {
   std::vector<uint64_t> start_tokens;  // of log node processes that started before the report was made
   Term highest_term;                   // no process of this candidate has won a later one, or awaits votes for it
   LogPosition end;                     // of the entries of the last term that this process has won, or zero
+  Members quorum_members;              // of the latest LogConfiguration that it knows
 };
 
 // The records after the previous interval and up to lsn were written between two times, in microseconds since 1970.

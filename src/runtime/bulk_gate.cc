@@ -70,7 +70,7 @@ void BulkGate::GatedPool::post(Callback callback) {
 }
 
 Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node, Role role) {
-  FailoverChannel primary(cluster.list_primary_candidates());
+  FailoverChannel primary(cluster, Role::kPrimary);
   const uint32_t core_count = environment_.count_machine_cores();
   TimePoint report_time = get_monotonic_time();
   TimePoint answer_time = report_time;

@@ -200,11 +200,11 @@ def test_a_node_that_no_cluster_file_lists_is_served_and_exits_after_its_removal
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [
-        (["drain", "log-1"], "only page servers, loaders and scan workers"),
+        (["drain", "log-1"], "would leave 2 voting log nodes"),
         (["add", "--role", "loader", "--data-directory", "data/page-1/"], "page-1 uses data directory"),
         (["add", "--role", "loader", "--data-directory", "data/page-1/segments"], "page-1 uses data directory"),
         (["add", "--role", "loader", "--data-directory", "data"], "uses data directory"),
-        (["add", "log-1"], "only page servers, loaders and scan workers"),
+        (["remove", "log-1"], "would leave 2 voting log nodes"),
         (["remove", "unknown"], 'no node "unknown"'),
         (["add"], "pass --role"),
         (["add", "--role", "loader", "page-1"], "belongs to the page_server"),

@@ -1,5 +1,5 @@
 /* Changes of the log's voters, with elections, stale processes, and a disk that is emptied or rolled back.
- * test_log_membership.py checks it with spin. journal/log-membership.md explains the protocol and the abstractions.
+ * check_models.sh checks it with spin. journal/log-membership.md explains the protocol and the abstractions.
  *
  * VOTERS_0 to VOTERS_2 are the successive configurations, as bit masks of nodes. Each of these macros removes one
  * rule, and must lead to a violation: SKIP_INSTALLATION, COUNT_NEWER_RESPONSES, RECOVER_FROM_HALF. */

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "catalog/log_record.h"
+#include "log_client/configuration_change.h"
+#include "log_client/membership_follower.h"
 #include "log_node/log_node.h"
 
 namespace sidedb {
@@ -11,6 +13,12 @@ namespace {
 constexpr uint32_t kMapCount = 2;
 
 std::vector<MapRange> make_full_filter() { return {{MapId(1), {}}, {MapId(2), {}}}; }
+
+Task<> wait_for_definition(const ClusterConfig& cluster, NodeName name) {
+  while (cluster.find_node(name) == nullptr) {
+    if (!co_await read_stored_definition(cluster, name)) co_await sleep_for(200ms);
+  }
+}
 
 std::string make_random_record(EventQueue& events, const LogWorkload& workload) {
   std::vector<CatalogChange> changes;
@@ -34,13 +42,15 @@ class LogCluster::WriterNode : public Node {
   ~WriterNode() override { cluster_.checker.writers.erase(writer_.get()); }
 
   Task<> run_workload() {
-    writer_ = co_await LogWriter::win_election(cluster_.config, config_);
+    co_await wait_for_definition(process_config_, config_.name);
+    writer_ = co_await LogWriter::win_election(process_config_, config_);
     const CatalogPointer catalog = writer_->get_initial_catalog();
     EXPECT_EQ(catalog->primary, config_.name);
     EXPECT_EQ(catalog->lsn, writer_->get_end_lsn());
     if (catalog->term >= cluster_.checker.get_term()) cluster_.primary_name_ = config_.name;
     cluster_.checker.writers.emplace(writer_.get(), &cluster_.simulation.get_machine(config_.name));
     spawn(confirm_reads());
+    if (!cluster_.spare_nodes_.empty()) spawn(change_members());
     EventQueue& events = cluster_.simulation.get_events();
     for (;; co_await sleep_for(events.draw_duration(0ms, cluster_.workload.maximum_append_interval))) {
       if (cluster_.workload.is_truncating) writer_->set_truncation_lsn(std::ranges::min(cluster_.reader_lsns_));
@@ -51,6 +61,35 @@ class LogCluster::WriterNode : public Node {
   }
 
  private:
+  // log-0 stays a member, because a cluster file must name one.
+  Task<> change_members() {
+    EventQueue& events = cluster_.simulation.get_events();
+    std::vector<const NodeConfig*> nodes = cluster_.config.list_primary_candidates();
+    nodes.push_back(&cluster_.spare_nodes_.back());
+    std::ranges::copy(cluster_.log_nodes_, std::back_inserter(nodes));
+    for (CatalogPointer catalog = writer_->get_initial_catalog();;
+         co_await sleep_for(events.draw_duration(0ms, 20ms))) {
+      cluster_.config.members.update_quorum_members(process_config_.members.list_quorum_members());
+      if (!cluster_.workload.is_changing_members) continue;
+      Member member = make_member(*nodes[events.draw_integer(nodes.size())]);
+      member.state = static_cast<MemberState>(events.draw_integer(4));
+      if (member.state == MemberState::kRemoved && (member.name == "log-0" || events.draw_chance(0.8))) continue;
+      if (member.role == Role::kLogNode && member.state == MemberState::kActive) {
+        RpcChannel channel({member.host, member.port});
+        const Result<LogNodeState> state = co_await channel.call(GetLogNodeState{}, 50ms);
+        if (!state || state->is_recovering) continue;
+      }
+      const auto changes =
+          plan_configuration_change(process_config_, *catalog, writer_->get_installed_configuration_number(), member);
+      if (!changes || changes->empty()) continue;
+      std::string record;
+      begin_log_record(record, *changes);
+      finish_log_record(record);
+      catalog = *catalog->apply(*changes, Lsn(writer_->get_end_lsn().value + record.size()));
+      spawn(commit_record(std::move(record)));
+    }
+  }
+
   // As a session that reads the latest commit and replies.
   Task<> confirm_reads() {
     for (;; co_await sleep_for(cluster_.simulation.get_events().draw_duration(0ms, 50ms))) {
@@ -77,6 +116,7 @@ class LogCluster::WriterNode : public Node {
 
   LogCluster& cluster_;
   const NodeConfig& config_;
+  const ClusterConfig& process_config_ = cluster_.copy_cluster_file();
   std::unique_ptr<LogWriter> writer_;
   size_t pending_count_ = 0;
 };
@@ -110,7 +150,7 @@ class LogCluster::ReaderNode : public Node {
  private:
   LogCluster& cluster_;
   const size_t index_;
-  std::unique_ptr<LogReader> reader_ = LogReader::create(cluster_.config);
+  std::unique_ptr<LogReader> reader_ = LogReader::create(cluster_.copy_cluster_file());
 };
 
 class LogCluster::PinningNode : public Node {
@@ -133,7 +173,7 @@ class LogCluster::PinningNode : public Node {
 
  private:
   LogCluster& cluster_;
-  std::unique_ptr<LogReader> reader_ = LogReader::create(cluster_.config);
+  std::unique_ptr<LogReader> reader_ = LogReader::create(cluster_.copy_cluster_file());
 };
 
 class LogCluster::PageServerNode : public Node {
@@ -182,15 +222,37 @@ LogCluster::LogCluster(uint64_t seed, const LogClusterOptions& options)
   add_config("page-server", Role::kPageServer);
 
   log_nodes_ = config.list_nodes(Role::kLogNode);
+  const auto add_spare_node = [&](const std::string& name, Role role) {
+    NodeConfig& node = spare_nodes_.emplace_back(config.nodes.front());
+    node.name = node.host = name;
+    node.role = role;
+    return &node;
+  };
+  for (size_t index = 0; index < options.spare_node_count; ++index) {
+    log_nodes_.push_back(add_spare_node(fmt::format("added-log-{}", index), Role::kLogNode));
+  }
   for (const NodeConfig* node : log_nodes_) {
-    machines_.push_back(&simulation.add_machine(node->name, [this, node] { return start_log_node(config, *node); }));
+    machines_.push_back(&simulation.add_machine(node->name, [this, node] { return start_log_process(*node); }));
   }
   for (const NodeConfig* node : config.list_primary_candidates()) add_client<WriterNode>(node->name, node);
+  if (options.spare_node_count > 0)
+    add_client<WriterNode>("added-standby", add_spare_node("added-standby", Role::kStandby));
   for (size_t index = 0; index < options.reader_count; ++index)
     add_client<ReaderNode>(fmt::format("reader-{}", index), index);
   add_client<PinningNode>("pinning-client");
   add_client<PageServerNode>("page-server", config.find_node("page-server"));
   observer_ = &simulation.add_machine("observer");
+}
+
+Task<Result<std::unique_ptr<Node>>> LogCluster::start_log_process(const NodeConfig& node) {
+  const ClusterConfig& process_config = copy_cluster_file();
+  co_await wait_for_definition(process_config, node.name);
+  co_return co_await start_log_node(process_config, node);
+}
+
+bool LogCluster::is_member(size_t log_node_index) const {
+  const NodeName& name = log_nodes_.at(log_node_index)->name;
+  return config.find_node(name) != nullptr && config.get_state(name) != MemberState::kRemoved;
 }
 
 void LogCluster::block_links(const SimulatedMachine& left, const SimulatedMachine& right) {
@@ -278,13 +340,16 @@ void LogCluster::heal_and_verify() {
   }
   is_healed_ = true;
   run_for(1s);
-  for (size_t index = 0; index < log_nodes_.size(); ++index) ASSERT_TRUE(wait_until_active(index)) << index;
+  for (size_t index = 0; index < log_nodes_.size(); ++index)
+    ASSERT_TRUE(!is_member(index) || wait_until_active(index) || !is_member(index)) << index;
   ASSERT_TRUE(wait_for_commit());
 
   workload = {.is_appending = false, .is_truncating = false};
   run_for(1s);
   ASSERT_TRUE(run_until([&] { return std::ranges::min(reader_lsns_) >= checker.get_observed_lsn(); }));
-  for (size_t index = 0; index < log_nodes_.size(); ++index) verify_retained_records(index);
+  for (size_t index = 0; index < log_nodes_.size(); ++index) {
+    if (is_member(index)) verify_retained_records(index);
+  }
   checker.check_history();
 }
 

@@ -2,6 +2,8 @@
 // follow the log, and a client that pins positions. All report to one LogChecker.
 #pragma once
 
+#include <deque>
+
 #include "protocol/log_messages.h"
 #include "runtime/rpc.h"
 #include "simulation/log_checker.h"
@@ -16,6 +18,7 @@ struct LogClusterOptions {
   uint64_t log_file_bytes = uint64_t{128} << 10;
   bool can_disks_roll_back = false;
   uint64_t scrub_interval_ms = Settings().scrub_interval_ms;
+  size_t spare_node_count = 0;  // log nodes that no cluster file has; they start once the log has added them
 };
 
 // The workload's parameters, which a test may change at any time.
@@ -26,6 +29,7 @@ struct LogWorkload {
   bool is_truncating = true;  // behind the slowest reader
   Duration maximum_append_interval = 20ms;
   double large_record_probability = 0;  // of a record of several entries
+  bool is_changing_members = false;     // at random, as fast as the primary accepts the changes
 };
 
 class LogCluster {
@@ -34,6 +38,8 @@ class LogCluster {
 
   SimulatedMachine& get_log_node(size_t index) { return simulation.get_machine(log_nodes_.at(index)->name); }
   size_t get_log_node_count() const { return log_nodes_.size(); }
+  // False for a spare or removed log node, by the latest configuration that a writer has learned.
+  bool is_member(size_t log_node_index) const;
   // The machine of the writer with the highest term.
   SimulatedMachine& get_primary() { return simulation.get_machine(primary_name_); }
   // Every machine but the observer, from which the test itself calls.
@@ -91,6 +97,12 @@ class LogCluster {
   void add_client(const std::string& name, Arguments... arguments);
   void verify_retained_records(size_t log_node_index);
 
+  // A process knows only the cluster file when it starts.
+  const ClusterConfig& copy_cluster_file() { return process_configs_.emplace_back(config.nodes); }
+  Task<Result<std::unique_ptr<Node>>> start_log_process(const NodeConfig& node);
+
+  std::deque<ClusterConfig> process_configs_;
+  std::deque<NodeConfig> spare_nodes_;
   std::vector<const NodeConfig*> log_nodes_;
   std::vector<SimulatedMachine*> machines_;
   SimulatedMachine* observer_ = nullptr;

@@ -144,10 +144,15 @@ class FaultInjector {
       EXPECT_TRUE(state->is_intact || unbuilt_nodes_.contains(index)) << "log node " << index << " distrusts its disk";
     }
     if (is_damage) return are_peers_intact;
+    // Any configuration tolerates one lost disk. A node that has never been active gets no vote.
+    if (cluster_.workload.is_changing_members) {
+      return data_loss_ != DataLoss::kNone && !unbuilt_nodes_.contains(last_damaged_index_);
+    }
     return data_loss_ != DataLoss::kNone && unbuilt_nodes_.size() < cluster_.get_log_node_count() / 2;
   }
 
   void damage_disk(size_t node_index) {
+    last_damaged_index_ = node_index;
     unbuilt_nodes_.insert(node_index);
     SimulatedMachine& log_node = cluster_.get_log_node(node_index);
     SimulatedDisk& disk = log_node.get_disk();
@@ -175,6 +180,7 @@ class FaultInjector {
   EventQueue& events_;
   const DataLoss data_loss_;
   std::vector<SimulatedDisk::Image> old_images_;
+  size_t last_damaged_index_ = 0;
   std::set<size_t> unbuilt_nodes_;  // have lost data, or are new, and have not been seen active since
 };
 
@@ -212,6 +218,27 @@ TEST_P(LogRandomFaultsTest, KeepsAcknowledgedRecordsAndRecovers) {
   cluster.heal_and_verify();
 }
 
+class LogMembershipFaultsTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(LogMembershipFaultsTest, KeepsAcknowledgedRecordsWhileMembersChange) {
+  LogCluster cluster(GetParam(), {.spare_node_count = 3});
+  ASSERT_TRUE(cluster.wait_for_commit());
+  cluster.workload.is_changing_members = true;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.config.members.get_configuration_number() > 0; }));
+
+  EventQueue& events = cluster.simulation.get_events();
+  FaultInjector injector(cluster, static_cast<DataLoss>(GetParam() % static_cast<uint64_t>(DataLoss::kCorruption)));
+  for (int step = 0; step < 40 && !HasFailure(); ++step) {
+    cluster.run_for(events.draw_duration(0ms, events.draw_chance(0.5) ? 2000ms : 100ms));
+    injector.end_some_faults();
+    injector.inject_fault();
+  }
+  RecordProperty("configuration_number", cluster.config.members.get_configuration_number());
+  cluster.heal_and_verify();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogMembershipFaultsTest, testing::ValuesIn(list_simulation_seeds(16)),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, LogRandomFaultsTest, testing::ValuesIn(list_simulation_seeds(70)),
                          testing::PrintToStringParamName());
 

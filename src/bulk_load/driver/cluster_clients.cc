@@ -16,8 +16,8 @@ constexpr Duration kPublishAttemptTimeout = 30s;
 ClusterClients::ClusterClients(const ClusterConfig& cluster)
     : cluster_(cluster),
       log_reader_(LogReader::create(cluster)),
-      primary_(cluster.list_primary_candidates()),
-      controller_(cluster.list_nodes(Role::kController)) {}
+      primary_(cluster, Role::kPrimary),
+      controller_(cluster, Role::kController) {}
 
 PageClient& ClusterClients::get_page_client() {
   if (!page_client_) {

@@ -51,11 +51,14 @@ HealthMonitor::HealthMonitor(const ClusterConfig& cluster, const Settings& setti
 }
 
 CandidateHealth HealthMonitor::get_health() const {
-  const size_t majority = get_majority(cluster_.list_nodes(Role::kLogNode).size());
+  const LogConfiguration configuration = get_log_configuration(cluster_);
   const TimePoint period_begin = get_monotonic_time() - observation_period_;
   const std::scoped_lock lock(mutex_);
   CandidateHealth health = health_;
-  health.reaches_log_majority = health.log_node_round_trips_us.size() >= majority;
+  const size_t reached_count = std::ranges::count_if(configuration.list_member_indexes(), [&](size_t index) {
+    return configuration.is_voter(index) && health.log_node_round_trips_us.contains(configuration.nodes[index]->name);
+  });
+  health.reaches_log_majority = reached_count >= configuration.get_majority();
   Duration stalled_time{};
   for (const auto& [begin, end] : stalls_) {
     if (end <= period_begin) continue;
@@ -80,12 +83,16 @@ Task<> HealthMonitor::measure_stalls() {
 Task<> HealthMonitor::probe_members() {
   for (std::set<NodeName> probed_nodes;;) {
     const Lsn version = cluster_.members.get_version();
+    const uint64_t configuration_number = cluster_.members.get_configuration_number();
     for (const NodeConfig* node : cluster_.list_nodes()) {
       if (!probed_nodes.insert(node->name).second) continue;
       if (node->role == Role::kPageServer) spawn(probe_page_server(*node));
       if (node->role == Role::kLogNode) spawn(probe_log_node(*node));
     }
-    while (cluster_.members.get_version() == version) co_await sleep_for(kProbeInterval);
+    while (cluster_.members.get_version() == version &&
+           cluster_.members.get_configuration_number() == configuration_number) {
+      co_await sleep_for(kProbeInterval);
+    }
   }
 }
 
@@ -109,6 +116,7 @@ Task<> HealthMonitor::probe_log_node(const NodeConfig& node) {
     const auto state = co_await probe.send_probe<GetLogNodeState>();
     const std::scoped_lock lock(mutex_);
     health_.log_node_round_trips_us.erase(node.name);
+    if (cluster_.get_state(node.name) == MemberState::kRemoved) co_return;
     if (state && !state->is_recovering) health_.log_node_round_trips_us[node.name] = probe.get_round_trip_us();
   }
 }

@@ -32,9 +32,7 @@ void RoleCoordinator::add_handlers(RpcServer& server) {
 }
 
 Task<std::unique_ptr<LogWriter>> RoleCoordinator::win_election() {
-  for (const NodeConfig* candidate : cluster_.list_primary_candidates()) {
-    if (candidate->name != config_.name) spawn(report_health(*candidate));
-  }
+  spawn(report_to_new_candidates());
   return LogWriter::win_election(cluster_, config_, &election_request_);
 }
 
@@ -48,8 +46,18 @@ bool RoleCoordinator::is_serving() const {
   return log_ != nullptr && log_->has_lease() && !wire_server_.get_gate().is_closed();
 }
 
+Task<> RoleCoordinator::report_to_new_candidates() {
+  for (std::set<NodeName> known_names{config_.name}; log_ == nullptr; co_await sleep_for(kHealthReportInterval)) {
+    for (const NodeConfig* candidate : cluster_.list_primary_candidates()) {
+      if (known_names.insert(candidate->name).second) spawn(report_health(*candidate));
+    }
+  }
+}
+
 Task<> RoleCoordinator::report_health(const NodeConfig& candidate) {
   for (RpcChannel channel(candidate.get_rpc_address()); log_ == nullptr; co_await sleep_for(kHealthReportInterval)) {
+    if (cluster_.get_state(candidate.name) == MemberState::kRemoved) co_return;
+    if (cluster_.get_state(config_.name) != MemberState::kActive) continue;
     const ReportStandbyHealth report{config_.name, health_.get_health()};
     std::ignore = co_await channel.call(report, kPeerRequestTimeout);
   }
@@ -79,6 +87,9 @@ Task<Result<SwitchoverResult>> RoleCoordinator::switch_over(SwitchOver request, 
        co_await sleep_for(kHealthReportInterval)) {
     SIDEDB_CO_ASSIGN(const Term term, co_await get_served_term());
     if (term != request.term) co_return make_error(ErrorCode::kNotPrimary, "term {} has ended", request.term);
+    for (const auto& [name, member] : cluster_.members.list_quorum_members()) {
+      if (member->state != MemberState::kActive) policy_->remove_standby(name);
+    }
     const Result<NodeName> successor =
         policy_->choose_successor(request.successor, health_.get_health(), *get_catalog_(), get_monotonic_time());
     if (!successor && get_monotonic_time() < deadline) continue;
@@ -104,6 +115,9 @@ Task<Result<SwitchoverResult>> RoleCoordinator::transfer_role(RoleTransfer trans
       co_await sleep_for(kTransferPollInterval);
     }
     if (is_canceled()) co_return make_error(ErrorCode::kQueryCanceled, "the switchover was canceled");
+    if (cluster_.get_state(successor->name) != MemberState::kActive) {
+      co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is not an active standby", successor->name);
+    }
     // The successor cannot win yet. This shows that it still runs.
     SIDEDB_CO_TRY(co_await channel.call(request, kPeerRequestTimeout));
     const bool is_forced = get_monotonic_time() >= deadline;

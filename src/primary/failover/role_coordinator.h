@@ -23,6 +23,7 @@ class RoleCoordinator {
   bool is_serving() const;
 
  private:
+  Task<> report_to_new_candidates();
   Task<> report_health(const NodeConfig& candidate);
   Task<Result<Term>> get_served_term() const;
   Task<Status> accept_report(ReportStandbyHealth report);

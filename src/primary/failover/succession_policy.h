@@ -23,6 +23,7 @@ class SuccessionPolicy {
   // Returns a transfer if the reporting standby is clearly and lastingly better than the primary.
   std::optional<RoleTransfer> add_report(ReportStandbyHealth report, const CandidateHealth& primary,
                                          const Catalog& catalog, TimePoint now);
+  void remove_standby(const NodeName& name) { standbys_.erase(name); }
   // For a switchover to requested_successor, or to any standby if that is empty.
   Result<NodeName> choose_successor(const NodeName& requested_successor, const CandidateHealth& primary,
                                     const Catalog& catalog, TimePoint now) const;

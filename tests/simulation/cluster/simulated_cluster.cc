@@ -122,7 +122,9 @@ void SimulatedCluster::add_node_machine(const NodeName& name) {
 
 void SimulatedCluster::plan_replacements(size_t count) {
   std::vector<NodeConfig> nodes = config_.nodes;
-  std::erase_if(nodes, [](const NodeConfig& node) { return !check_role_is_elastic(node.role); });
+  std::erase_if(nodes, [](const NodeConfig& node) {
+    return node.role != Role::kPageServer && node.role != Role::kLoader && node.role != Role::kScanWorker;
+  });
   for (size_t number = 1; number <= count; ++number) {
     NodeConfig& node = nodes[workload_.events.draw_integer(nodes.size())];
     const NodeName old_name = node.name;

@@ -22,65 +22,92 @@ LogNodeState make_active(uint64_t term = 2, LogPosition flushed = {}, std::vecto
 LogNodeState make_restarted() { return {.term = Term(2), .is_intact = true}; }
 LogNodeState make_empty() { return {}; }
 
+LogConfiguration make_configuration(size_t voter_count) {
+  return {.states = std::vector(voter_count, MemberState::kActive)};
+}
+Lsn compute_commit_of_voters(const LogNodeStates& states, Term term) {
+  return compute_commit_lsn(make_configuration(states.size()), states, term);
+}
+bool may_voter_finish_recovery(const LogNodeStates& states, size_t node_index) {
+  return may_finish_recovery(make_configuration(states.size()), states, node_index);
+}
+
+TEST(ComputeCommitLsn, CountsOnlyVotersWithoutALaterConfiguration) {
+  LogConfiguration configuration = make_configuration(3);
+  configuration.states.push_back(MemberState::kJoining);
+  const LogNodeState current = make_active(2, make_position(2, 10));
+  LogNodeState later = current;
+  later.configuration_number = 1;
+  EXPECT_EQ(compute_commit_lsn(configuration, {current, current, kSilent, kSilent}, Term(2)), Lsn(10));
+  EXPECT_EQ(compute_commit_lsn(configuration, {current, kSilent, kSilent, current}, Term(2)), Lsn());
+  EXPECT_EQ(compute_commit_lsn(configuration, {current, later, kSilent, kSilent}, Term(2)), Lsn());
+}
+
+TEST(RecoveryOfOneOfFourVoters, NeedsThreePeers) {
+  EXPECT_FALSE(may_voter_finish_recovery({make_empty(), make_active(), make_active(), kSilent}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({make_empty(), make_active(), make_active(), make_active()}, 0));
+}
+
 TEST(ComputeCommitLsn, TakesThePositionOfAMajority) {
   const auto make_state = [](uint64_t lsn) { return make_active(2, make_position(2, lsn)); };
-  EXPECT_EQ(compute_commit_lsn({make_state(10)}, Term(2)), Lsn(10));
-  EXPECT_EQ(compute_commit_lsn({make_state(10), kSilent, kSilent}, Term(2)), Lsn());
-  EXPECT_EQ(compute_commit_lsn({make_state(10), make_state(30), make_state(20)}, Term(2)), Lsn(20));
-  EXPECT_EQ(compute_commit_lsn({make_state(50), make_state(40), kSilent, make_state(20), make_state(10)}, Term(2)),
-            Lsn(20));
+  EXPECT_EQ(compute_commit_of_voters({make_state(10)}, Term(2)), Lsn(10));
+  EXPECT_EQ(compute_commit_of_voters({make_state(10), kSilent, kSilent}, Term(2)), Lsn());
+  EXPECT_EQ(compute_commit_of_voters({make_state(10), make_state(30), make_state(20)}, Term(2)), Lsn(20));
+  EXPECT_EQ(
+      compute_commit_of_voters({make_state(50), make_state(40), kSilent, make_state(20), make_state(10)}, Term(2)),
+      Lsn(20));
 }
 
 TEST(ComputeCommitLsn, CountsOnlyEntriesOfTheNodesCurrentTerm) {
   const LogNodeState old_entries = make_active(3, make_position(2, 10));
-  EXPECT_EQ(compute_commit_lsn({old_entries, old_entries, old_entries}, Term(3)), Lsn());
-  EXPECT_EQ(compute_commit_lsn({old_entries, old_entries, old_entries}, Term(2)), Lsn());
+  EXPECT_EQ(compute_commit_of_voters({old_entries, old_entries, old_entries}, Term(3)), Lsn());
+  EXPECT_EQ(compute_commit_of_voters({old_entries, old_entries, old_entries}, Term(2)), Lsn());
 }
 
 TEST(ComputeCommitLsn, IgnoresARecoveringNode) {
   LogNodeState recovering = make_active(2, make_position(2, 10));
   recovering.is_recovering = true;
-  EXPECT_EQ(compute_commit_lsn({recovering, make_active(2, make_position(2, 10)), kSilent}, Term(2)), Lsn());
+  EXPECT_EQ(compute_commit_of_voters({recovering, make_active(2, make_position(2, 10)), kSilent}, Term(2)), Lsn());
 }
 
 // Node 0 acknowledges, loses its disk, and is rebuilt before node 1 receives the entry.
 TEST(ComputeCommitLsn, IgnoresAnAcknowledgmentOfAnEarlierIncarnation) {
   const LogPosition flushed = make_position(2, 10);
   const LogNodeState early = make_active(2, flushed, {1, 1, 1});
-  EXPECT_EQ(compute_commit_lsn({early, early, kSilent}, Term(2)), Lsn(10));
-  EXPECT_EQ(compute_commit_lsn({early, make_active(2, flushed, {2, 1, 1}), kSilent}, Term(2)), Lsn());
+  EXPECT_EQ(compute_commit_of_voters({early, early, kSilent}, Term(2)), Lsn(10));
+  EXPECT_EQ(compute_commit_of_voters({early, make_active(2, flushed, {2, 1, 1}), kSilent}, Term(2)), Lsn());
 }
 
 TEST(MayFinishRecovery, BootstrapsOnlyIfAllNodesRespondWithoutATerm) {
-  EXPECT_TRUE(may_finish_recovery({make_empty()}, 0));
-  EXPECT_TRUE(may_finish_recovery({make_empty(), make_empty(), make_active(0)}, 0));
-  EXPECT_FALSE(may_finish_recovery({make_empty(), make_empty(), kSilent}, 0));
-  EXPECT_FALSE(may_finish_recovery({make_empty(), make_empty(), make_active()}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({make_empty()}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({make_empty(), make_empty(), make_active(0)}, 0));
+  EXPECT_FALSE(may_voter_finish_recovery({make_empty(), make_empty(), kSilent}, 0));
+  EXPECT_FALSE(may_voter_finish_recovery({make_empty(), make_empty(), make_active()}, 0));
 }
 
 TEST(MayFinishRecovery, RebuildsAnEmptyNodeFromEnoughPeers) {
-  EXPECT_TRUE(may_finish_recovery({make_empty(), make_active(), make_restarted()}, 0));
-  EXPECT_FALSE(may_finish_recovery({make_empty(), make_active(), kSilent}, 0));
-  EXPECT_TRUE(may_finish_recovery({make_empty(), make_active(), make_active(), make_active(), kSilent}, 0));
-  EXPECT_FALSE(may_finish_recovery({make_empty(), make_active(), make_active(), make_restarted(), kSilent}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({make_empty(), make_active(), make_restarted()}, 0));
+  EXPECT_FALSE(may_voter_finish_recovery({make_empty(), make_active(), kSilent}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({make_empty(), make_active(), make_active(), make_active(), kSilent}, 0));
+  EXPECT_FALSE(may_voter_finish_recovery({make_empty(), make_active(), make_active(), make_restarted(), kSilent}, 0));
 }
 
 TEST(MayFinishRecovery, TrustsADiskWithoutAllPeersOnlyIfItIsProven) {
   LogNodeState proven = make_restarted();
   proven.is_proven = true;
-  EXPECT_TRUE(may_finish_recovery({make_restarted(), make_restarted(), make_empty()}, 0));
-  EXPECT_FALSE(may_finish_recovery({make_restarted(), make_active(), kSilent}, 0));
-  EXPECT_TRUE(may_finish_recovery({proven, make_restarted(), kSilent}, 0));
-  EXPECT_FALSE(may_finish_recovery({proven, make_empty(), kSilent}, 0));
-  EXPECT_FALSE(may_finish_recovery({proven, kSilent, kSilent}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({make_restarted(), make_restarted(), make_empty()}, 0));
+  EXPECT_FALSE(may_voter_finish_recovery({make_restarted(), make_active(), kSilent}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({proven, make_restarted(), kSilent}, 0));
+  EXPECT_FALSE(may_voter_finish_recovery({proven, make_empty(), kSilent}, 0));
+  EXPECT_FALSE(may_voter_finish_recovery({proven, kSilent, kSilent}, 0));
 }
 
 TEST(MayFinishRecovery, ResolvesAnUncertainTailOnlyWithPeers) {
   LogNodeState uncertain = make_restarted();
   uncertain.has_uncertain_tail = true;
-  EXPECT_TRUE(may_finish_recovery({uncertain, uncertain, uncertain}, 0));
-  EXPECT_FALSE(may_finish_recovery({uncertain}, 0));
-  EXPECT_TRUE(may_finish_recovery({make_restarted()}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({uncertain, uncertain, uncertain}, 0));
+  EXPECT_FALSE(may_voter_finish_recovery({uncertain}, 0));
+  EXPECT_TRUE(may_voter_finish_recovery({make_restarted()}, 0));
 }
 
 TEST(RemoveForeignStates, KeepsTheDirectoriesThatMayBelongToTheCluster) {
