@@ -1,0 +1,53 @@
+# Log membership
+
+Code: `src/common/log_configuration.h`, `src/log_client/configuration_change.cc`. Model: `tests/models/log_membership.pml`.
+
+## Problem
+
+A log node was its index among the sorted names of each process's cluster file. A new address or count needed a full stop.
+
+## Options (reasoned about; only the last was built)
+
+| Option | Verdict |
+| --- | --- |
+| A configuration applies when its record is appended, as in Raft | Log nodes would parse records on the append path, and undo a configuration at a truncation |
+| Configurations outside the log, ordered by term and number | A second consensus. Readers could follow a configuration that is later discarded |
+| **A configuration applies once it is committed** | There is one sequence, so any process may take a newer one from any other. Appends carry only its number |
+
+## Rules
+
+1. A record changes one node. The primary proposes it only after a majority of the current voters has stored the current configuration, in its term.
+2. Elections, pinned positions, derived commits and recoveries count no response that has a newer configuration.
+3. A recovering node needs a majority of the voters as peers. The earlier rule, enough peers to intersect each quorum, is the same for odd counts.
+   With four voters it accepts two, which can miss a quorum of the adjacent three.
+4. A node joins and leaves through a state without a vote. So does a standby: `RestartProof` must await it before it can win a term, and until it cannot.
+5. There are at least three voters. With two, a rolled-back node could recover from a peer that has missed the next configuration too.
+
+A removed node keeps its index, so stored incarnations and acknowledgments keep their meaning.
+
+## Checks
+
+The model has two terms, three successive configurations, and one loss of a disk, in four forms. It takes incarnations as given, and omits
+leases, `RestartProof`, recovery from all peers and changes of standbys. Only the simulator covers those.
+
+| Voters | States | Result |
+| --- | --- | --- |
+| 3, 4, 3 (a replacement) | 7.5 million | No violation |
+| The same without rule 1, 2 or 3 | 0.16, 0.09 and 1.0 million | Each lets a reader miss a commit |
+| 5, 4, 3, with hash compaction | 169 million | No violation |
+| 3, 4, 5, with hash compaction | 180 million | No violation, but **incomplete**: it stopped at a memory limit of 8 GB |
+
+`LogMembershipFaultsTest` changes six log nodes and three candidates at random under the log's random faults, with empty and rolled-back disks.
+Each process starts from the original cluster file. Seeds 17 to 1,216 passed, with 58,033 changes. The simulation of the whole cluster and the
+history checker do not change these members yet.
+
+## Found by reading
+
+- The primary and `accept-data-loss` pass uncommitted catalogs to the member registry. Configurations therefore have their own entry point.
+- A copy of a cluster has the original's added log nodes in its control files, and could count them as its own. A log node at a new address now
+  needs a file entry for every log node.
+
+## Open
+
+- An accepted loss can lose a change that an absent node has stored, and a later change then reuses its number. This is not tested.
+- The latency of commits during a change was not measured.
