@@ -26,6 +26,7 @@ Error make_flush_error() { return make_error(ErrorCode::kUnavailable, "the log's
 
 std::vector<NodeName> list_log_node_names(const LogConfiguration& configuration) {
   std::vector<NodeName> names;
+  names.reserve(configuration.nodes.size());
   for (const NodeConfig* node : configuration.nodes) names.push_back(node->name);
   return names;
 }
