@@ -54,6 +54,15 @@ install_debian() {
   for package in ./*.deb; do dpkg --extract "$package" "$destination/debian"; done
 }
 
+# Only tests/models/check_models.sh installs it.
+install_spin() {
+  local options=(-qq -o "Dir::State::lists=$PWD/lists" -o "Dir::Cache=$PWD" -o "APT::Sandbox::User=$(id -un)")
+  mkdir -p lists/partial
+  apt-get "${options[@]}" update
+  apt-get "${options[@]}" download spin
+  dpkg --extract spin_*.deb "$destination/spin"
+}
+
 # Prints what, apart from its function, decides the contents of a component.
 print_inputs() { # COMPONENT
   cd "$repository"

@@ -8,7 +8,7 @@
 
 namespace sidedb {
 
-// Each committed change of a log node, primary or standby creates the configuration with the next number. A quorum of
+// Each committed change of a log node, primary or standby creates a configuration with a greater number. A quorum of
 // one configuration is valid only if none of its nodes has stored a later one.
 struct LogConfiguration {
   uint64_t number = 0;  // zero: the log nodes of the cluster file, sorted by name

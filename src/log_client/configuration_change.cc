@@ -1,9 +1,16 @@
 #include "log_client/configuration_change.h"
 
+#include "common/election_number.h"
 #include "common/log_configuration.h"
 
 namespace sidedb {
 namespace {
+
+// An accepted loss of commits skips the forgotten terms, so the numbers of lost configurations are not used again.
+uint64_t get_first_configuration_number(Term term) {
+  constexpr int kChangeCountBits = 24;
+  return get_election_number(term) << kChangeCountBits;
+}
 
 // The first change also records the nodes of the cluster file, which defines no quorum afterwards.
 Members list_initial_members(const ClusterConfig& cluster, const LogConfiguration& configuration) {
@@ -36,6 +43,23 @@ Status check_voter_count(const LogConfiguration& configuration, bool was_voter, 
                     member.name, new_count, kMinimumVoterCount, kMaximumVoterCount);
 }
 
+// The record of the next configuration, in which member replaces its entry in members.
+std::vector<CatalogChange> list_member_changes(const Catalog& catalog, const LogConfiguration& configuration,
+                                               Members members, Member member) {
+  member.configuration_number = std::max(configuration.number + 1, get_first_configuration_number(catalog.term));
+  members[member.name] = std::make_shared<Member>(member);
+
+  // After an accepted loss of commits, the catalog too may lack members that the log nodes have stored.
+  std::vector<CatalogChange> changes;
+  for (const auto& [name, entry] : members) {
+    const auto logged = catalog.members->find(name);
+    if (logged == catalog.members->end() || logged->second->configuration_number < entry->configuration_number) {
+      changes.emplace_back(PutMember{*entry});
+    }
+  }
+  return changes;
+}
+
 }  // namespace
 
 Result<std::vector<CatalogChange>> plan_configuration_change(const ClusterConfig& cluster, const Catalog& catalog,
@@ -65,18 +89,17 @@ Result<std::vector<CatalogChange>> plan_configuration_change(const ClusterConfig
     return Error{ErrorCode::kObjectNotInPrerequisiteState, fmt::format("{} is the primary", member.name), "",
                  "Run \"sidedb primary switchover\" first."};
   }
-  member.configuration_number = configuration.number + 1;
-  members[member.name] = std::make_shared<Member>(member);
+  return list_member_changes(catalog, configuration, std::move(members), std::move(member));
+}
 
-  // After an accepted loss of commits, the catalog too may lack members that the log nodes have stored.
-  std::vector<CatalogChange> changes;
-  for (const auto& [name, entry] : members) {
-    const auto logged = catalog.members->find(name);
-    if (logged == catalog.members->end() || logged->second->configuration_number < entry->configuration_number) {
-      changes.emplace_back(PutMember{*entry});
-    }
-  }
-  return changes;
+std::vector<CatalogChange> plan_renumbering(const ClusterConfig& cluster, const Catalog& catalog, Term skipped_term) {
+  Members members = cluster.members.list_quorum_members();
+  const LogConfiguration configuration = get_log_configuration(cluster);
+  if (configuration.number >= get_first_configuration_number(skipped_term)) return {};
+  if (configuration.count_voters() < kMinimumVoterCount) return {};
+  if (members.empty()) members = list_initial_members(cluster, configuration);
+  Member member = *members.begin()->second;
+  return list_member_changes(catalog, configuration, std::move(members), std::move(member));
 }
 
 }  // namespace sidedb

@@ -16,4 +16,8 @@ constexpr size_t kMaximumVoterCount = 7;
 Result<std::vector<CatalogChange>> plan_configuration_change(const ClusterConfig& cluster, const Catalog& catalog,
                                                              uint64_t installed_number, Member member);
 
+// The changes that give the current members a number above that of any configuration before the accepted loss of
+// skipped_term, which an absent log node may still have. Empty if they have such a number.
+std::vector<CatalogChange> plan_renumbering(const ClusterConfig& cluster, const Catalog& catalog, Term skipped_term);
+
 }  // namespace sidedb

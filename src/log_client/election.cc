@@ -43,6 +43,7 @@ Candidate::Candidate(const ClusterConfig& cluster, const NodeConfig& config, Not
 
 void Candidate::VoteCount::add_vote(const LogVote& vote, Duration lease_duration) {
   latest_position = std::max(latest_position, vote.position);
+  skipped_term = std::max(skipped_term, vote.state.skipped_term);
   truncation_lsn = std::max(truncation_lsn, vote.start_lsn);
   unix_microseconds = std::max(unix_microseconds, vote.heartbeat_unix_microseconds);
   const int64_t run_microseconds = std::min<int64_t>(lease_duration / kRunTimeAfterHeartbeatDivisor / 1us,
@@ -122,7 +123,8 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
 }
 
 std::optional<CandidateReport> Candidate::make_report() {
-  if (channels_.refresh_configuration()) start_tokens_.resize(channels_.size());
+  channels_.refresh_configuration();
+  start_tokens_.resize(channels_.size());
   if (!highest_term_) return std::nullopt;
   return CandidateReport{name_, start_tokens_, *highest_term_, term_end_, cluster_.members.list_quorum_members()};
 }
@@ -151,7 +153,8 @@ Task<ElectionResult> Candidate::win_votes() {
                                  votes->truncation_lsn,
                                  votes->unix_microseconds,
                                  votes->commit_time,
-                                 votes->end_unix_microseconds};
+                                 votes->end_unix_microseconds,
+                                 votes->skipped_term};
       }
       vote_timeout = std::min(2 * vote_timeout, kMaximumVoteTimeoutLeases * lease_duration_);
     }

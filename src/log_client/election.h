@@ -12,6 +12,7 @@ struct ElectionResult {
   int64_t previous_unix_microseconds = 0;      // the last reading of the previous primary's clock that a voter knows
   CommitTime previous_commit_time;             // the latest that a voter knows
   int64_t previous_end_unix_microseconds = 0;  // by the same clock: that primary may have run until then
+  Term skipped_term;                           // see LogNodeState
 };
 
 // Belongs to one loop.
@@ -44,6 +45,7 @@ class Candidate {
     int64_t unix_microseconds = 0;
     CommitTime commit_time;
     int64_t end_unix_microseconds = 0;
+    Term skipped_term;
 
     void add_vote(const LogVote& vote, Duration lease_duration);
   };

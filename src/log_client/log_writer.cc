@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/log_record.h"
+#include "log_client/configuration_change.h"
 #include "log_client/log_reader.h"
 #include "log_client/proposer.h"
 #include "runtime/version_marker.h"
@@ -86,8 +87,16 @@ class ElectedLogWriter : public LogWriter {
     SIDEDB_CO_TRY(co_await candidate_.check_page_servers(election.start));
     const ClusterVersion minimum_version = election.start.lsn ? kOldestWrittenClusterVersion : kNewestClusterVersion;
     const CatalogChange change = StartTerm{election.term, config_.name, minimum_version, election.start.lsn};
+    SIDEDB_CO_TRY(co_await commit_changes(election, std::span(&change, 1)));
+    const std::vector<CatalogChange> changes = plan_renumbering(cluster_, *catalog_, election.skipped_term);
+    if (changes.empty()) co_return Ok{};
+    co_return co_await commit_changes(election, changes);
+  }
+
+  // Sets catalog_ to the state after changes.
+  Task<Status> commit_changes(const ElectionResult& election, std::span<const CatalogChange> changes) {
     std::string record;
-    begin_log_record(record, std::span(&change, 1));
+    begin_log_record(record, changes);
     // If this clock is behind that of the previous primary, log nodes learn which times occur twice.
     finish_log_record(record, std::max(get_unix_microseconds(), election.previous_end_unix_microseconds));
     const Lsn lsn = append(record);

@@ -1,8 +1,12 @@
 #!/bin/sh
-# Checks log_membership.pml. It needs spin (apt-get install spin) and a C compiler.
+# Checks log_membership.pml. It installs Debian's spin among the dependencies, and needs a C compiler.
 # With --all, it also checks five nodes, which takes much longer.
 set -eu
-model=$(realpath "$(dirname "$0")/log_membership.pml")
+repository=$(realpath "$(dirname "$0")/../..")
+model=$repository/tests/models/log_membership.pml
+dependency_directory=$(realpath -m "${DEPENDENCY_DIRECTORY:-$repository/.deps}")
+"$repository/scripts/install_dependencies.sh" "$dependency_directory" spin
+PATH=$dependency_directory/spin/usr/bin:$PATH
 work_directory=$(mktemp -d)
 trap 'rm -r "$work_directory"' EXIT
 cd "$work_directory"

@@ -44,6 +44,16 @@ TEST_P(MembershipSimulationTest, KeepsItsPromisesWhileNodesAreReplacedUnderFault
   EXPECT_THAT(cluster.finish_and_check(), testing::IsEmpty());
 }
 
+TEST_P(MembershipSimulationTest, KeepsItsPromisesWhileLogNodesAndPrimariesAreReplacedUnderFaults) {
+  SimulatedCluster cluster(GetParam(), [](ClusterShape& shape) {
+    shape.replacement_count = 6;
+    shape.replaced_roles = {Role::kLogNode, Role::kPrimary, Role::kStandby, Role::kController};
+  });
+  inject_faults(cluster, kFaultDuration);
+  RecordProperty("members_changed_under_faults", cluster.get_config().members.get_configuration_number() > 0);
+  EXPECT_THAT(cluster.finish_and_check(), testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, MembershipSimulationTest, testing::ValuesIn(list_simulation_seeds(kMembershipSeedCount)),
                          testing::PrintToStringParamName());
 

@@ -65,6 +65,15 @@ class DegradationInjector {
   EventQueue& events_;
 };
 
+void inject_degradations_and_check(SimulatedCluster& cluster) {
+  {
+    const DegradationInjector injector(cluster);
+    cluster.get_simulation().run_for(kDegradationDuration / 2);
+    inject_faults(cluster, kDegradationDuration / 2);
+  }
+  EXPECT_THAT(cluster.finish_and_check(), testing::IsEmpty());
+}
+
 class DegradationSimulationTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(DegradationSimulationTest, KeepsItsPromisesWithDegradedNodesAndSwitchovers) {
@@ -72,12 +81,16 @@ TEST_P(DegradationSimulationTest, KeepsItsPromisesWithDegradedNodesAndSwitchover
     shape.node_counts[Role::kStandby] = 1 + GetParam() % 2;
     shape.replacement_count = GetParam() % 4 == 0 ? 2 : 0;
   });
-  {
-    const DegradationInjector injector(cluster);
-    cluster.get_simulation().run_for(kDegradationDuration / 2);
-    inject_faults(cluster, kDegradationDuration / 2);
-  }
-  EXPECT_THAT(cluster.finish_and_check(), testing::IsEmpty());
+  inject_degradations_and_check(cluster);
+}
+
+TEST_P(DegradationSimulationTest, KeepsItsPromisesWhileLogNodesAndStandbysAreReplaced) {
+  SimulatedCluster cluster(GetParam(), [](ClusterShape& shape) {
+    shape.node_counts[Role::kStandby] = 1;
+    shape.replacement_count = 4;
+    shape.replaced_roles = {Role::kLogNode, Role::kPrimary, Role::kStandby};
+  });
+  inject_degradations_and_check(cluster);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, DegradationSimulationTest,

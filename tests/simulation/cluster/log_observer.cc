@@ -94,10 +94,14 @@ Task<> follow_log_node(Workload& workload, NodeConfig node, std::set<int64_t>& e
 
 Task<> run_log_observer(Workload& workload, const ClusterConfig& cluster) {
   std::set<int64_t> event_ids;
-  for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) spawn(follow_log_node(workload, *node, event_ids));
+  std::set<NodeName> followed_names;
   const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
   for (;; co_await sleep_for(200ms)) {
+    cluster.members.update_quorum_members(*workload.catalog->members);
     cluster.members.update_members(*workload.catalog->members);
+    for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) {
+      if (followed_names.insert(node->name).second) spawn(follow_log_node(workload, *node, event_ids));
+    }
     const auto checkpoint = co_await reader->read_checkpoint(1s);
     if (!checkpoint || checkpoint->first <= workload.log_start_lsn) continue;
     workload.log_start_lsn = checkpoint->first;

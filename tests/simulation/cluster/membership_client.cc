@@ -1,4 +1,5 @@
 #include "cluster_admin/membership_editor.h"
+#include "cluster_admin/switchover.h"
 #include "simulation/cluster/clients.h"
 
 namespace sidedb {
@@ -10,7 +11,12 @@ constexpr Duration kRetryInterval = 200ms;
 Task<Status> replace_node(Workload& workload, const ClusterConfig& cluster, MembershipEditor& editor,
                           NodeReplacement replacement) {
   SIDEDB_CO_TRY(co_await editor.add_node(replacement.new_node));
+  SIDEDB_CO_ASSIGN(const std::string delay, co_await editor.activate_node(replacement.new_node.name));
+  if (!delay.empty()) co_return make_error(ErrorCode::kUnavailable, "{} {}", replacement.new_node.name, delay);
   if (cluster.get_state(replacement.old_node) == MemberState::kRemoved) co_return Ok{};
+  if (workload.catalog->primary == replacement.old_node) {
+    SIDEDB_CO_TRY(co_await switch_primary(cluster, replacement.new_node.name, 1s));
+  }
   // A premature removal must be refused or harmless.
   if (co_await editor.remove_node(replacement.old_node, workload.events.draw_chance(0.3))) co_return Ok{};
   SIDEDB_CO_TRY(co_await editor.drain_node(replacement.old_node));

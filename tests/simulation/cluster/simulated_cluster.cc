@@ -86,7 +86,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(Clust
   workload_.ddl_probability = workload_.events.draw_chance(0.4) ? 0.006 : 0;
   workload_.abort_probability = workload_.events.draw_chance(0.4) ? 0.3 : 0;
   for (const NodeConfig& node : config_.nodes) add_node_machine(node.name);
-  if (shape.replacement_count > 0) plan_replacements(shape.replacement_count);
+  if (shape.replacement_count > 0) plan_replacements(shape);
   for (std::optional<size_t>& unfinished_load : unfinished_loads_) {
     const std::string name = fmt::format("driver-{}", &unfinished_load - unfinished_loads_ + 1);
     add_client(name, [this, &unfinished_load] {
@@ -120,14 +120,21 @@ void SimulatedCluster::add_node_machine(const NodeName& name) {
   machine_names_.push_back(name);
 }
 
-void SimulatedCluster::plan_replacements(size_t count) {
+const ClusterConfig& SimulatedCluster::read_cluster_file() {
   std::vector<NodeConfig> nodes = config_.nodes;
-  std::erase_if(nodes, [](const NodeConfig& node) {
-    return node.role != Role::kPageServer && node.role != Role::kLoader && node.role != Role::kScanWorker;
-  });
-  for (size_t number = 1; number <= count; ++number) {
+  for (const NodeConfig* node : config_.list_active_nodes(Role::kLogNode)) {
+    if (std::ranges::count(nodes, node->name, &NodeConfig::name) == 0) nodes.push_back(*node);
+  }
+  return process_configs_.emplace_back(std::move(nodes));
+}
+
+void SimulatedCluster::plan_replacements(const ClusterShape& shape) {
+  std::vector<NodeConfig> nodes = config_.nodes;
+  std::erase_if(nodes, [&](const NodeConfig& node) { return !shape.replaced_roles.contains(node.role); });
+  for (size_t number = 1; number <= shape.replacement_count; ++number) {
     NodeConfig& node = nodes[workload_.events.draw_integer(nodes.size())];
     const NodeName old_name = node.name;
+    if (node.role == Role::kPrimary) node.role = Role::kStandby;
     node.name = node.host = fmt::format("added-{}-{}", format_role(node.role), number);
     replacements_.push_back({node, old_name});
     add_node_machine(node.name);

@@ -14,7 +14,8 @@ struct ClusterShape {
   std::map<Role, size_t> node_counts;
   Settings settings;
   size_t zone_count = 0;
-  size_t replacement_count = 0;  // of page servers and loaders, one after the other
+  size_t replacement_count = 0;  // of nodes with replaced_roles, one after the other
+  std::set<Role> replaced_roles = {Role::kPageServer, Role::kLoader};
 };
 
 // Each node has a host of its own, and both are named as "log_node-1".
@@ -54,10 +55,10 @@ class SimulatedCluster {
 
  private:
   Task<Result<std::unique_ptr<Node>>> boot_node(NodeName name);
-  // The original cluster file, for a starting process.
-  const ClusterConfig& read_cluster_file() { return process_configs_.emplace_back(config_.nodes); }
+  // For a starting process: the original cluster file, and the log nodes that have replaced one of it.
+  const ClusterConfig& read_cluster_file();
   void add_node_machine(const NodeName& name);
-  void plan_replacements(size_t count);
+  void plan_replacements(const ClusterShape& shape);
   void add_client(const std::string& name, std::function<std::unique_ptr<Node>()> start_client);
   // A shard with two replicas in one zone although another zone has none, or nothing.
   std::string find_colocated_replicas() const;
