@@ -38,8 +38,14 @@ leases, `RestartProof`, recovery from all peers and changes of standbys. Only th
 | 3, 4, 5, with hash compaction | 180 million | No violation, but **incomplete**: it stopped at a memory limit of 8 GB |
 
 `LogMembershipFaultsTest` changes six log nodes and three candidates at random under the log's random faults, with empty and rolled-back disks.
-Each process starts from the original cluster file. Seeds 17 to 1,216 passed, with 58,033 changes. The simulation of the whole cluster and the
-history checker do not change these members yet.
+Each process starts from the original cluster file. Seeds 17 to 1,216 passed, with 58,033 changes.
+
+The simulation of the whole cluster replaces log nodes, primaries, standbys and controllers under its random faults, and also together with
+stalls, partial partitions and switchovers. At first 27 of its 54 seeds failed:
+
+- 24 corrupted the heap. A primary that released its lease moved its channels to a new configuration, but did not resize `start_tokens_`.
+  The log's own simulation has no switchovers, and the cluster test with one had passed by luck.
+- 3 reported lost commits, because the observer followed only the original log nodes.
 
 ## Found by reading
 
@@ -47,7 +53,16 @@ history checker do not change these members yet.
 - A copy of a cluster has the original's added log nodes in its control files, and could count them as its own. A log node at a new address now
   needs a file entry for every log node.
 
-## Open
+## An accepted loss
 
-- An accepted loss can lose a change that an absent node has stored, and a later change then reuses its number. This is not tested.
-- The latency of commits during a change was not measured.
+`accept-data-loss` can lose a change that an absent node has stored. With consecutive numbers, the next change reused its number, and without a
+next change the returning node imposed the lost members.
+
+| Option | Verdict |
+| --- | --- |
+| Each accepting log node raises its number | Two nodes accept at different times, so the later one could undo a change in between |
+| Order configurations by skipped term, then number | Every process would need the skipped term before it hears of any configuration |
+| Renumber in each term's first record | The primary does not know its uncommitted tail yet, and every failover would write the control files |
+| **Numbers begin with the election's number, and the first primary after a loss renumbers** | An accepted loss already skips the forgotten terms. It costs one record, before that primary serves |
+
+No numbering helps if a majority of the lost configuration returns, cut off from the others: it is then a cluster of its own.

@@ -52,14 +52,15 @@ def test_every_log_node_is_replaced_during_bookings(cluster):
     with cluster.connect_scan() as pinned_scan:
         pinned_scan.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert count_bookings(pinned_scan) == 0
-        with run_bookings(cluster), repeat_in_background(lambda _: load_rates(cluster, 2)):
+        with run_bookings(cluster), repeat_in_background(lambda _: load_rates(cluster, 1)):
             cluster.kill_node("log-1")
             assert_is_refused(cluster, "no majority; log-1 does not respond", "remove", "log-2")
             for name in ("log-1", "log-2", "log-3"):
                 run_node_command(cluster, "add", "--role", "log_node")
                 run_node_command(cluster, "remove", name)
             cluster.kill_node("log-4")
-            load_rates(cluster, 2)
+            load_rates(cluster, 3)
+        load_rates(cluster, 2)
         assert count_bookings(pinned_scan) == 0
     cluster.stop()
     shutil.rmtree(cluster.directory / "data" / "log-5")
