@@ -93,6 +93,7 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [The order of `keep-newer` extracts](extract-order.md)
 - [Electing a standby before the lease ends](fast-failover.md)
 - [Offloading large statements](large-statements.md)
+- [Log membership](log-membership.md)
 - [The log's fan-out to many page servers](log-fan-out.md)
 - [Waits on the log path](log-path-latency.md)
 - [Reads after a mass delete](mass-deletes.md)
