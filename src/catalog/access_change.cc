@@ -75,6 +75,22 @@ const AccessPointer& get_initial_access() {
   return access;
 }
 
+const LoginOptions& get_login_options(const AccessControl& access, RoleId role) {
+  static const LoginOptions default_options;
+  const auto entry = access.login_options.find(role);
+  return entry == access.login_options.end() ? default_options : entry->second;
+}
+
+SettingValues list_session_defaults(const AccessControl& access, RoleId role) {
+  SettingValues values;
+  for (const RoleId id : {kPublicRole, role}) {
+    const LoginOptions& options = get_login_options(access, id);
+    std::ranges::copy(options.settings, std::back_inserter(values));
+    std::ranges::copy(options.database_settings, std::back_inserter(values));
+  }
+  return values;
+}
+
 void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
   for (const auto& [id, role] : change.roles) {
     access.last_role = std::max(access.last_role, id);
@@ -83,10 +99,15 @@ void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
   for (const auto& [id, role] : change.roles) {
     if (role) continue;
     access.roles.erase(id);
+    access.login_options.erase(id);
     for (auto& [member_id, member] : access.roles) member.memberships.erase(id);
   }
   for (const auto& [id, object] : change.objects) access.objects[id] = object;
   for (const auto& [key, grants] : change.default_privileges) access.default_privileges[key] = grants;
+  for (const auto& [id, options] : change.login_options) {
+    access.login_options.erase(id);
+    if (options != LoginOptions()) access.login_options.emplace(id, options);
+  }
 }
 
 AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count) {

@@ -70,6 +70,19 @@ struct DefaultPrivilegeKey {
   auto operator<=>(const DefaultPrivilegeKey&) const = default;
 };
 
+// Names and values of run-time parameters.
+using SettingValues = std::vector<std::pair<std::string, std::string>>;
+constexpr int32_t kNoConnectionLimit = -1;
+
+// What applies to the new sessions of a role. Those of kPublicRole apply to all sessions.
+struct LoginOptions {
+  SettingValues settings;           // of ALTER ROLE ... SET
+  SettingValues database_settings;  // of ALTER ROLE ... IN DATABASE ... SET and ALTER DATABASE ... SET
+  int32_t connection_limit = kNoConnectionLimit;
+
+  bool operator==(const LoginOptions&) const = default;
+};
+
 struct AccessControl {
   std::map<RoleId, DatabaseRole> roles;
   RoleId last_role = kLastBuiltInRole;
@@ -81,12 +94,17 @@ struct AccessControl {
   // No removed entry of objects had such a record after this one. Earlier releases stored neither field, so it is
   // unknown until the next term starts.
   Lsn forgotten_revocation_lsn = Lsn::get_maximum();
-  std::map<RoleId, Lsn> role_revocation_lsns;  // the last record that had the role in ChangeAccess::revoked_roles
+  std::map<RoleId, Lsn> role_revocation_lsns;    // the last record that had the role in ChangeAccess::revoked_roles
+  std::map<RoleId, LoginOptions> login_options;  // none has the default value
 };
 using AccessPointer = std::shared_ptr<const AccessControl>;
 
 // The built-in roles, and what PUBLIC may do in a new database.
 const AccessPointer& get_initial_access();
+
+const LoginOptions& get_login_options(const AccessControl& access, RoleId role);
+// The defaults of a new session of role. A later one overrides an earlier one.
+SettingValues list_session_defaults(const AccessControl& access, RoleId role);
 
 // A catalog change that replaces the listed entries of AccessControl.
 struct ChangeAccess {
@@ -94,6 +112,7 @@ struct ChangeAccess {
   std::map<ObjectId, ObjectAccess> objects;
   std::map<DefaultPrivilegeKey, Grants> default_privileges;  // empty grants remove the entry
   std::vector<RoleId> revoked_roles;  // they lose their ownership of, and their grants on, all dropped objects
+  std::map<RoleId, LoginOptions> login_options;
 };
 
 }  // namespace sidedb

@@ -75,11 +75,7 @@ Task<Result<Login>> authenticate_client(ClientStartup& client, const StartupRequ
                                         const WireServerOptions& options, std::optional<RoleId> resumed_role) {
   if (!resumed_role) SIDEDB_CO_TRY(co_await negotiate_protocol(client, request));
   Login login{.user_name = request.user};
-  // The administrator needs no catalog to log in, unless the startup parameters or a resumed session may select another
-  // role.
-  const bool selects_role =
-      std::ranges::any_of(request.settings, [](const auto& setting) { return is_role_setting(setting.first); });
-  if (options.read_access && (request.user != kAdministratorName || selects_role || resumed_role)) {
+  if (options.read_access) {
     const Result<AccessPointer> access = co_await options.read_access();
     if (!access) co_return Error{ErrorCode::kCannotConnectNow, "the roles cannot be read from the log at present"};
     login.access = *access;

@@ -43,16 +43,22 @@ Task<> Connection::serve_client(Result<CancelKey> key, SessionStart start) {
 Task<Status> Connection::start_session(Result<CancelKey> key, SessionStart start) {
   SIDEDB_CO_TRY(key);
   process_id_ = key->process_id;
+  std::vector<Error> warnings;
+  for (const auto& [name, value] : start.default_settings) {
+    if (const Status status = settings_.set_startup_value(name, value); !status) warnings.push_back(status.get_error());
+  }
   for (const auto& [name, value] : request_.settings) SIDEDB_CO_TRY(settings_.set_startup_value(name, value));
   std::string& output = channel_.get_output();
   const bool is_resumed = start.gateway_request && start.gateway_request->resumption;
   if (!is_resumed) {
     MessageBuilder(output, kAuthentication).add_integer(kAuthenticationOk);
     MessageBuilder(output, kBackendKeyData).add_integer(key->process_id).add_integer(key->secret);
+    for (const Error& warning : warnings) send_notice(Severity::kWarning, warning);
   }
   SIDEDB_CO_ASSIGN(handler_, co_await options_.create_handler(*this));
   const auto* session = dynamic_cast<const RestorableSession*>(handler_.get());
-  if (session != nullptr && start.gateway_request) reporter_.emplace(output, *session, settings_, portals_, *key);
+  if (session != nullptr && start.gateway_request)
+    reporter_.emplace(output, *session, settings_, portals_, *key, start.default_settings);
   processor_.emplace(channel_, *handler_, settings_, portals_, control_, gate_, reporter_ ? &*reporter_ : nullptr);
   if (!is_resumed) co_return processor_->start_session(std::move(start.permit));
   co_return co_await processor_->resume_session(std::move(start.permit), *start.gateway_request->resumption);

@@ -14,6 +14,7 @@ Error make_hand_off_error();
 struct SessionStart {
   std::optional<GatewayRequest> gateway_request;
   TransactionGate::Permit permit;  // for the login
+  SettingValues default_settings;  // of the role and the database, at the first login
 };
 
 class Connection final : public SessionContext {

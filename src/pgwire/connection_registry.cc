@@ -1,5 +1,7 @@
 #include "pgwire/connection_registry.h"
 
+#include <ranges>
+
 namespace sidedb {
 
 Error make_descriptor_limit_error(size_t connection_limit) {
@@ -7,7 +9,7 @@ Error make_descriptor_limit_error(size_t connection_limit) {
                     get_open_file_limit(), connection_limit);
 }
 
-Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> connection,
+Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> connection, RoleId login_role,
                                                      std::optional<CancelKey> resumed_key) {
   const auto secret = static_cast<uint32_t>(get_environment().draw_random());
   const std::scoped_lock lock(mutex_);
@@ -16,7 +18,9 @@ Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> c
   }
   if (entries_.size() >= descriptor_limit_) return make_descriptor_limit_error(descriptor_limit_);
   if (resumed_key) {
-    if (entries_.try_emplace(resumed_key->process_id, resumed_key->secret, &get_current_loop(), std::move(connection))
+    if (entries_
+            .try_emplace(resumed_key->process_id, resumed_key->secret, &get_current_loop(), std::move(connection),
+                         login_role)
             .second)
       return *resumed_key;
     return make_error(ErrorCode::kAdminShutdown, "process id {} is in use", resumed_key->process_id);
@@ -25,7 +29,7 @@ Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> c
   do {
     process_id = first_process_id_ + allocation_count_++ % process_id_count_;
   } while (entries_.contains(process_id));
-  entries_[process_id] = {secret, &get_current_loop(), std::move(connection)};
+  entries_[process_id] = {secret, &get_current_loop(), std::move(connection), login_role};
   return CancelKey{process_id, secret};
 }
 
@@ -37,6 +41,12 @@ void ConnectionRegistry::remove_connection(uint32_t process_id) {
 size_t ConnectionRegistry::get_connection_count() const {
   const std::scoped_lock lock(mutex_);
   return entries_.size();
+}
+
+SessionCounts ConnectionRegistry::count_sessions(RoleId login_role) const {
+  const std::scoped_lock lock(mutex_);
+  const size_t role_count = std::ranges::count(entries_ | std::views::values, login_role, &Entry::login_role);
+  return {role_count, entries_.size()};
 }
 
 Task<> ConnectionRegistry::cancel_statement(CancelKey key) {

@@ -1,7 +1,7 @@
 #include "pgwire/wire_server.h"
 
 #include "pgwire/authentication.h"
-#include "pgwire/connection_registry.h"
+#include "pgwire/connection_limits.h"
 #include "pgwire/peer_monitor.h"
 #include "runtime/rpc.h"
 
@@ -32,18 +32,25 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
   std::optional<RoleId> resumed_role;
   std::optional<CancelKey> resumed_key;
   if (start.gateway_request && start.gateway_request->resumption) {
-    SIDEDB_CO_ASSIGN(const SessionIdentity identity, read_session_identity(start.gateway_request->resumption->state));
+    SIDEDB_CO_ASSIGN(SessionIdentity identity, read_session_identity(start.gateway_request->resumption->state));
     resumed_role = identity.login_role;
     resumed_key = identity.cancel_key;
+    start.default_settings = std::move(identity.default_settings);
   }
-  SIDEDB_CO_ASSIGN(Login login, co_await authenticate_client(client, request, options_, resumed_role));
+  SIDEDB_CO_ASSIGN(const Login login, co_await authenticate_client(client, request, options_, resumed_role));
+  if (!resumed_role) start.default_settings = list_session_defaults(*login.access, login.role);
   std::unique_ptr<Stream> owned_stream = client.release_stream();
   Stream& stream = *owned_stream;
   const auto connection =
       std::make_shared<Connection>(std::move(owned_stream), std::move(request), options_, memory_, gate_);
   PeerMonitor monitor(stream);
-  connection->get_settings().set_login(std::move(login));
-  const Result<CancelKey> key = registry_->add_connection(connection, resumed_key);
+  connection->get_settings().set_login(login);
+  Result<CancelKey> key = registry_->add_connection(connection, login.role, resumed_key);
+  if (key && !resumed_role) {
+    const Status status = co_await check_connection_limits(options_.cluster, *registry_, login,
+                                                           connection->get_startup_request().database);
+    if (!status) registry_->remove_connection(std::exchange(key, status.get_error())->process_id);
+  }
   // hand_off_connections() may have run during the login.
   Result<CancelKey> admission = gate_.is_closed() ? make_hand_off_error() : key;
   co_await connection->serve_client(std::move(admission), std::move(start));
@@ -56,6 +63,9 @@ void WireServer::add_handlers(RpcServer& server) {
     std::vector<SessionActivity> sessions = co_await registry_->list_sessions();
     if (options_.add_lock_activity && !sessions.empty()) options_.add_lock_activity(sessions);
     co_return sessions;
+  });
+  server.add_handler<CountSessions>([this](CountSessions request) -> Task<Result<SessionCounts>> {
+    co_return registry_->count_sessions(request.role);
   });
   server.add_handler<SignalSession>([this](SignalSession request) { return registry_->signal_session(request); });
 }

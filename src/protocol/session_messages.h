@@ -41,6 +41,18 @@ struct ListSessions {
   using Response = std::vector<SessionActivity>;
 };
 
+// Of a node's sessions, those that are starting included.
+struct SessionCounts {
+  uint64_t role_count = 0;
+  uint64_t total_count = 0;
+};
+
+struct CountSessions {
+  static constexpr std::string_view kMethod = "session.count_sessions";
+  using Response = SessionCounts;
+  RoleId role;
+};
+
 // Cancels the session's statement, or ends the session. The response is false if there is no such session.
 struct SignalSession {
   static constexpr std::string_view kMethod = "session.signal_session";

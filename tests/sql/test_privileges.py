@@ -7,8 +7,9 @@ import pytest
 from support.sql_scripts import list_script_differences
 
 
-def test_script_matches_postgres(cluster, postgres):
-    script = Path(__file__).parent / "access/roles.sql"
+@pytest.mark.parametrize("name", ["roles", "login_options"])
+def test_script_matches_postgres(cluster, postgres, name):
+    script = Path(__file__).parent / f"access/{name}.sql"
     with postgres.connect() as reference, cluster.connect_primary() as primary, cluster.connect_scan() as scan:
         differences = list_script_differences(script, reference, primary, scan)
     assert not differences, "\n".join(differences)
@@ -69,11 +70,11 @@ def test_session_keeps_its_role_after_rename(cluster, endpoint, selection):
     [
         "CREATE ROLE refused CREATEROLE",
         "CREATE ROLE refused VALID UNTIL '2100-01-01'",
-        "CREATE ROLE refused CONNECTION LIMIT 3",
+        "ALTER DATABASE sidedb ALLOW_CONNECTIONS false",
         "CREATE ROLE refused PASSWORD 'md50123456789abcdef0123456789abcdef'",
         "CREATE ROLE refused PASSWORD 'pässword'",
         "ALTER ROLE sidedb PASSWORD 'other'",
-        "ALTER ROLE sidedb SET work_mem = '1GB'",
+        "ALTER ROLE sidedb SET session_authorization = sidedb",
         "GRANT pg_read_all_data TO sidedb WITH ADMIN OPTION",
         "GRANT USAGE ON SCHEMA public TO sidedb WITH GRANT OPTION",
         "CREATE TABLE refused (id int); GRANT SELECT (id) ON refused TO PUBLIC",

@@ -7,21 +7,44 @@ namespace {
 
 constexpr Duration kListTimeout = 1500ms;
 constexpr Duration kSignalTimeout = 5s;
+constexpr Duration kCountTimeout = 250ms;
 
-Task<Result<ListSessions::Response>> list_node_sessions(const NodeConfig& node) {
+std::vector<const NodeConfig*> list_endpoint_nodes(const ClusterConfig& cluster) {
+  std::vector<const NodeConfig*> nodes = cluster.list_primary_candidates();
+  std::ranges::copy(cluster.list_nodes(Role::kScanWorker), std::back_inserter(nodes));
+  return nodes;
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> call_endpoint_node(const NodeConfig& node, Request request, Duration timeout) {
   RpcChannel channel(node.get_rpc_address());
-  co_return co_await channel.call(ListSessions{}, kListTimeout);
+  co_return co_await channel.call(request, timeout);
+}
+
+template <typename Request>
+auto call_endpoint_nodes(std::span<const NodeConfig* const> nodes, const Request& request, Duration timeout) {
+  std::vector<Task<Result<typename Request::Response>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeConfig* node : nodes) calls.push_back(call_endpoint_node(*node, request, timeout));
+  return wait_for_all(std::move(calls));
 }
 
 }  // namespace
 
+Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, RoleId role) {
+  const auto responses = co_await call_endpoint_nodes(list_endpoint_nodes(cluster), CountSessions{role}, kCountTimeout);
+  SessionCounts counts;
+  for (const Result<SessionCounts>& response : responses) {
+    if (!response) continue;
+    counts.role_count += response->role_count;
+    counts.total_count += response->total_count;
+  }
+  co_return counts;
+}
+
 Task<ClusterSessions> list_cluster_sessions(const ClusterConfig& cluster) {
-  std::vector<const NodeConfig*> nodes = cluster.list_primary_candidates();
-  std::ranges::copy(cluster.list_nodes(Role::kScanWorker), std::back_inserter(nodes));
-  std::vector<Task<Result<ListSessions::Response>>> calls;
-  calls.reserve(nodes.size());
-  for (const NodeConfig* node : nodes) calls.push_back(list_node_sessions(*node));
-  auto responses = co_await wait_for_all(std::move(calls));
+  const std::vector<const NodeConfig*> nodes = list_endpoint_nodes(cluster);
+  auto responses = co_await call_endpoint_nodes(nodes, ListSessions{}, kListTimeout);
   ClusterSessions result;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (responses[index].has_error(ErrorCode::kTimeout)) result.silent_nodes.push_back(nodes[index]->name);

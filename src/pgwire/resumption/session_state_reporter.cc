@@ -34,11 +34,13 @@ Result<SessionIdentity> read_session_identity(const SessionStateEntries& state) 
 }
 
 SessionStateReporter::SessionStateReporter(std::string& output, const RestorableSession& session,
-                                           SessionSettings& settings, PortalStore& portals, CancelKey cancel_key)
+                                           SessionSettings& settings, PortalStore& portals, CancelKey cancel_key,
+                                           const SettingValues& default_settings)
     : output_(output), session_(session), settings_(settings), portals_(portals) {
   portals_.start_recording_changes();
-  report_entry(kIdentityKey, serialize(SessionIdentity{get_environment().log_identity.get_identity().cluster_id,
-                                                       settings.get_authorization().get_login_role(), cancel_key}));
+  report_entry(kIdentityKey,
+               serialize(SessionIdentity{get_environment().log_identity.get_identity().cluster_id,
+                                         settings.get_authorization().get_login_role(), cancel_key, default_settings}));
 }
 
 void SessionStateReporter::report_entry(std::string_view key, std::optional<std::string> value) {

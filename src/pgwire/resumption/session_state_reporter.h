@@ -11,6 +11,7 @@ struct SessionIdentity {
   ClusterId cluster_id;
   RoleId login_role;
   CancelKey cancel_key;
+  SettingValues default_settings;
 };
 
 // Fails if state is of another cluster.
@@ -20,7 +21,7 @@ Result<SessionIdentity> read_session_identity(const SessionStateEntries& state);
 class SessionStateReporter {
  public:
   SessionStateReporter(std::string& output, const RestorableSession& session, SessionSettings& settings,
-                       PortalStore& portals, CancelKey cancel_key);
+                       PortalStore& portals, CancelKey cancel_key, const SettingValues& default_settings);
 
   const RestorableSession& get_session() const { return session_; }
   // Call it before each message that tells the client of a change.

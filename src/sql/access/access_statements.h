@@ -10,6 +10,9 @@ Task<Status> create_role(DdlContext& context, const PgQuery__CreateRoleStmt& sta
 Task<Status> alter_role(DdlContext& context, const PgQuery__AlterRoleStmt& statement);
 Task<Status> rename_role(DdlContext& context, const PgQuery__RenameStmt& statement);
 Task<Status> drop_roles(DdlContext& context, const PgQuery__DropRoleStmt& statement);
+Task<Status> alter_role_defaults(DdlContext& context, const PgQuery__AlterRoleSetStmt& statement);
+Task<Status> alter_database_defaults(DdlContext& context, const PgQuery__AlterDatabaseSetStmt& statement);
+Task<Status> alter_database(DdlContext& context, const PgQuery__AlterDatabaseStmt& statement);
 // GRANT and REVOKE of roles, and of privileges.
 Task<Status> change_memberships(DdlContext& context, const PgQuery__GrantRoleStmt& statement);
 Task<Status> change_privileges(DdlContext& context, const PgQuery__GrantStmt& statement);
@@ -23,6 +26,11 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
 // kUndefinedObject for PUBLIC too.
 Result<RoleId> resolve_role(const DdlContext& context, const PgQuery__RoleSpec& role);
 Result<std::vector<RoleId>> resolve_roles(const DdlContext& context, ParseNodeList role_nodes);
+// Fails for a built-in role.
+Status check_role_is_changeable(const AccessControl& access, RoleId role);
+Result<int32_t> parse_connection_limit(std::string_view text);
+// kPublicRole stands for the database. The current user is a superuser.
+Status set_connection_limit(const DdlContext& context, RoleId role, int32_t limit);
 // The current user owns relation.
 Status change_relation_owner(const DdlContext& context, const CatalogRelation& relation,
                              const PgQuery__RoleSpec& new_owner);

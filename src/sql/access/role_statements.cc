@@ -35,6 +35,7 @@ struct RoleAttributes {
 };
 
 struct RoleOptions : RoleAttributes {
+  std::optional<int32_t> connection_limit;
   ParseNodeList parents;  // IN ROLE
   ParseNodeList members;  // ROLE, or ADD USER and DROP USER
 };
@@ -74,7 +75,9 @@ Status read_option(const DdlContext& context, const PgQuery__DefElem& option, Ro
   if (name == "superuser") options.is_superuser = value == "true";
   if (name == "canlogin") options.can_login = value == "true";
   if (name == "inherit") options.inherits = value == "true";
-  if (name == "connectionlimit" && value != "-1") return make_unsupported_error("CONNECTION LIMIT");
+  if (name == "connectionlimit") {
+    SIDEDB_ASSIGN(options.connection_limit, parse_connection_limit(value));
+  }
   if (name == "validUntil" && value != "infinity") return make_unsupported_error("VALID UNTIL");
   for (const auto& [attribute, keyword] : kUnsupportedAttributes) {
     if (name == attribute && value == "true") return make_unsupported_error(fmt::format("role attribute {}", keyword));
@@ -105,16 +108,6 @@ Status check_name_is_unused(const AccessControl& access, std::string_view name) 
   if (name.starts_with("pg_")) return make_error(ErrorCode::kReservedName, "role name \"{}\" is reserved", name);
   if (find_role(access, name)) return make_error(ErrorCode::kDuplicateObject, "role \"{}\" already exists", name);
   return Ok{};
-}
-
-Status check_is_changeable(const AccessControl& access, RoleId role) {
-  if (role > kLastBuiltInRole) return Ok{};
-  if (role != kAdministratorRole) {
-    return make_error(ErrorCode::kReservedName, "role name \"{}\" is reserved", get_role_name(access, role));
-  }
-  Error error = make_unsupported_error(fmt::format("changing role \"{}\"", kAdministratorName));
-  error.hint = "Its password is in the credentials directory.";
-  return error;
 }
 
 // edit does not refer to the statement, and has no effect if the role is dropped before the commit.
@@ -214,6 +207,16 @@ Status drop_role(const DdlContext& context, RoleId role) {
 
 }  // namespace
 
+Status check_role_is_changeable(const AccessControl& access, RoleId role) {
+  if (role > kLastBuiltInRole) return Ok{};
+  if (role != kAdministratorRole) {
+    return make_error(ErrorCode::kReservedName, "role name \"{}\" is reserved", get_role_name(access, role));
+  }
+  Error error = make_unsupported_error(fmt::format("changing role \"{}\"", kAdministratorName));
+  error.hint = "Its password is in the credentials directory.";
+  return error;
+}
+
 Result<RoleId> resolve_role(const DdlContext& context, const PgQuery__RoleSpec& role) {
   const SessionAuthorization& authorization = get_authorization(context.get_session());
   const AccessControl& access = authorization.get_access();
@@ -248,6 +251,7 @@ Task<Status> create_role(DdlContext& context, const PgQuery__CreateRoleStmt& sta
                     .can_login = statement.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER};
   options.apply_attributes(role);
   SIDEDB_CO_TRY(context.change_catalog(ChangeAccess{.roles = {{id, std::move(role)}}}));
+  if (options.connection_limit) SIDEDB_CO_TRY(set_connection_limit(context, id, *options.connection_limit));
   SIDEDB_CO_ASSIGN(const std::vector<RoleId> parents, resolve_roles(context, options.parents));
   for (const RoleId parent : parents) SIDEDB_CO_TRY(add_membership(context, parent, id));
   co_return change_members(context, id, options.members, add_membership);
@@ -263,12 +267,13 @@ Task<Status> alter_role(DdlContext& context, const PgQuery__AlterRoleStmt& state
                                  id == get_authorization(context.get_session()).get_current_roles().role;
   if (!sets_own_password) SIDEDB_CO_TRY(check_is_superuser(context, "alter role"));
   const AccessPointer access = context.get_catalog()->access;
-  SIDEDB_CO_TRY(check_is_changeable(*access, id));
+  SIDEDB_CO_TRY(check_role_is_changeable(*access, id));
   const auto set_attributes = [attributes = RoleAttributes{options}](DatabaseRole& role) {
     attributes.apply_attributes(role);
   };
   if (sets_own_password) co_return edit_own_role(context, id, set_attributes);
   SIDEDB_CO_TRY(edit_role(context, id, SchemaLockUse::kNone, set_attributes));
+  if (options.connection_limit) SIDEDB_CO_TRY(set_connection_limit(context, id, *options.connection_limit));
   co_return change_members(context, id, options.members, adds_members ? add_membership : remove_membership);
 }
 
@@ -277,7 +282,7 @@ Task<Status> rename_role(DdlContext& context, const PgQuery__RenameStmt& stateme
   const AccessPointer access = context.get_catalog()->access;
   SIDEDB_CO_ASSIGN(const RoleId id, resolve_role(*access, statement.subname));
   if (is_in_session(context, id)) co_return Error{ErrorCode::kFeatureNotSupported, "current user cannot be renamed"};
-  SIDEDB_CO_TRY(check_is_changeable(*access, id));
+  SIDEDB_CO_TRY(check_role_is_changeable(*access, id));
   SIDEDB_CO_TRY(check_name_is_unused(*access, statement.newname));
   SIDEDB_CO_TRY(check_is_superuser(context, "rename role"));
   co_return edit_role(context, id, SchemaLockUse::kHeld,

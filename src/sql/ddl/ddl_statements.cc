@@ -44,6 +44,12 @@ Result<Command> make_access_command(DdlContext& context, const ParseNode& node) 
       return Command{"CREATE ROLE", create_role(context, *node.create_role_stmt)};
     case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
       return Command{"ALTER ROLE", alter_role(context, *node.alter_role_stmt)};
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
+      return Command{"ALTER ROLE", alter_role_defaults(context, *node.alter_role_set_stmt)};
+    case PG_QUERY__NODE__NODE_ALTER_DATABASE_SET_STMT:
+      return Command{"ALTER DATABASE", alter_database_defaults(context, *node.alter_database_set_stmt)};
+    case PG_QUERY__NODE__NODE_ALTER_DATABASE_STMT:
+      return Command{"ALTER DATABASE", alter_database(context, *node.alter_database_stmt)};
     case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
       return Command{"DROP ROLE", drop_roles(context, *node.drop_role_stmt)};
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:

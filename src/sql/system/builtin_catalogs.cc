@@ -125,12 +125,13 @@ constexpr std::string_view kLanguageColumns = R"(
 
 constexpr std::string_view kDatabaseColumns = R"(
     oid oid 5, datname name, datdba oid 10, encoding int4 6, datlocprovider char c, datistemplate bool f,
-    datallowconn bool t, dathasloginevt bool f, datconnlimit int4 -1, datfrozenxid xid 0, datminmxid xid 0,
+    datallowconn bool t, dathasloginevt bool f, datconnlimit int4, datfrozenxid xid 0, datminmxid xid 0,
     dattablespace oid 1663, datcollate text C, datctype text C, datlocale text NULL, daticurules text NULL,
     datcollversion text NULL, datacl _aclitem NULL)";
 
 void generate_database(const SystemCatalog& catalog, SystemRowSink add_row) {
-  add_row({catalog.get_session().connection.get_startup_request().database});
+  add_row({catalog.get_session().connection.get_startup_request().database,
+           get_login_options(*catalog.get_catalog().access, kPublicRole).connection_limit});
 }
 
 constexpr std::string_view kSettingColumns = R"(

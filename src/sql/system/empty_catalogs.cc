@@ -5,7 +5,6 @@ namespace sidedb {
 
 std::vector<SystemRelation> define_empty_catalogs() {
   return {
-      {2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text"},
       {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
       {3466, "pg_event_trigger",
        "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags _text"},

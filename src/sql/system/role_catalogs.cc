@@ -35,17 +35,37 @@ Value format_grants(const AccessControl& access, const Grants& grants, RoleId gr
   return *builder.build_array();
 }
 
+// NULL if there are none.
+Value format_setting_values(const SettingValues& values) {
+  if (values.empty()) return {};
+  ArrayBuilder builder;
+  for (const auto& [name, value] : values) {
+    const std::string item = fmt::format("{}={}", name, value);
+    builder.append_cell({.kind = CellKind::kBytes, .bytes = item});
+  }
+  return *builder.build_array();
+}
+
+void generate_role_settings(const SystemCatalog& catalog, SystemRowSink add_row) {
+  for (const auto& [id, options] : get_access(catalog).login_options) {
+    if (!options.settings.empty()) add_row({0, id.value, format_setting_values(options.settings)});
+    if (options.database_settings.empty()) continue;
+    add_row({kDatabaseOid, id.value, format_setting_values(options.database_settings)});
+  }
+}
+
 constexpr std::string_view kRoleColumns = R"(
     rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
-    rolreplication bool, rolconnlimit int4 -1, rolpassword text ********, rolvaliduntil timestamptz NULL,
-    rolbypassrls bool, rolconfig _text NULL, oid oid)";
+    rolreplication bool, rolconnlimit int4, rolpassword text ********, rolvaliduntil timestamptz NULL,
+    rolbypassrls bool, rolconfig _text, oid oid)";
 
 void generate_roles(const SystemCatalog& catalog, SystemRowSink add_row) {
   for (const auto& [id, role] : get_access(catalog).roles) {
     // PostgreSQL's first superuser has every attribute.
     const bool is_first = id == kAdministratorRole;
-    add_row({role.name, role.is_superuser, role.inherits, is_first, is_first, role.can_login, is_first, is_first,
-             id.value});
+    const LoginOptions& options = get_login_options(get_access(catalog), id);
+    add_row({role.name, role.is_superuser, role.inherits, is_first, is_first, role.can_login, is_first,
+             options.connection_limit, is_first, format_setting_values(options.settings), id.value});
   }
 }
 
@@ -150,6 +170,7 @@ Value make_access_list(const SystemCatalog& catalog, const std::optional<NamedOb
 std::vector<SystemRelation> define_role_catalogs() {
   return {{0, "pg_roles", kRoleColumns, generate_roles},
           {1261, "pg_auth_members", kMembershipColumns, generate_memberships},
+          {2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text", generate_role_settings},
           {kPgDefaultAclOid, "pg_default_acl",
            "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem",
            generate_default_privileges},

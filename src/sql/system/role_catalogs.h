@@ -16,7 +16,7 @@ Value make_access_list(const SystemCatalog& catalog, const std::optional<NamedOb
 // As acldefault().
 Value make_default_access_list(const SystemCatalog& catalog, ObjectKind kind, RoleId owner);
 
-// pg_roles, pg_auth_members, pg_default_acl and pg_shdepend.
+// pg_roles, pg_auth_members, pg_db_role_setting, pg_default_acl and pg_shdepend.
 std::vector<SystemRelation> define_role_catalogs();
 
 }  // namespace sidedb

@@ -1,0 +1,124 @@
+// ALTER ROLE ... SET, ALTER DATABASE ... SET and connection limits: the changes of LoginOptions.
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+
+#include "catalog/access_change.h"
+#include "common/serialization.h"
+#include "sql/access/access_statements.h"
+#include "sql/session/setting_statements.h"
+
+namespace sidedb {
+namespace {
+
+// For each of the two lists of a role. Every node holds them in memory.
+constexpr size_t kMaximumDefaultBytes = 8192;
+
+// Only a superuser may change the options of another role, or a connection limit. edit does not refer to the statement.
+Status edit_login_options(const DdlContext& context, RoleId id, std::function<void(LoginOptions&)> edit) {
+  const SessionAuthorization& authorization = get_authorization(context.get_session());
+  const auto checked_edit = [login_role = authorization.get_login_role(), role = authorization.get_current_roles().role,
+                             id, edit = std::move(edit)](const AccessControl& access) {
+    if (id != kPublicRole && !access.roles.contains(id)) return ChangeAccess{};
+    LoginOptions options = get_login_options(access, id);
+    edit(options);
+    const bool needs_superuser =
+        id != role || options.connection_limit != get_login_options(access, id).connection_limit;
+    if (!can_set_role(access, login_role, role) || (needs_superuser && !get_effective_roles(access, role).is_superuser))
+      return make_denied_change();
+    return ChangeAccess{.login_options = {{id, std::move(options)}}};
+  };
+  return context.change_access(checked_edit, SchemaLockUse::kNone);
+}
+
+using DefaultsEdit = std::function<void(SettingValues&)>;
+
+Result<DefaultsEdit> read_defaults_edit(const DdlContext& context, const PgQuery__VariableSetStmt& statement) {
+  if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) return DefaultsEdit(&SettingValues::clear);
+  if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI || statement.name == kSessionUserSetting) {
+    return make_unsupported_error(fmt::format("a default for {}", statement.name));
+  }
+  SessionSettings trial_settings;
+  trial_settings.copy_values(context.get_session().connection.get_settings());
+  SIDEDB_TRY(apply_set_statement(statement, trial_settings));
+  SIDEDB_ASSIGN(SessionSettings::Setting setting, trial_settings.get_setting(statement.name));
+  const bool has_value = statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE ||
+                         statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT;
+  return DefaultsEdit([has_value, setting = std::move(setting)](SettingValues& values) {
+    auto entry = std::ranges::find_if(
+        values, [&](const auto& value) { return absl::EqualsIgnoreCase(value.first, setting.name); });
+    if (entry != values.end()) entry = values.erase(entry);
+    if (has_value) values.emplace(entry, setting.name, setting.value);
+  });
+}
+
+Status change_defaults(const DdlContext& context, RoleId id, SettingValues LoginOptions::* list,
+                       const PgQuery__VariableSetStmt& statement) {
+  SIDEDB_ASSIGN(DefaultsEdit edit, read_defaults_edit(context, statement));
+  SettingValues values = get_login_options(*context.get_catalog()->access, id).*list;
+  const size_t previous_bytes = serialize(values).size();
+  edit(values);
+  if (serialize(values).size() > std::max(kMaximumDefaultBytes, previous_bytes)) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "the parameter defaults of a role or database have at most {} bytes", kMaximumDefaultBytes);
+  }
+  return edit_login_options(context, id,
+                            [list, edit = std::move(edit)](LoginOptions& options) { edit(options.*list); });
+}
+
+// Every database name denotes the one database, which the administrator owns.
+Status check_owns_database(const DdlContext& context, std::string_view name) {
+  if (get_authorization(context.get_session()).get_current_roles().is_superuser) return Ok{};
+  return make_error(ErrorCode::kInsufficientPrivilege, "must be owner of database {}", name);
+}
+
+}  // namespace
+
+Result<int32_t> parse_connection_limit(std::string_view text) {
+  int32_t limit = 0;
+  if (absl::SimpleAtoi(text, &limit) && limit >= kNoConnectionLimit) return limit;
+  return make_error(ErrorCode::kInvalidParameterValue, "invalid connection limit: {}", text);
+}
+
+Status set_connection_limit(const DdlContext& context, RoleId role, int32_t limit) {
+  return edit_login_options(context, role, [limit](LoginOptions& options) { options.connection_limit = limit; });
+}
+
+Task<Status> alter_role_defaults(DdlContext& context, const PgQuery__AlterRoleSetStmt& statement) {
+  SIDEDB_CO_TRY(co_await context.begin_access_change(SchemaLockUse::kNone));
+  RoleId id = kPublicRole;
+  if (statement.role != nullptr) {
+    SIDEDB_CO_ASSIGN(id, resolve_role(context, *statement.role));
+    if (id != kAdministratorRole) SIDEDB_CO_TRY(check_role_is_changeable(*context.get_catalog()->access, id));
+  }
+  const EffectiveRoles& roles = get_authorization(context.get_session()).get_current_roles();
+  if (!roles.is_superuser && roles.role != id) {
+    co_return Error{ErrorCode::kInsufficientPrivilege, "permission denied to alter role",
+                    "Only superusers change the defaults of other roles."};
+  }
+  const auto list = *statement.database == '\0' ? &LoginOptions::settings : &LoginOptions::database_settings;
+  co_return change_defaults(context, id, list, *statement.setstmt);
+}
+
+Task<Status> alter_database_defaults(DdlContext& context, const PgQuery__AlterDatabaseSetStmt& statement) {
+  SIDEDB_CO_TRY(co_await context.begin_access_change(SchemaLockUse::kNone));
+  SIDEDB_CO_TRY(check_owns_database(context, statement.dbname));
+  co_return change_defaults(context, kPublicRole, &LoginOptions::database_settings, *statement.setstmt);
+}
+
+Task<Status> alter_database(DdlContext& context, const PgQuery__AlterDatabaseStmt& statement) {
+  SIDEDB_CO_TRY(co_await context.begin_access_change(SchemaLockUse::kNone));
+  SIDEDB_CO_TRY(check_owns_database(context, statement.dbname));
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, options)) {
+    const PgQuery__DefElem& option = *node->def_elem;
+    if (std::string_view(option.defname) != "connection_limit") {
+      co_return make_unsupported_error(fmt::format("ALTER DATABASE ... {}", option.defname));
+    }
+    if (option.arg == nullptr) continue;  // DEFAULT, which PostgreSQL ignores
+    SIDEDB_CO_ASSIGN(const std::string text, get_constant_text(*option.arg));
+    SIDEDB_CO_ASSIGN(const int32_t limit, parse_connection_limit(text));
+    SIDEDB_CO_TRY(set_connection_limit(context, kPublicRole, limit));
+  }
+  co_return Ok{};
+}
+
+}  // namespace sidedb
