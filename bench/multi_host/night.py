@@ -83,13 +83,16 @@ def run_status(arguments: argparse.Namespace, *options: str) -> subprocess.Compl
 
 
 def summarize_status(status: dict[str, Any]) -> dict[str, Any]:
-    """Replaces the list of nodes by the names of those that are not up, and each role's sums of nonzero metrics."""
+    """Replaces the list of nodes by the names of those that are not up, and each role's sums of nonzero metrics.
+
+    It leaves out the buckets of histograms.
+    """
     nodes = status.pop("nodes")
     metrics: dict[str, dict[str, int]] = {}
     for node in nodes:
         sums = metrics.setdefault(node["role"], {})
         for name, value in node.get("metrics", {}).items():
-            if value:
+            if value and "_le_" not in name:
                 sums[name] = sums.get(name, 0) + value
     return {
         "unix_time": round(time.time(), 1),

@@ -15,6 +15,8 @@
 namespace sidedb {
 namespace {
 
+constexpr Duration kMinimumPollPause = 20ms;
+constexpr Duration kMaximumPollPause = 200ms;
 constexpr Duration kStartTimeout = 120s;
 // A killed process releases its data directory's lock before its ports.
 constexpr Duration kPortReleaseTimeout = 5s;
@@ -127,7 +129,8 @@ Status start_nodes(const ClusterDirectory& directory, const ClusterConfig& clust
   std::map<pid_t, NodeName> children;
   std::set<NodeName> started_names;
   const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
-  for (auto unblocked_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(20ms)) {
+  Duration pause = kMinimumPollPause;
+  for (auto unblocked_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(pause)) {
     // In every round, because a node that was killed just before holds its lock until it has exited.
     std::vector<NodeConfig> stopped_nodes;
     std::ranges::copy_if(nodes, std::back_inserter(stopped_nodes), [&](const NodeConfig& node) {
@@ -147,8 +150,11 @@ Status start_nodes(const ClusterDirectory& directory, const ClusterConfig& clust
       started_names.insert(node.name);
     }
 
+    const auto poll_time = std::chrono::steady_clock::now();
     const NodeStatuses statuses = run_synchronously(get_main_loop(), [&] { return poll_node_statuses(nodes); });
     unblocked_time = std::chrono::steady_clock::now();
+    // A page server with thousands of replicas takes milliseconds for a status, in which it does not recover.
+    pause = std::clamp<Duration>(8 * (unblocked_time - poll_time), kMinimumPollPause, kMaximumPollPause);
     int exit_status = 0;
     const pid_t child = waitpid(-1, &exit_status, WNOHANG);
     if (children.contains(child) && exit_status == 0) {

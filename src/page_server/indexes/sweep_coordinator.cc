@@ -77,6 +77,7 @@ Task<Status> SweepCoordinator::run_rounds() {
     SIDEDB_CO_TRY(co_await scan_table({sweep_id_, index_, lsn, {}, 0, std::move(targets)}));
     pin.reset();
     std::vector<Task<Status>> completions;
+    completions.reserve(target_servers.size());
     for (const NodeConfig* server : target_servers) completions.push_back(finish_round(*server));
     for (const Status& status : co_await wait_for_all(std::move(completions))) {
       if (!status) last_failure = status;
@@ -116,9 +117,9 @@ Task<Ok> SweepCoordinator::scan_shards(const NodeConfig& server, std::span<const
     request.replica_index = std::ranges::find(shard->replicas, server.name) - shard->replicas.begin();
     do {
       if (!scan_status_) co_return Ok{};
-      Result<std::string> resume_key =
+      const Result<std::string> resume_key =
           co_await scan_channels_->get_channel(server.get_bulk_address()).call(request, kScanTimeout);
-      if (resume_key) request.range.begin = *std::move(resume_key);
+      if (resume_key) request.range.begin = *resume_key;
       if (!resume_key && scan_status_) scan_status_ = resume_key.get_error();
     } while (!request.range.begin.empty());
   }
