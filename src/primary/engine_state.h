@@ -9,6 +9,7 @@
 #include "primary/rows/row_access.h"
 #include "primary/rows/row_relocations.h"
 #include "primary/sequence_allocator.h"
+#include "primary/statistics/statistics_cache.h"
 #include "primary/write_throttle.h"
 #include "runtime/memory_quota.h"
 
@@ -60,6 +61,7 @@ struct LoopState {
   RowFetcher fetcher;
   RowAccess rows;
   RangeAccess ranges;
+  StatisticsCache statistics{*page_client};
   TailSelector tail;
   TimePoint next_slow_message_time;
   std::string record_buffer;  // for building a commit record; never in use across a suspension

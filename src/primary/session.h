@@ -58,6 +58,7 @@ class Session final : public EngineSession {
   Status check_may_keep_schema_lock(RoleId login_role) const override;
   bool is_index_abandoned(MapId index) override;
   bool is_map_in_snapshot(MapId map) override;
+  Task<TableStatisticsPointer> get_statistics(std::shared_ptr<const Table> table) override;
   BulkDdlService* get_bulk_ddl_service() override;
   OffloadService* get_offload_service() override;
 

@@ -58,6 +58,11 @@ bool Session::is_index_abandoned(MapId index) {
   return state && (*state)->is_abandoned();
 }
 
+Task<TableStatisticsPointer> Session::get_statistics(std::shared_ptr<const Table> table) {
+  if (shared_.sequencer.get_catalog().catalog->find_table(table->id) != table) co_return nullptr;
+  co_return co_await loop_.statistics.get_statistics(std::move(table), shared_.sequencer.get_visible_lsn());
+}
+
 bool Session::is_map_in_snapshot(MapId map) {
   const Result<MapState*> state = catalog_.find_map(map);
   return state && (*state)->get_first_complete_lsn() <= snapshot_;

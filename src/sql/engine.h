@@ -18,6 +18,7 @@ namespace sidedb {
 
 class BulkDdlService;
 class OffloadService;
+struct TableStatistics;
 
 enum class IsolationLevel : uint8_t {
   kReadCommitted,
@@ -252,6 +253,11 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   // Thread-safe. Makes the pending or next lock wait or read fail with error, until clear_interrupt().
   virtual void interrupt(Error error) = 0;
   virtual void clear_interrupt() = 0;
+
+  // Null if there are none, as for a definition that is not committed. It may wait briefly.
+  virtual Task<std::shared_ptr<const TableStatistics>> get_statistics(std::shared_ptr<const Table> /*table*/) {
+    co_return nullptr;
+  }
 
   // Valid until the transaction ends. Null if the engine is not part of a cluster.
   virtual BulkDdlService* get_bulk_ddl_service() { return nullptr; }

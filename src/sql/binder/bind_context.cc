@@ -90,7 +90,7 @@ size_t BindContext::allocate_slots(size_t slot_count) {
 QueryBindingState& BindContext::get_query_state() {
   if (!query_state_) {
     query_state_ = std::make_shared<QueryBindingState>(
-        Planner(plan_, options_.newest_usable_index),
+        Planner(plan_, options_.newest_usable_index, options_.estimator),
         options_.is_for_planner ? kMaximumPlannedRelationCount : kMaximumUnplannedRelationCount);
   }
   return *query_state_;

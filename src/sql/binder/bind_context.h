@@ -17,6 +17,8 @@ enum class DefinitionKind : uint8_t {
   kStored,  // it is from the catalog, so what only an earlier release accepted keeps its meaning
 };
 
+class SearchEstimator;
+
 struct BindOptions {
   TimeZone time_zone;  // of timestamptz literals
   // Those that the client declared; kUnspecified ones are inferred. nullopt: parameters are not allowed.
@@ -33,6 +35,7 @@ struct BindOptions {
   // The parameters stand for literals. Binding fails if one would be read as two types, which a literal can be.
   bool has_extracted_literals = false;
   DefinitionKind definition_kind = DefinitionKind::kNone;
+  SearchEstimator* estimator = nullptr;  // null: the planner assumes the sizes of tables
   // These are called when a string literal is bound, and when it gets its type.
   std::function<void(const ParseNode& node, const ExpressionPointer& literal)> observe_literal_node;
   std::function<void(const Expression& literal, TypeId type)> observe_literal;

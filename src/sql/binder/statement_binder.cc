@@ -164,6 +164,9 @@ Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, c
                  : fill_plan(context, statement));
   SIDEDB_TRY(context.check_parameter_types());
   for (const TableReference& reference : plan->table_references) SIDEDB_TRY(check_is_populated(*reference.table));
+  plan->has_extracted_literals = options.has_extracted_literals;
+  if (plan->depends_on_statistics && options.parameter_types)
+    plan->declared_parameter_types.assign(options.parameter_types->begin(), options.parameter_types->end());
   if (!plan->views.empty()) plan->locks = order_locks(plan->locks);
   return plan;
 }

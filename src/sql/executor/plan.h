@@ -20,6 +20,7 @@ struct RelationLock {
 };
 
 class PlanDescription;
+struct PlanVariant;
 
 struct Plan {
   std::deque<TableReference> table_references;
@@ -48,6 +49,13 @@ struct Plan {
   ReadSettings read_settings;
   std::vector<ResultColumn> columns;
   size_t first_output_slot = 0;  // the result columns are consecutive
+
+  // For choose_plan_variant(). Only the event loop of the plan's sessions accesses variants.
+  using Variants = absl::InlinedVector<std::shared_ptr<const PlanVariant>, 4>;
+  bool depends_on_statistics = false;
+  bool has_extracted_literals = false;           // as in BindOptions
+  std::vector<TypeId> declared_parameter_types;  // BindOptions::parameter_types, if depends_on_statistics
+  mutable Variants variants;                     // the newest first
 
   // True if every table, view and sequence has the definition that the plan was built for. Tables are compared by
   // identity, which also tells a transaction's uncommitted definition from any later one.

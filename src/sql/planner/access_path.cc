@@ -1,9 +1,11 @@
 #include "sql/planner/access_path.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/predicate_analysis.h"
+#include "sql/statistics/search_estimates.h"
 
 namespace sidedb {
 namespace {
@@ -45,6 +47,7 @@ class PathSelector {
 
   AccessPath choose_path() const {
     std::vector<CandidatePath> paths = list_paths();
+    paths[0].row_count = estimate_result_rows(paths);
     if (paths[0].is_unique) return std::move(paths[0]);
     auto chosen = paths.begin();
     // A join reads the ranges of many outer rows concurrently, which it cannot do with alternatives.
@@ -55,6 +58,7 @@ class PathSelector {
     AccessPath result = *chosen;
     result.searched_row_count = paths[0].searched_row_count;
     result.row_count = paths[0].row_count;
+    result.is_full_scan = !paths[0].is_partial && paths[0].used_conjuncts.empty();
     for (size_t i = 0; i < conjuncts_.size() && result.alternatives.size() < kMaximumAlternatives; ++i) {
       if (conjuncts_[i]->kind != ExpressionKind::kOr) continue;
       const auto uses_conjunct = [&](const CandidatePath& path) { return path.used_conjuncts.contains(i); };
@@ -90,10 +94,38 @@ class PathSelector {
     return paths;
   }
 
+  const TableStatistics* find_statistics() const {
+    return request_.estimator == nullptr ? nullptr : request_.estimator->find_statistics(reference_);
+  }
+
+  // Conditions count as independent. Those that one of paths searches have its estimate.
+  double estimate_result_rows(std::span<const CandidatePath> paths) const {
+    const TableStatistics* statistics = find_statistics();
+    if (statistics == nullptr) return paths[0].row_count;
+    double row_count = paths[0].searched_row_count;
+    std::set<size_t> counted_conjuncts = paths[0].used_conjuncts;
+    for (const CandidatePath& path : paths.subspan(1)) {
+      const auto is_counted = [&](size_t position) { return counted_conjuncts.contains(position); };
+      if (path.used_conjuncts.empty() || std::ranges::any_of(path.used_conjuncts, is_counted)) continue;
+      row_count *= std::min(path.searched_row_count / std::max(statistics->get_row_count(), 1.0), 1.0);
+      counted_conjuncts.insert(path.used_conjuncts.begin(), path.used_conjuncts.end());
+    }
+    for (size_t i = 0; i < conjuncts_.size(); ++i) {
+      if (counted_conjuncts.contains(i)) continue;
+      const OptionalCondition& condition = conditions_[i];
+      const double value_count =
+          condition && condition->equality ? statistics->distinct_value_counts[condition->column_index] : 0;
+      row_count *= value_count > 0
+                       ? std::min(static_cast<double>(condition->equality->estimate_value_count()) / value_count, 1.0)
+                       : estimate_selectivity({&conjuncts_[i], 1});
+    }
+    return row_count;
+  }
+
   // Adds an alternative to result if each operand of the OR at position restricts a search.
   void add_union(size_t position, AccessPath& result) const {
     // The other conjuncts can supply the leading columns of an index.
-    AccessRequest request{.newest_usable_index = request_.newest_usable_index};
+    AccessRequest request{.newest_usable_index = request_.newest_usable_index, .estimator = request_.estimator};
     for (const ExpressionPointer& conjunct : conjuncts_) {
       if (conjunct->kind != ExpressionKind::kOr && request.conjuncts.size() < kMaximumUnionContextConjuncts)
         request.conjuncts.push_back(conjunct);
@@ -121,11 +153,12 @@ class PathSelector {
       searches.push_back(std::move(path->search));
     }
     result.alternatives.push_back(std::move(searches));
+    result.is_full_scan = false;
     result.searched_row_count = std::min(result.searched_row_count, row_count);
     result.row_count = std::min(result.row_count, row_count);
   }
 
-  std::tuple<bool, bool, size_t, bool, bool, bool, bool> compute_rank(const CandidatePath& path) const {
+  std::tuple<bool, bool, int, size_t, bool, bool, bool, bool> compute_rank(const CandidatePath& path) const {
     const KeySearch& search = path.search;
     const bool has_bound = search.has_bound_value();
     // Reading a whole table through an index costs more than sorting it.
@@ -133,6 +166,7 @@ class PathSelector {
         !search.index_position || request_.has_limit || has_bound || !search.equalities.empty();
     return {search.is_point_lookup,
             path.is_unique,
+            find_statistics() == nullptr ? 0 : -std::ilogb(std::max(path.searched_row_count, kRowsPerIndexValue)) / 2,
             search.equalities.size(),
             search.reads_slots,
             has_bound,
@@ -207,7 +241,9 @@ class PathSelector {
     path.is_unique = search.is_point_lookup || covers_unique_index(search);
     search.visit_values([&](const ExpressionPointer& value) { search.reads_slots |= value->reads_slots; });
     std::erase(residual_conjuncts, nullptr);
-    path.searched_row_count = estimate_searched_rows(path);
+    path.searched_row_count = path.is_unique || find_statistics() == nullptr
+                                  ? estimate_searched_rows(path)
+                                  : request_.estimator->estimate_search(reference_, search);
     path.row_count = path.searched_row_count * estimate_selectivity(residual_conjuncts);
     path.residual_predicate = make_conjunction(std::move(residual_conjuncts));
     const std::optional<Direction> direction = search.is_single_key() ? Direction::kForward : find_direction(parts);

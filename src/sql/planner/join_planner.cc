@@ -67,6 +67,10 @@ class JoinPlanner {
   Result<PlannedRows> build_plan() {
     const std::vector<JoinStep> steps =
         graph_.relations.size() == 1 ? std::vector{make_step(0, {})} : choose_order().steps;
+    // No other order can beat one that starts with a single row and multiplies it only once.
+    const auto has_several_rows = [](const JoinStep& step) { return !step.estimate.is_single_row; };
+    if (steps.size() > 1 && (has_several_rows(steps[0]) || std::ranges::count_if(steps, has_several_rows) > 1))
+      planner_.request_statistics();
     SIDEDB_ASSIGN(PlannedRows rows, plan_step(steps[0]));
     FrameLayout outer_layout;
     bool is_outer_volatile = false;
@@ -209,7 +213,7 @@ class JoinPlanner {
     if (step.is_materialized) {
       const bool is_hashed = has_hash_key(step);
       estimate.setup_cost += estimate.cost;
-      if (is_hashed) estimate.row_count *= kHashKeySelectivity;
+      if (is_hashed) estimate.row_count = std::min(estimate.row_count, kTableRows) * kHashKeySelectivity;
       estimate.cost = 1 + estimate.row_count;
       if (!is_hashed) estimate.row_count *= estimate_selectivity(step.lookup_conjuncts);
     }

@@ -15,7 +15,7 @@ struct RowRequest {
   bool has_limit = false;      // probably only the first rows in that order are read
 };
 
-// There are no statistics, so these only rank alternatives. A cost is a number of rows read.
+// A cost is a number of rows read.
 struct RowEstimate {
   double row_count = 1;
   double cost = 1;        // of each execution
@@ -36,8 +36,9 @@ struct PlannedRows {
 
 class Planner {
  public:
-  // plan must outlive it.
-  Planner(Plan& plan, MapId newest_usable_index) : plan_(plan), newest_usable_index_(newest_usable_index) {}
+  // plan and estimator, which may be null, must outlive it.
+  Planner(Plan& plan, MapId newest_usable_index, SearchEstimator* estimator)
+      : plan_(plan), newest_usable_index_(newest_usable_index), estimator_(estimator) {}
 
   // ---- For the binder ----
 
@@ -62,6 +63,7 @@ class Planner {
 
   // ---- For the join planner ----
 
+  void request_statistics() { plan_.depends_on_statistics = true; }
   size_t allocate_slot() { return plan_.slot_count++; }
   Result<PlannedRows> plan_source(const RowSource& source, RowRequest request);
   RowEstimate estimate_source(const RowSource& source, const RowRequest& request);
@@ -117,6 +119,7 @@ class Planner {
 
   Plan& plan_;
   MapId newest_usable_index_;
+  SearchEstimator* estimator_;
   SlotSet referenced_slots_;
   std::vector<BoundSubquery> subqueries_;
   size_t estimate_count_ = 0;

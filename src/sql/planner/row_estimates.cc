@@ -1,4 +1,4 @@
-// The methods of Planner that estimate rows and costs. Every table is assumed to be large, and every index selective.
+// The methods of Planner that estimate rows and costs.
 #include <algorithm>
 
 #include "sql/planner/join_planner.h"
@@ -12,6 +12,8 @@ constexpr double kSystemRelationRows = 1000;
 constexpr double kGeneratedRows = 10;  // of a function, a working table or a RETURNING list
 constexpr double kRowsPerGroup = 5;
 constexpr double kRangeReadCost = 2;
+// A table that looks small may have grown, or have rows of the open transaction, so it is still read by its indexes.
+constexpr double kMinimumFullScanCost = 1000;
 // Each level of nested joins multiplies the number of estimates. Beyond this many, all sources look like tables.
 constexpr size_t kMaximumEstimateCount = 20'000;
 
@@ -19,10 +21,12 @@ constexpr size_t kMaximumEstimateCount = 20'000;
 
 RowEstimate Planner::estimate_table(const TableReference& reference, const RowRequest& request) const {
   const AccessPath path = choose_path(reference, request);
-  return {.row_count = path.row_count,
-          .cost = path.searched_row_count + (path.search.is_point_lookup ? 0 : kRangeReadCost),
-          .provides_order = path.provides_order,
-          .is_single_row = path.search.is_single_key()};
+  return {
+      .row_count = path.row_count,
+      .cost = (path.is_full_scan ? std::max(path.searched_row_count, kMinimumFullScanCost) : path.searched_row_count) +
+              (path.search.is_point_lookup ? 0 : kRangeReadCost),
+      .provides_order = path.provides_order,
+      .is_single_row = path.search.is_single_key()};
 }
 
 RowEstimate Planner::estimate_query(const QueryBlock& query, RowRequest request) {

@@ -129,8 +129,8 @@ Result<PlannedRows> Planner::plan_source(const RowSource& source, RowRequest req
 }
 
 AccessPath Planner::choose_path(const TableReference& reference, RowRequest request) const {
-  return choose_access_path(
-      reference, {std::move(request.conjuncts), std::move(request.order), request.has_limit, newest_usable_index_});
+  return choose_access_path(reference, {std::move(request.conjuncts), std::move(request.order), request.has_limit,
+                                        newest_usable_index_, estimator_});
 }
 
 PlannedRows Planner::plan_table(const RowSource& source, RowRequest request) {

@@ -8,6 +8,7 @@
 #include "sql/executor/plan_iterator.h"
 #include "sql/expression/constant_folding.h"
 #include "sql/offload/large_write.h"
+#include "sql/session/plan_variants.h"
 #include "sql/system/system_catalog.h"
 
 namespace sidedb {
@@ -49,8 +50,11 @@ Result<PlanPointer> replace_plan(SessionState& session, SqlStatement& statement)
 }
 
 // Returns a plan that stays valid until the transaction ends or changes the schema itself, and that the current
-// user may execute.
-Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& statement) {
+// user may execute. It sets the parameters of context.
+Task<Result<PlanPointer>> lock_tables(Portal& portal, ExecutionContext& context) {
+  SessionState& session = *context.session;
+  auto& statement = static_cast<SqlStatement&>(*portal.statement);
+  context.parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
   const LockTimeoutScope timeout(session);
   get_authorization(session);  // for "$user" in the search path
   while (true) {
@@ -59,9 +63,13 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
       SIDEDB_CO_ASSIGN(plan, replace_plan(session, statement));
     }
     SIDEDB_CO_TRY(co_await lock_relations(session.engine, *plan));
+    PlanPointer variant;
+    if (plan->depends_on_statistics) {
+      SIDEDB_CO_ASSIGN(variant, co_await choose_plan_variant(statement, plan, context));
+    }
     if (!plan->is_valid_for(*session.engine.get_catalog())) continue;
     SIDEDB_CO_TRY(get_authorization(session).check_requirements(plan->privilege_requirements));
-    co_return plan;
+    co_return variant ? std::move(variant) : std::move(plan);
   }
 }
 
@@ -214,7 +222,6 @@ bool try_suspend_query(const PlanPointer& plan, ExecutionContext& context, Porta
 Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& context) {
   SessionState& session = *context.session;
   const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
-  context.parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
   context.statement_text =
       statement.literal_values.empty() ? statement.tree->get_statement_text(0) : statement.text_with_literals;
   context.literal_time_zone = statement.time_zone;
@@ -257,7 +264,7 @@ Task<Status> start_plan(SessionState& session, Portal& portal) {
   auto& statement = static_cast<SqlStatement&>(*portal.statement);
   if (!statement.plan || !can_suspend(*statement.plan)) co_return Ok{};
   ExecutionContext context{.session = &session};
-  SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, statement));
+  SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(portal, context));
   SIDEDB_CO_TRY(begin_execution(portal, plan, context));
   try_suspend_query(plan, context, portal);
   co_return Ok{};
@@ -265,7 +272,7 @@ Task<Status> start_plan(SessionState& session, Portal& portal) {
 
 Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer) {
   ExecutionContext context{.session = &session};
-  SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, static_cast<SqlStatement&>(*portal.statement)));
+  SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(portal, context));
   SIDEDB_CO_TRY(begin_execution(portal, plan, context));
   if (plan->returns_rows && writer.get_remaining_row_count() != kAllRows) {
     if (!try_suspend_query(plan, context, portal)) SIDEDB_CO_TRY(co_await buffer_rows(*plan, context, portal));
