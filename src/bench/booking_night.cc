@@ -167,8 +167,9 @@ class BookingNight {
 
   Status measure_transactions(const ScanChecker& checker) {
     const FaultMonitor fault_monitor(night_, cluster_, loop_);
-    SIDEDB_TRY(client_.start(
-        {cluster_.format_primary_url(), options_.rate, options_.connection_count, options_.is_interactive}));
+    const std::string url =
+        options_.uses_gateway ? cluster_.format_stable_primary_url() : cluster_.format_primary_url();
+    SIDEDB_TRY(client_.start({url, options_.rate, options_.connection_count, options_.is_interactive}));
     progress_.set_step("warming up");
     SIDEDB_TRY(run_without_bulk_work(options_.idle_seconds / 2));
     SIDEDB_TRY(wait_for_compaction("pending_compactions"));

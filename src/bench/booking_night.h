@@ -16,6 +16,7 @@ struct NightOptions {
   size_t connection_count = 256;
   double idle_seconds = 30;
   bool is_interactive = false;
+  bool uses_gateway = false;    // for the transactions
   bool measures_alone = false;  // also runs the analysts, and one more refresh, with nothing else
   // Generates each refresh just before its load, so that the input takes the disk space of only one. Off because that
   // work then falls into the loaded period; turn it on if the loaders' disks are small. See journal/real-size-night.md.

@@ -13,8 +13,19 @@ struct NightArguments {
   NightOptions options;
   std::string report_path = "booking-night.html";
   std::string plot_path;
+  std::string transaction_log_path;
   bool is_json = false;
 };
+
+std::string format_transaction_log(const NightMeasurements& night) {
+  constexpr std::array kOutcomeNames = {"committed", "failed", "unknown"};
+  std::string text;
+  for (const TransactionRecord& record : night.transactions) {
+    fmt::format_to(std::back_inserter(text), "{:.6f} {:.6f} {}\n", night.start_unix_time + record.scheduled_time,
+                   record.end_time - record.scheduled_time, kOutcomeNames[static_cast<size_t>(record.outcome)]);
+  }
+  return text;
+}
 
 Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) {
   if (arguments.options.refresh_count == 0 && !arguments.options.measures_alone) {
@@ -31,6 +42,10 @@ Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) 
   if (!arguments.plot_path.empty()) {
     SIDEDB_TRY(replace_file(get_system_file_system(), std::filesystem::absolute(arguments.plot_path),
                             format_latency_chart(night)));
+  }
+  if (!arguments.transaction_log_path.empty()) {
+    SIDEDB_TRY(replace_file(get_system_file_system(), std::filesystem::absolute(arguments.transaction_log_path),
+                            format_transaction_log(night)));
   }
   std::fflush(stdout);
   print_diagnostic("The report with latency over time is {}\n", report_path);
@@ -56,6 +71,11 @@ void add_night_command(CLI::App& bench) {
   command->add_option("--idle-seconds", options.idle_seconds, "Length of each idle period")
       ->check(CLI::Range(1.0, 86'400.0));
   command->add_flag("--interactive", options.is_interactive, "Send one statement per round trip");
+  command->add_flag("--gateway", options.uses_gateway, "Send the transactions through the gateway");
+  command
+      ->add_option("--transaction-log", arguments->transaction_log_path,
+                   "Also write each transaction's scheduled Unix time, seconds of latency and outcome")
+      ->type_name("FILE");
   command->add_flag("--limit-input-disk", options.limits_input_disk,
                     "Generate each refresh just before its load, and remove the previous one");
   command->add_flag("--alone", options.measures_alone,
