@@ -138,7 +138,8 @@ def print_occurrence(log: TransactionLog, occurrence: Occurrence, prints_windows
         f"{occurrence.name}{' beside analysts' if occurrence.has_analysts else ''}:",
         f"pause {log.get_longest_pause_ms(indexes):.0f} ms, failed {failed_count}+{unknown_count},",
         f"recovered {next(stable_indexes, math.inf) * WINDOW_SECONDS} s,",
-        f"p99 {baseline_p99:.1f} before, {max(p99s):.0f} worst, {statistics.median(p99s[-STABLE_WINDOW_COUNT:]):.1f} last",
+        f"p99 {baseline_p99:.1f} before, {max(p99s):.0f} worst,",
+        f"{statistics.median(p99s[-STABLE_WINDOW_COUNT:]):.1f} last",
     )
     if prints_windows:
         print(" ", *(f"{p99:.0f}" for p99 in p99s))

@@ -160,10 +160,12 @@ class BookingClient::Worker {
         end_transaction(record, TransactionOutcome::kCommitted, "");
         idle_.push_back(std::move(busy_[i]));
       } else if (has_ended) {
-        // The connection is closed, which also rolls the transaction back.
         const bool is_in_doubt = pipeline.error->code == ErrorCode::kOutcomeUnknown;
         end_transaction(record, is_in_doubt ? TransactionOutcome::kUnknown : TransactionOutcome::kFailed,
                         pipeline.error->message);
+        pipeline.error.reset();
+        // Otherwise the connection is closed, which also rolls the transaction back.
+        if (PQtransactionStatus(pipeline.connection.get_handle()) == PQTRANS_IDLE) idle_.push_back(std::move(busy_[i]));
       } else if (PQstatus(pipeline.connection.get_handle()) == CONNECTION_BAD) {
         end_transaction(record, TransactionOutcome::kUnknown, pipeline.connection.get_error().message);
         idle_.clear();  // they lead to the same server
