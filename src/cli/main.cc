@@ -7,6 +7,7 @@
 #include "cli/cluster_command.h"
 #include "cli/command.h"
 #include "cli/credentials_command.h"
+#include "cli/export_command.h"
 #include "cli/holds_command.h"
 #include "cli/load_command.h"
 #include "cli/loads_command.h"
@@ -67,6 +68,7 @@ int main(int argc, char** argv) {
   sidedb::add_bench_command(application);
   sidedb::add_cluster_command(application);
   sidedb::add_credentials_command(application);
+  sidedb::add_export_command(application);
   sidedb::add_load_command(application);
   sidedb::add_loads_command(application);
   sidedb::add_holds_command(application);

@@ -177,7 +177,7 @@ WriterTraits identify_writer(std::string_view created_by, const KeyValues& value
                               (has_version && version < std::pair(3, 1)),
           .has_utc_session = get_value("org.apache.spark.timeZone") == "UTC",
           .has_local_int96 = absl::StartsWithIgnoreCase(created_by, "impala"),
-          .has_infinities = created_by.starts_with("DuckDB")};
+          .has_infinities = created_by.starts_with("DuckDB") || created_by == "sidedb"};
 }
 
 void apply_writer_traits(const WriterTraits& writer, ParquetField& field) {
