@@ -34,6 +34,7 @@ struct SharedState {
   TableLocks table_locks{owners, wait_graph};
   Sequencer sequencer;
   RowCache cache;
+  RangeCache range_cache{settings.cache_bytes / RangeCache::kCapacityDivisor};
   RowRelocations relocations;
   MemoryQuota transaction_memory{settings.memory_bytes};  // the writes and row locks of large open transactions
   Semaphore part_permits{1};                              // for PartWriter
@@ -53,7 +54,7 @@ struct LoopState {
         durability(shared.log),
         fetcher(shared.sequencer, shared.cache, *page_client),
         rows(shared.sequencer, shared.cache, shared.wait_graph, fetcher, metrics),
-        ranges(*page_client, metrics) {}
+        ranges(*page_client, shared.range_cache, metrics) {}
 
   const std::unique_ptr<PageClient> page_client;
   LoopMetrics metrics;

@@ -51,6 +51,7 @@ void LoopMetrics::add_to_metrics(MetricValues& metrics) const {
   metrics["cache_hits"] += cache_hits.get_value();
   metrics["cache_misses"] += cache_misses.get_value();
   metrics["range_page_reads"] += range_page_reads.get_value();
+  metrics["range_cache_hits"] += range_cache_hits.get_value();
   metrics["lock_waits"] += lock_waits.get_value();
   metrics["throttled_commits"] += throttled_commits.get_value();
   metrics["publish_probes"] += publish_probes.get_value();

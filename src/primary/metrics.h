@@ -60,6 +60,7 @@ struct LoopMetrics {
   Counter cache_hits;
   Counter cache_misses;  // row reads that transactions sent to page servers
   Counter range_page_reads;
+  Counter range_cache_hits;
   Counter lock_waits;
   Counter throttled_commits;
   Counter publish_probes;

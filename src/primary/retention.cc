@@ -231,7 +231,14 @@ Task<> Retention::evict_lagging_servers(const Catalog& catalog) {
 Task<> Retention::resize_row_cache() {
   for (uint64_t current_bytes = shared_.settings.cache_bytes;; co_await sleep_for(kCacheResizeInterval)) {
     const uint64_t capacity_bytes = compute_cache_capacity(shared_.settings, get_environment().get_resident_bytes());
-    if (std::exchange(current_bytes, capacity_bytes) != capacity_bytes) shared_.cache.set_capacity(capacity_bytes);
+    const uint64_t range_capacity_bytes = capacity_bytes / RangeCache::kCapacityDivisor;
+    shared_.range_cache.set_capacity(range_capacity_bytes);
+    // In steps, because a change visits every shard of the row cache.
+    const uint64_t step_bytes = range_capacity_bytes / 16 + 1;
+    const uint64_t range_bytes = (shared_.range_cache.get_size_bytes() + step_bytes - 1) / step_bytes * step_bytes;
+    const uint64_t row_bytes = capacity_bytes - std::min(range_bytes, range_capacity_bytes);
+    if (std::exchange(current_bytes, row_bytes) != row_bytes) shared_.cache.set_capacity(row_bytes);
+    co_await shared_.range_cache.free_memory();
   }
 }
 

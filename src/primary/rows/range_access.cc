@@ -33,9 +33,11 @@ struct RangeAccess::PendingRange {
   std::optional<KeyRange> unknown_keys;  // the part of covered that is not known to be empty
   bool follows_empty_range = false;
   bool precedes_empty_range = false;
+  bool has_own_writes = false;
   std::optional<std::string> first_written_key;  // the transaction's own, in unknown_keys
   std::vector<std::string> tombstone_marks;
   VersionsByKey versions;
+  CachedRanges* cached_ranges = nullptr;  // set if they should get the result
   RowBatch batch;
 
   bool is_forward() const { return direction == Direction::kForward; }
@@ -45,32 +47,56 @@ struct RangeAccess::PendingRange {
     (is_forward() ? covered.end : covered.begin) = is_forward() ? part.end : part.begin;
   }
 
-  // Adds the stored rows, except where versions has the key already.
-  void merge_stored_rows(RangeReadResult stored) {
-    if (stored.remaining && direction == Direction::kForward) covered.end = std::move(stored.remaining->begin);
-    if (stored.remaining && direction == Direction::kBackward) covered.begin = std::move(stored.remaining->end);
-    tombstone_marks = std::move(stored.tombstone_marks);
-    if (versions.empty()) {
-      batch.rows.reserve(stored.rows.size());
-      for (auto& [key, version] : stored.rows) batch.rows.push_back({std::move(key), RowPointer(version.row)});
-      return;
-    }
-    for (auto& [key, version] : stored.rows) {
-      // The zero stamp records no dependency: whatever a page server has is durable.
-      versions.try_emplace(std::move(key), VisibleVersion{RowPointer(version.row)});
-    }
+  void set_stored_rows(RowBatch stored) {
+    if (stored.remaining) limit_coverage(stored.get_covered_range(covered, direction));
+    batch.rows = std::move(stored.rows);
   }
 
-  RowBatch build_batch(TransactionState& transaction, RecentVersions& recent_versions, Lsn snapshot) {
-    batch.rows.reserve(std::min(row_limit, versions.size()));
-    Lsn observed_lsn;
+  void set_stored_rows(RangeReadResult response) {
+    RowBatch stored{{}, std::move(response.remaining)};
+    stored.rows.reserve(response.rows.size());
+    for (auto& [key, version] : response.rows) stored.rows.push_back({std::move(key), RowPointer(version.row)});
+    set_stored_rows(std::move(stored));
+    tombstone_marks = std::move(response.tombstone_marks);
+  }
+
+  // Merges versions into the stored rows in batch, which record no dependency because they are durable. Returns the
+  // last key of versions that it has passed, if any.
+  const std::string* merge_versions(Lsn& observed_lsn) {
+    std::vector<KeyedRow> stored_rows = std::exchange(batch.rows, {});
+    batch.rows.reserve(std::min(row_limit, stored_rows.size() + versions.size()));
+    auto stored = stored_rows.begin();
+    bool is_full = false;
+    const auto has_room_for = [&](std::string_view key) {
+      if (!is_full && batch.rows.size() == row_limit) {
+        is_full = true;
+        truncate_range(covered, direction, key);
+      }
+      return !is_full;
+    };
+    const auto add_stored_rows_before = [&](const std::string* key) {
+      for (; stored != stored_rows.end() &&
+             (key == nullptr || (is_forward() ? stored->key < *key : stored->key > *key)) && has_room_for(stored->key);
+           ++stored) {
+        batch.rows.push_back(std::move(*stored));
+      }
+    };
     const std::string* last_key = nullptr;
     visit_range(versions, covered, direction, SIZE_MAX, [&](const std::string& key, const VisibleVersion& version) {
-      if (batch.rows.size() == row_limit) return truncate_range(covered, direction, key);
+      add_stored_rows_before(&key);
+      if (!has_room_for(key)) return;
+      if (stored != stored_rows.end() && stored->key == key) ++stored;
       observed_lsn = std::max(observed_lsn, version.stamp.visibility);
       last_key = &key;
       if (version.row) batch.rows.push_back({key, version.row});
     });
+    add_stored_rows_before(nullptr);
+    return last_key;
+  }
+
+  RowBatch build_batch(TransactionState& transaction, RecentVersions& recent_versions, Lsn snapshot) {
+    Lsn observed_lsn;
+    const std::string* last_key = versions.empty() ? nullptr : merge_versions(observed_lsn);
     transaction.observe_lsn(observed_lsn);
     batch.remaining = get_remaining_range(range, covered, direction);
     // Recent tombstones have used up a whole batch.
@@ -122,21 +148,43 @@ std::optional<Task<Result<RangeReadResult>>> RangeAccess::begin_read(Transaction
     visit_range(*writes, read.covered, read.direction, std::max(read.row_limit, visit_limit),
                 [&](const std::string& key, const RecentVersion& write) {
                   read.versions[key] = {write.row};
+                  read.has_own_writes = true;
                   if (!read.first_written_key && keys && keys->contains(key)) read.first_written_key = key;
                 });
   }
   if (!keys) return std::nullopt;
   read.unknown_keys = intersect_ranges(*keys, read.covered);
   if (read.unknown_keys->is_empty() || base_lsn < map.get_created_lsn()) return std::nullopt;
-  transaction.has_read_pages = true;
-  metrics_.range_page_reads.add();
   // The page server may not have applied the tombstones yet, and then returns the rows that they hide.
   const size_t tombstone_count =
       std::ranges::count_if(read.versions, [](const auto& entry) { return !entry.second.row; });
   const auto stored_limit =
       static_cast<uint32_t>(std::min(read.row_limit, kMaximumStoredRows) + std::min(tombstone_count, visit_limit));
+  if (stored_limit <= CachedRanges::kMaximumReadRows) {
+    CachedRanges& cached_ranges = recent_versions.get_cached_ranges(cache_);
+    if (auto rows = cached_ranges.read_range(*read.unknown_keys, read.direction, stored_limit, snapshot)) {
+      metrics_.range_cache_hits.add();
+      read.set_stored_rows(*std::move(rows));
+      return std::nullopt;
+    }
+    if (!read.has_own_writes) read.cached_ranges = &cached_ranges;
+  }
+  transaction.has_read_pages = true;
+  metrics_.range_page_reads.add();
   return page_client_.read_range(
       {map.get_id(), *read.unknown_keys, {snapshot, base_lsn}, read.direction, stored_limit});
+}
+
+RowBatch RangeAccess::finish_read(TransactionState& transaction, MapState& map, PendingRange& read, Lsn snapshot) {
+  RecentVersions& recent_versions = map.get_recent_versions();
+  RowBatch batch = read.build_batch(transaction, recent_versions, snapshot);
+  if (read.cached_ranges != nullptr && !cache_.is_full() &&
+      recent_versions.get_base_lsn(Lsn::get_maximum()) <= snapshot) {
+    // Keys that were skipped as deleted stay out, because readers must observe the LSN of their deletion.
+    const KeyRange keys = intersect_ranges(read.covered, *read.unknown_keys);
+    if (!keys.is_empty()) read.cached_ranges->add_range(keys, read.direction, batch.rows, snapshot);
+  }
+  return batch;
 }
 
 Task<Result<RowBatch>> RangeAccess::read_range(TransactionState& transaction, MapState& map, KeyRange range,
@@ -147,9 +195,9 @@ Task<Result<RowBatch>> RangeAccess::read_range(TransactionState& transaction, Ma
   if (auto page_read = begin_read(transaction, map, read, snapshot)) {
     const TracedWait wait(transaction.owner->get_trace(), DelayCause::kMiss);
     SIDEDB_CO_ASSIGN(RangeReadResult stored, co_await await_interruptibly(transaction.owner, *std::move(page_read)));
-    read.merge_stored_rows(std::move(stored));
+    read.set_stored_rows(std::move(stored));
   }
-  co_return read.build_batch(transaction, map.get_recent_versions(), snapshot);
+  co_return finish_read(transaction, map, read, snapshot);
 }
 
 Task<Result<std::vector<RowBatch>>> RangeAccess::read_ranges(TransactionState& transaction, MapState& map,
@@ -169,12 +217,11 @@ Task<Result<std::vector<RowBatch>>> RangeAccess::read_ranges(TransactionState& t
                    co_await await_interruptibly(transaction.owner, read_concurrently(std::move(page_reads))));
   for (size_t i = 0; i < results.size(); ++i) {
     SIDEDB_CO_ASSIGN(RangeReadResult stored, std::move(results[i]));
-    reads[read_indexes[i]].merge_stored_rows(std::move(stored));
+    reads[read_indexes[i]].set_stored_rows(std::move(stored));
   }
   std::vector<RowBatch> batches;
   batches.reserve(reads.size());
-  for (PendingRange& read : reads)
-    batches.push_back(read.build_batch(transaction, map.get_recent_versions(), snapshot));
+  for (PendingRange& read : reads) batches.push_back(finish_read(transaction, map, read, snapshot));
   co_return batches;
 }
 

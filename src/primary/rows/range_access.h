@@ -1,5 +1,5 @@
 // Reads a key range as a merge of three sources, of which the first wins: the transaction's own writes, recent
-// versions, and a page server. Rows are not cached, but long ranges of deleted rows are remembered and skipped.
+// versions, and the range cache or a page server. Long ranges of deleted rows are remembered and skipped.
 #pragma once
 
 #include "page_client/page_client.h"
@@ -11,7 +11,8 @@ namespace sidedb {
 // Belongs to one event loop and lives as long as its node.
 class RangeAccess {
  public:
-  RangeAccess(PageClient& page_client, LoopMetrics& metrics) : page_client_(page_client), metrics_(metrics) {}
+  RangeAccess(PageClient& page_client, RangeCache& cache, LoopMetrics& metrics)
+      : page_client_(page_client), cache_(cache), metrics_(metrics) {}
 
   // As EngineSession::read_range(). It advances transaction.observed_lsn.
   Task<Result<RowBatch>> read_range(TransactionState& transaction, MapState& map, KeyRange range, Direction direction,
@@ -24,11 +25,14 @@ class RangeAccess {
  private:
   struct PendingRange;
 
-  // Collects the versions in memory. Returns the read of the stored rows, unless the map has none.
+  // Collects the versions in memory. Returns the read of the stored rows, unless they are cached or the map has none.
   std::optional<Task<Result<RangeReadResult>>> begin_read(TransactionState& transaction, MapState& map,
                                                           PendingRange& read, Lsn snapshot);
 
+  RowBatch finish_read(TransactionState& transaction, MapState& map, PendingRange& read, Lsn snapshot);
+
   PageClient& page_client_;
+  RangeCache& cache_;
   LoopMetrics& metrics_;
 };
 

@@ -91,7 +91,10 @@ void RecentVersions::order_keys() {
 void RecentVersions::remove_version(std::string_view key, RecentVersion& version) {
   Partition& partition = partitions_[get_partition_index(key)];
   const std::scoped_lock lock(partition.mutex);
-  partition.base_lsn = std::max(partition.base_lsn, version.commit_lsn->load());
+  const Lsn commit_lsn = *version.commit_lsn;
+  if (CachedRanges* ranges = cached_ranges_; ranges != nullptr && commit_lsn > partition.publish_lsn)
+    ranges->apply_version(key, version.row, commit_lsn);
+  partition.base_lsn = std::max(partition.base_lsn, commit_lsn);
   partition.raise_greatest_key(key);
   if (version.older != nullptr) version.older->newer = version.newer;
   if (version.newer != nullptr) {
@@ -201,6 +204,14 @@ void RecentVersions::add_empty_range(EmptyRange range, Direction direction, std:
   empty_ranges_.add_range(range, marks);
 }
 
+CachedRanges& RecentVersions::get_cached_ranges(RangeCache& cache) {
+  if (CachedRanges* ranges = cached_ranges_) return *ranges;
+  const std::scoped_lock lock(empty_ranges_mutex_);
+  if (!cached_ranges_owner_) cached_ranges_owner_ = cache.create_map_ranges();
+  cached_ranges_ = cached_ranges_owner_.get();
+  return *cached_ranges_owner_;
+}
+
 void RecentVersions::set_greatest_key(std::string_view key, Lsn lsn) {
   for (Partition& partition : partitions_) {
     const std::scoped_lock lock(partition.mutex);
@@ -211,6 +222,10 @@ void RecentVersions::set_greatest_key(std::string_view key, Lsn lsn) {
 }
 
 void RecentVersions::apply_publish(Lsn publish_lsn, const std::string* key_upper_bound) {
+  EmptyRanges obsolete_ranges;  // destroyed outside the lock
+  const std::scoped_lock ranges_lock(empty_ranges_mutex_);
+  // First, because readers of the partitions will omit the earlier versions, which the cached ranges may lack.
+  if (cached_ranges_owner_) cached_ranges_owner_->apply_publish(publish_lsn);
   for (Partition& partition : partitions_) {
     const std::scoped_lock lock(partition.mutex);
     partition.base_lsn = publish_lsn;
@@ -221,8 +236,6 @@ void RecentVersions::apply_publish(Lsn publish_lsn, const std::string* key_upper
       partition.greatest_key_lsn = kUnknownGreatestKey;
     }
   }
-  EmptyRanges obsolete_ranges;  // destroyed outside the lock
-  const std::scoped_lock lock(empty_ranges_mutex_);
   std::swap(empty_ranges_, obsolete_ranges);
 }
 

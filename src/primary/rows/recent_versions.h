@@ -11,6 +11,7 @@
 
 #include "primary/locks/spinning_mutex.h"
 #include "primary/rows/empty_ranges.h"
+#include "primary/rows/range_cache.h"
 #include "sql/engine.h"
 
 namespace sidedb {
@@ -75,6 +76,10 @@ class RecentVersions {
   // Stores as much of range, from its start in direction, as no commit or load after its snapshot can have written.
   void add_empty_range(EmptyRange range, Direction direction, std::span<const std::string> marks);
 
+  // From the first call on, dropped versions and publishes are applied to the result. Versions up to get_base_lsn() may
+  // not have been.
+  CachedRanges& get_cached_ranges(RangeCache& cache);
+
   // Records that page servers have no row above key at lsn. Ignored if a load was published after lsn.
   void set_greatest_key(std::string_view key, Lsn lsn);
   // Makes page servers the only source for everything up to publish_lsn. No loaded key is above key_upper_bound, which
@@ -118,6 +123,9 @@ class RecentVersions {
   // Set before a range is checked against the partitions, so each inserted row is either seen by the check or sees
   // this.
   std::atomic<bool> may_have_empty_ranges_ = false;
+
+  std::shared_ptr<CachedRanges> cached_ranges_owner_;  // guarded by empty_ranges_mutex_, and set once
+  std::atomic<CachedRanges*> cached_ranges_ = nullptr;
 };
 
 }  // namespace sidedb

@@ -1,0 +1,34 @@
+# Caching key ranges on the primary
+
+## Problem
+
+Every range read went to a page server. A sysbench transaction has four of 100 rows each, which took 1,000-1,180 µs of the page servers'
+CPU, [changed threads twice](log-path-latency.md#where-sysbenchs-time-goes), and were four dependent round trips. Each listing of the
+booking mix had one too.
+
+## Design
+
+`CachedRanges` holds blocks of up to 256 rows, each with the key range of which it has all rows.
+
+| Decision | Reason |
+| --- | --- |
+| The cache lies below the recent versions, and changes only when one of them is dropped | A commit does no work for it. Reads merge as they did with a page server's rows, so the rules for durability and own writes stay |
+| A block has one version of each row, and the LSN from which it is valid | Versions are dropped at least 50 ms after their commit, so only long snapshots miss. They ask a page server, as before |
+| It stores the merged result of a read, not the page server's answer | That answer is at an unknown position between the base LSN and the snapshot |
+| A result is refused if any later version of the map has been dropped | That is one comparison. Tracking each pending read's keys would help only reads that take over 50 ms |
+| A publish forgets the map's ranges, and the maintenance loop frees them | Key filters cannot tell whether a load has a key in a range. Until the ranges are read again, they cost what they did without the cache |
+| Each block has a mutex | Copying 100 rows takes several microseconds, too long for one mutex of a map |
+| Only reads of up to 512 rows take part | A long scan's batches grow past that, so it displaces little |
+| Up to a quarter of `cache_bytes`, which the row cache uses otherwise | No new setting |
+
+Rejected without building: returning rows with their index entries. An index's shards are on other servers than its table's.
+
+## Result
+
+One run each on a machine at load 35-55, in which CPU times are about twice those of a quiet one.
+
+| For one transaction | Before | After |
+| --- | --- | --- |
+| sysbench: range requests | 4.03 | 0.03, after 25,000 transactions |
+| sysbench: µs of the page servers' range pool | 690-890 | 30 or less |
+| Booking mix, 1 million rows: range requests | 0.09 | 0.02, after 70,000 transactions |
