@@ -24,3 +24,27 @@ A rehearsal of 8 million rows on one machine passed, and took 27 µs of the bulk
 - whether the night passes with faults when page servers have only 2 cores.
 
 The cluster has the full layout's size for each host, and a tenth of its page servers and worker hosts: 20 machines with 58 cores.
+
+**Answer**, from one run of 2e0ddee3 with 600 million rows. Two loaders were killed 14 s into the refresh, a log node after 28 s, and a page server's
+machine was destroyed after 48 s. No answer was wrong, and no transaction or query failed. It cost 27 core-hours, of which 1.4 went to a first start without the executable.
+
+| Step | Seconds | CPU of the page servers; of the worker hosts |
+| --- | --- | --- |
+| Generating and loading the table | 310 | 20%; 74% |
+| Expected answers | 110 | 3%; 93% |
+| The refresh: map, build, seal, publish | 46, 86, 97, 5 | 52%; 55% |
+| The rest of the night | 270 | |
+| The final check | 565 | 11%; 58% |
+
+- The disks suffice: 4.3 GB stayed free on the fullest page server, with a tenth of the servers lost, and 8.6 GB on the worker hosts. The benchmark peaked at 1.6 GB for 15 million transactions.
+- The p99 rose from 26 to 123 ms, and that of commits from 10 to 39 ms. With two log nodes left, commits had 44 ms in the idle period afterwards too.
+- Redundancy returned after 181 s, and the seal waited for it. Repair has floors for CPU and disk, but the network's limit fell to 8-20 MB/s for each machine, so a shard took 40-50 s.
+- The final check read key ranges of just 2 million rows, from which on a query is distributed, so every row passed through an exchange. It now turns that off.
+
+## Question 2: can the primary's machine serve 30,000 bookings/s from 100 page servers?
+
+It handled 92,000 packets/s with 10 page servers, and the thread that carries its traffic was 82% busy. Reads are merged by server, which 100 servers prevent:
+about 125,000 packets/s by calculation, where [117,000 was the limit](many-machines.md#the-primarys-packet-rate). Loopback has no such cost, so one machine cannot tell.
+An overload would end the full night after its whole table has been loaded. Also open: whether one core suffices for a page server, which would save a quarter of that night's cost.
+
+The cluster has 100 page servers of one core, but only 120 million rows and 4 worker hosts: 110 machines with 138 cores.
