@@ -125,6 +125,21 @@ trace on a busy machine, 2% of its wake-ups waited 0.4-1.2 ms there behind anoth
 | 12 or 16 loops instead of 8, at 30,000/s interactive | 253-256 and 277 µs instead of 217, because loops sleep more often; no lower latency |
 | Each of 8 loops pinned to a core, at 30,000/s | 133 µs instead of 149 pipelined, and 200 instead of 218 interactive; the same latency. `core_count` does that, and stays off because only the operator knows which cores are free |
 
+## Rows and expressions
+
+With the [range cache](range-cache.md), sysbench's 400 range rows were 28% of the SQL loops. These changes were measured only together, in two clusters
+that ran at the same time on a busy machine:
+
+- Comparisons and arithmetic of integers are evaluated without `Value`s or a `Computation`. A filter took 175 ns a row before.
+- `Value` is a tagged union. `std::variant` called a visitor for each copy and destruction.
+- `Task::make_completed()` has no frame, so filters, projections of columns and buffers allocate none for a row.
+- An update copies runs of unchanged cells as bytes, instead of decoding and encoding each. `read_varint()` is inlined.
+
+| SQL loops, µs for a transaction (of them user time) | Before | After |
+| --- | --- | --- |
+| sysbench, 64 threads | 960 (730) | 768 (567) |
+| Pipelined bookings, two runs | 61 (51), 56 (46) | 59 (47), 54 (44) |
+
 ## What failed
 
 - **Link-time optimization** gave 1.14 against 1.19 in the ratio, and no change in µs. Its link took 220 s on a busy machine. Not used.
@@ -137,6 +152,4 @@ trace on a busy machine, 2% of its wake-ups waited 0.4-1.2 ms there behind anoth
 
 - Caching whole encoded pages on the primary would remove most misses of this table, but only because it fits in memory.
 - Profile-guided optimization would tune the executable to the benchmark, and triple the build.
-- A transaction creates about a hundred coroutine frames, and an update decodes and encodes every cell of its row (3% of
-  the loop). Waking other processes is 5–12%.
-- Index ranges are not cached, so a listing still takes two dependent round trips.
+- A transaction creates about a hundred coroutine frames. Waking other processes is 5–12%.

@@ -74,11 +74,12 @@ class ByteReader {
     return bytes.empty() ? T{} : load_fixed<T>(bytes.data());
   }
 
-  uint64_t read_varint() {
-    if (!remaining_.empty() && static_cast<uint8_t>(remaining_.front()) < 0x80) return read_fixed<uint8_t>();
+  // Inlined, so that a local reader stays in registers.
+  [[gnu::always_inline]] uint64_t read_varint() {
     uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const auto byte = read_fixed<uint8_t>();
+    for (int shift = 0; shift < 64 && !remaining_.empty(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(remaining_.front());
+      remaining_.remove_prefix(1);
       value |= static_cast<uint64_t>(byte & 0x7f) << shift;
       if (byte < 0x80) return value;
     }

@@ -42,6 +42,12 @@ class RowWriter {
     if (cell.kind == CellKind::kInteger) append_varint(output_, encode_zigzag(cell.integer));
     if (cell.kind == CellKind::kBytes) append_length_prefixed(output_, cell.bytes);
   }
+  // cells, of which the last is of last_column, followed a cell of get_last_column() in their row.
+  void append_encoded_cells(std::string_view cells, ColumnId last_column) {
+    output_ += cells;
+    previous_column_ = last_column;
+  }
+  ColumnId get_last_column() const { return previous_column_; }
 
  private:
   std::string& output_;
@@ -54,7 +60,7 @@ class RowReader {
   explicit RowReader(std::string_view row) : reader_(row) {}
 
   // Moves to the next cell. Returns false at the end of the row or at malformed bytes.
-  bool read_next() {
+  [[gnu::always_inline]] bool read_next() {
     if (reader_.is_at_end()) return false;
     const uint64_t tag = reader_.read_varint();
     column_.value += static_cast<uint32_t>(tag >> 2);
@@ -66,6 +72,7 @@ class RowReader {
 
   ColumnId get_column() const { return column_; }
   const Cell& get_cell() const { return cell_; }
+  std::string_view get_remaining() const { return reader_.get_remaining(); }
   bool has_failed() const { return reader_.has_failed(); }
 
  private:

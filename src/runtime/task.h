@@ -9,6 +9,7 @@
 #include <optional>
 #include <utility>
 
+#include "common/result.h"
 #include "runtime/environment.h"
 
 namespace sidedb {
@@ -33,6 +34,11 @@ struct ResultStorage<void> {
   void take_value() {}
 };
 
+// A Result of Ok or of an enumeration.
+template <typename T>
+concept HasDefaultResult = std::is_same_v<T, Result<typename T::ValueType>> &&
+                           (std::is_same_v<typename T::ValueType, Ok> || std::is_enum_v<typename T::ValueType>);
+
 }  // namespace task_detail
 
 template <typename T = void>
@@ -55,6 +61,14 @@ class [[nodiscard]] Task {
     void unhandled_exception() noexcept { std::terminate(); }
   };
 
+  // A task without a coroutine frame, whose result is a successful T with a value-initialized value. It is for the
+  // common path of a function that would otherwise be a coroutine.
+  static Task make_completed()
+    requires task_detail::HasDefaultResult<T>
+  {
+    return Task(std::coroutine_handle<promise_type>());
+  }
+
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
   Task& operator=(Task&& other) noexcept {
     std::swap(handle_, other.handle_);
@@ -66,17 +80,30 @@ class [[nodiscard]] Task {
 
   // Running the task here keeps the stack flat when a loop awaits many tasks that never suspend.
   bool await_ready() {
+    if (is_completed_without_frame()) return true;
     handle_.resume();
     return handle_.done();
   }
   void await_suspend(std::coroutine_handle<> awaiter) { handle_.promise().continuation = awaiter; }
-  T await_resume() { return handle_.promise().take_value(); }
+  T await_resume() {
+    if constexpr (task_detail::HasDefaultResult<T>) {
+      if (!handle_) return typename T::ValueType{};
+    }
+    return handle_.promise().take_value();
+  }
 
  private:
   explicit Task(std::coroutine_handle<promise_type> handle) : handle_(handle) {}
 
+  bool is_completed_without_frame() const { return task_detail::HasDefaultResult<T> && !handle_; }
+
   std::coroutine_handle<promise_type> handle_;
 };
+
+template <typename T>
+Task<T> make_ready_task(T result) {
+  co_return result;
+}
 
 // Runs task on the current loop until its first suspension, then returns. The loop owns the task.
 void spawn(Task<> task);

@@ -19,12 +19,52 @@ std::weak_ordering compare_floats(double left, double right) {
 
 }  // namespace
 
+void Value::construct_object(const Value& other) {
+  if (kind_ == Kind::kString) {
+    std::construct_at(&string_, other.string_);
+  } else {
+    std::construct_at(&numeric_, other.numeric_);
+  }
+}
+
+void Value::construct_object(Value&& other) noexcept {
+  if (kind_ == Kind::kString) {
+    std::construct_at(&string_, std::move(other.string_));
+  } else {
+    std::construct_at(&numeric_, std::move(other.numeric_));
+  }
+}
+
+void Value::destroy_numeric_or_string() noexcept {
+  if (kind_ == Kind::kString) {
+    std::destroy_at(&string_);
+  } else {
+    std::destroy_at(&numeric_);
+  }
+}
+
+bool Value::operator==(const Value& other) const {
+  if (kind_ != other.kind_) return false;
+  switch (kind_) {
+    case Kind::kInteger:
+      return scalar_.integer == other.scalar_.integer;
+    case Kind::kFloat:
+      return scalar_.number == other.scalar_.number;
+    case Kind::kInterval:
+      return scalar_.interval == other.scalar_.interval;
+    case Kind::kNumeric:
+      return numeric_ == other.numeric_;
+    case Kind::kString:
+      return string_ == other.string_;
+    default:
+      return true;
+  }
+}
+
 bool Value::is_identical_to(const Value& other) const {
-  if (state_.index() != other.state_.index()) return false;
-  if (const auto* number = std::get_if<double>(&state_))
-    return std::bit_cast<uint64_t>(*number) == std::bit_cast<uint64_t>(other.get_float());
-  const auto* number = std::get_if<Numeric>(&state_);
-  return *this == other && (number == nullptr || number->get_scale() == other.get_numeric().get_scale());
+  if (kind_ != other.kind_) return false;
+  if (kind_ == Kind::kFloat) return std::bit_cast<uint64_t>(get_float()) == std::bit_cast<uint64_t>(other.get_float());
+  return *this == other && (kind_ != Kind::kNumeric || numeric_.get_scale() == other.numeric_.get_scale());
 }
 
 std::weak_ordering compare_values(TypeId type, const Value& left, const Value& right) {

@@ -3,9 +3,10 @@
 namespace sidedb {
 
 Task<Result<Flow>> DeferredOutput::buffer_current_row() {
-  SIDEDB_CO_TRY(rows_.append_current_row());
-  if (rows_.get_row_count() < maximum_row_count_ && rows_.get_byte_count() < maximum_bytes_) co_return Flow::kContinue;
-  co_return co_await end_buffering();
+  if (const Status status = rows_.append_current_row(); !status)
+    return make_ready_task<Result<Flow>>(status.get_error());
+  const bool has_space = rows_.get_row_count() < maximum_row_count_ && rows_.get_byte_count() < maximum_bytes_;
+  return has_space ? Task<Result<Flow>>::make_completed() : end_buffering();
 }
 
 Task<Result<Flow>> DeferredOutput::end_buffering() {

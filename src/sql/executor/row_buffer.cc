@@ -45,9 +45,11 @@ RowBuffer::~RowBuffer() {
 }
 
 Status RowBuffer::append_current_row() {
-  const DetachableSection section;
   uint64_t byte_count = kRowOverheadBytes;
-  for (const size_t slot : layout_.slots) byte_count += values_.emplace_back(frame_.slots[slot]).get_memory_bytes();
+  for (const size_t slot : layout_.slots) byte_count += frame_.slots[slot].get_memory_bytes();
+  const DetachableSection section(byte_count +
+                                  row_count_ * (layout_.slots.size() + layout_.row_indexes.size()) * sizeof(Value));
+  for (const size_t slot : layout_.slots) values_.push_back(frame_.slots[slot]);
   for (const size_t row_index : layout_.row_indexes) {
     const KeyedRow& row = stored_rows_.emplace_back(frame_.rows[row_index]);
     byte_count += sizeof(KeyedRow) + row.key.size() + row.row.get_memory_bytes();
@@ -57,9 +59,9 @@ Status RowBuffer::append_current_row() {
 }
 
 Task<Status> RowBuffer::append_all_rows(const PlanNode& input, ExecutionContext& context) {
-  const auto save_row = [this]() -> Task<Result<Flow>> {
-    SIDEDB_CO_TRY(append_current_row());
-    co_return Flow::kContinue;
+  const auto save_row = [this] {
+    const Status status = append_current_row();
+    return status ? Task<Result<Flow>>::make_completed() : make_ready_task<Result<Flow>>(status.get_error());
   };
   co_return co_await input.produce_rows(context, kAllRows, save_row);
 }

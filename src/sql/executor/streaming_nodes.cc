@@ -1,6 +1,7 @@
 // The plan nodes that handle one row at a time.
 #include "sql/executor/plan_node.h"
 #include "sql/expression/evaluator.h"
+#include "sql/expression/integer_evaluation.h"
 
 namespace sidedb {
 namespace {
@@ -26,7 +27,12 @@ class FilterNode : public PlanNode {
       if (!is_true(condition)) co_return Flow::kContinue;
       co_return co_await consume_row();
     };
-    co_return co_await input_->produce_rows(context, expected_row_count, filter_row);
+    const auto filter_row_without_frame = [&] {
+      int64_t condition = 0;
+      if (!try_evaluate_integer(*predicate_, context, condition)) return filter_row();
+      return condition != 0 ? consume_row() : Task<Result<Flow>>::make_completed();
+    };
+    co_return co_await input_->produce_rows(context, expected_row_count, filter_row_without_frame);
   }
 
  private:
@@ -41,12 +47,21 @@ class ProjectionNode : public PlanNode {
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
-    const auto project_row = [&]() -> Task<Result<Flow>> {
-      for (const Projection& projection : projections_) {
-        SIDEDB_CO_ASSIGN(context.frame.slots[projection.slot],
-                         co_await evaluate_expression(*projection.expression, context));
+    const auto project_remaining_values = [&](size_t first_index) -> Task<Result<Flow>> {
+      for (const auto& [expression, slot] : std::span(projections_).subspan(first_index)) {
+        SIDEDB_CO_ASSIGN(context.frame.slots[slot], co_await evaluate_expression(*expression, context));
       }
       co_return co_await consume_row();
+    };
+    // Copies of small values need no coroutine frame.
+    const auto project_row = [&] {
+      for (size_t i = 0; i < projections_.size(); ++i) {
+        const Value* value = find_leaf_value(*projections_[i].expression, context);
+        if (value == nullptr || value->get_memory_bytes() >= DetachableSection::kMinimumBytes)
+          return project_remaining_values(i);
+        context.frame.slots[projections_[i].slot] = *value;
+      }
+      return consume_row();
     };
     co_return co_await input_->produce_rows(context, expected_row_count, project_row);
   }

@@ -5,6 +5,7 @@
 #include "sql/constraints/table_constraints.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/executor/original_rows.h"
+#include "sql/executor/row_rewriter.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -22,17 +23,16 @@ RowPointer take_row(std::string& buffer) {
 }  // namespace
 
 Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_values, const RowPointer* old_row) {
-  if (old_row != nullptr) SIDEDB_CO_TRY(reference_.decode_row(**old_row, cells_));
   std::string& buffer = context_.session->row_buffer;
   buffer.clear();
-  RowWriter writer(buffer);
+  RowRewriter writer(old_row != nullptr ? **old_row : "", buffer);
   const Column* violated_column = nullptr;
   Value computed_value;
   for (size_t i = 0; i < column_values.size(); ++i) {
     const Column& column = table_.columns[i];
     if (!column_values[i]) {
       const DetachableSection section(old_row->get_memory_bytes());
-      writer.append_cell(column.id, cells_[i]);
+      writer.add_old_cell(column);
       continue;
     }
     const Value* value = find_leaf_value(*column_values[i], context_);
@@ -43,8 +43,10 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
     if (value->is_null() && column.is_not_null && violated_column == nullptr) violated_column = &column;
     const DetachableSection section(value->get_memory_bytes() + buffer.size());
     arena_.clear();
-    writer.append_cell(column.id, convert_value_to_cell(column.type, *value, arena_));
+    writer.add_new_cell(column.id, convert_value_to_cell(column.type, *value, arena_));
   }
+  if (!writer.finish_row())
+    co_return make_error(ErrorCode::kDataCorrupted, "malformed row in table \"{}\"", table_.name);
   if (reference_.codec.has_generated_columns()) {
     SIDEDB_CO_TRY(complete_row(buffer));
   } else if (violated_column != nullptr) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/array_comparison.h"
+#include "sql/expression/integer_evaluation.h"
 #include "sql/functions/function.h"
 #include "types/interruptible_printing.h"
 
@@ -139,6 +140,7 @@ bool is_always_null(const Expression& expression, const ExecutionContext& contex
 Result<Value> evaluate_node(const Expression& expression, ExecutionContext& context) {
   if (Computation::should_stop()) [[unlikely]]
     SIDEDB_TRY(Computation::check_current());
+  if (int64_t integer = 0; try_evaluate_integer(expression, context, integer)) return Value::make_integer(integer);
   if (is_array_comparison(expression.kind)) return evaluate_array_comparison(expression, context);
   if (expression.kind == ExpressionKind::kIn && std::ssize(expression.arguments) > kMinimumHashedElementCount) {
     SIDEDB_ASSIGN(std::optional<Value> result, search_hashed_list(expression, context));
@@ -174,8 +176,10 @@ Result<Value> compute_for_session(const Expression& expression, ExecutionContext
 
 Result<Value> evaluate_synchronously(const Expression& expression, ExecutionContext& context) {
   const Value* leaf_value = find_leaf_value(expression, context);
-  if (leaf_value == nullptr)
+  if (leaf_value == nullptr) {
+    if (int64_t integer = 0; try_evaluate_integer(expression, context, integer)) return Value::make_integer(integer);
     return compute_for_session(expression, context, [&] { return evaluate_node(expression, context); });
+  }
   if (leaf_value->get_memory_bytes() < DetachableSection::kMinimumBytes) return *leaf_value;
   return compute_for_session(expression, context, [&] { return Result<Value>(*leaf_value); });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/evaluator.h"
+#include "sql/expression/integer_evaluation.h"
 #include "sql/functions/function.h"
 #include "types/text_format.h"
 
@@ -85,6 +86,7 @@ ExpressionPointer make_expression(Expression expression) {
     expression.node_count = std::min(expression.node_count + argument->node_count, kMaximumExpressionNodes + 1);
   }
   expression.has_constant_operation |= is_operation_on_constants(expression);
+  expression.integer_operation = find_integer_operation(expression);
   if (is_foldable(expression)) {
     // An error is left to check_constant_subexpressions(), because this node may be unreachable.
     ExecutionContext context;

@@ -36,6 +36,24 @@ constexpr bool is_array_comparison(ExpressionKind kind) {
   return kind == ExpressionKind::kAny || kind == ExpressionKind::kAll;
 }
 
+// See integer_evaluation.h.
+enum class IntegerOperation : uint8_t {
+  kNone,
+  kLeaf,
+  kCast,
+  kAnd,
+  kOr,
+  kEqual,
+  kNotEqual,
+  kLess,
+  kLessOrEqual,
+  kGreater,
+  kGreaterOrEqual,
+  kAdd,
+  kSubtract,
+  kMultiply,
+};
+
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;
   SqlType type;
@@ -51,7 +69,8 @@ struct Expression {
   bool reads_parameters = false;
   bool is_asynchronous = false;
   bool has_constant_operation = false;  // see is_operation_on_constants()
-  size_t node_count = 1;                // a shared node counts once per use; saturates above kMaximumExpressionNodes
+  IntegerOperation integer_operation = IntegerOperation::kNone;
+  size_t node_count = 1;  // a shared node counts once per use; saturates above kMaximumExpressionNodes
 };
 
 constexpr size_t kMaximumExpressionNodes = 4'000'000;
