@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "cli/credentials_rotation.h"
 #include "cli/server_certificate.h"
 #include "pgwire/endpoint_credentials.h"
 #include "runtime/credential_files.h"
@@ -27,15 +28,12 @@ Result<std::string> choose_password() {
 
 Status write_credential_files(const std::string& directory, const ClusterConfig& cluster) {
   SIDEDB_ASSIGN(const std::string password, choose_password());
-  std::set<std::string> hosts{"localhost"};
-  for (const NodeConfig& node : cluster.nodes) hosts.insert(node.host);
-  SIDEDB_ASSIGN(const ServerCertificate certificate, generate_server_certificate(hosts));
-  const std::pair<std::string_view, std::string> files[] = {
-      {kClusterSecretFile, absl::BytesToHexString(generate_random_bytes(kSecretBytes)) + "\n"},
-      {kServerKeyFile, certificate.private_key},
-      {kServerCertificateFile, certificate.certificate},
-      {kRootCertificateFile, certificate.certificate},
-      {kPasswordFile, format_password_file(password)}};
+  SIDEDB_ASSIGN(const ServerCertificate certificate, generate_server_certificate(list_certificate_hosts(cluster)));
+  const std::pair<std::string_view, std::string> files[] = {{kClusterSecretFile, generate_cluster_secret()},
+                                                            {kServerKeyFile, certificate.private_key},
+                                                            {kServerCertificateFile, certificate.certificate},
+                                                            {kRootCertificateFile, certificate.certificate},
+                                                            {kPasswordFile, format_password_file(password)}};
   FileSystem& file_system = get_system_file_system();
   SIDEDB_TRY(file_system.remove_path(directory));
   SIDEDB_TRY(file_system.create_directories(directory));
@@ -62,10 +60,18 @@ Status create_cluster_credentials(const std::string& cluster_path) {
 
 }  // namespace
 
+std::string generate_cluster_secret() { return absl::BytesToHexString(generate_random_bytes(kSecretBytes)) + "\n"; }
+
+std::set<std::string> list_certificate_hosts(const ClusterConfig& cluster) {
+  std::set<std::string> hosts{"localhost"};
+  for (const NodeConfig* node : cluster.list_nodes()) hosts.insert(node->host);
+  return hosts;
+}
+
 Status create_credentials(const std::string& directory, const ClusterConfig& cluster) {
   if (std::filesystem::exists(directory)) {
     return Error{ErrorCode::kDuplicateObject, fmt::format("{} exists already", directory), "",
-                 "To replace the credentials, stop all nodes and remove that directory first."};
+                 "To replace the credentials, run \"sidedb credentials rotate prepare\"."};
   }
   const std::string temporary_directory = directory + ".new";
   const mode_t previous_mask = umask(S_IRWXG | S_IRWXO);
@@ -83,6 +89,13 @@ void add_credentials_command(CLI::App& application) {
       "create", "Generate them, and name their directory in the cluster file if it names none");
   const CLI::Option* path = create->add_option("--cluster", "The cluster file")->type_name("FILE")->required();
   set_command_action(*create, [path] { return create_cluster_credentials(path->as<std::string>()); });
+  CLI::App* rotate =
+      credentials->add_subcommand("rotate", "Replace the secret and the certificate online, in three steps");
+  rotate->require_subcommand(1);
+  set_cluster_action(*rotate->add_subcommand("prepare", "Generate new ones, which nodes then accept too"),
+                     prepare_rotation);
+  set_cluster_action(*rotate->add_subcommand("activate", "Make the nodes use the new ones"), activate_rotation);
+  set_cluster_action(*rotate->add_subcommand("finish", "Remove the old ones"), finish_rotation);
 }
 
 }  // namespace sidedb

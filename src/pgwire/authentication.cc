@@ -62,7 +62,7 @@ Task<Result<bool>> run_scram_exchange(ClientStartup& client, ScramVerifier verif
 }
 
 // role is null if user_name is unknown.
-ScramVerifier choose_verifier(const EndpointCredentials& credentials, std::string_view user_name,
+ScramVerifier choose_verifier(const EndpointSecrets& credentials, std::string_view user_name,
                               const DatabaseRole* role) {
   if (user_name == kAdministratorName) return credentials.administrator_verifier;
   ScramVerifier unmatchable = make_unmatchable_verifier(derive_scram_salt(credentials.cluster_secret, user_name));
@@ -83,8 +83,8 @@ Task<Result<Login>> authenticate_client(ClientStartup& client, const StartupRequ
   const std::optional<RoleId> role_id = find_role(*login.access, request.user);
   const DatabaseRole* role = role_id ? &login.access->roles.at(*role_id) : nullptr;
   if (options.credentials && !resumed_role) {
-    SIDEDB_CO_ASSIGN(const bool is_authenticated,
-                     co_await run_scram_exchange(client, choose_verifier(*options.credentials, request.user, role)));
+    ScramVerifier verifier = choose_verifier(*options.credentials->secrets->get_value(), request.user, role);
+    SIDEDB_CO_ASSIGN(const bool is_authenticated, co_await run_scram_exchange(client, std::move(verifier)));
     if (!is_authenticated) {
       co_return make_error(ErrorCode::kInvalidPassword, "password authentication failed for user \"{}\"", request.user);
     }

@@ -87,9 +87,10 @@ Task<Status> ClientStartup::answer_ssl_request() {
   if (credentials_ == nullptr) co_return co_await write("N");
   SIDEDB_CO_TRY(co_await write("S"));
   const TlsOptions options{.handshake_pool = &credentials_->handshake_pool};
-  SIDEDB_CO_ASSIGN(stream_, co_await start_tls(std::move(stream_), *credentials_->tls_context, options));
+  const std::shared_ptr<const EndpointSecrets> secrets = credentials_->secrets->get_value();
+  SIDEDB_CO_ASSIGN(stream_, co_await start_tls(std::move(stream_), *secrets->tls_context, options));
   is_encrypted_ = true;
-  certificate_hash_ = credentials_->certificate_hash;
+  certificate_hash_ = secrets->certificate_hash;
   co_return Ok{};
 }
 

@@ -12,19 +12,27 @@ namespace {
 // A line of libpq's password file starts with the host, the port, the database and the user.
 std::string format_entry_prefix() { return fmt::format("*:*:*:{}:", kAdministratorName); }
 
+Result<std::unique_ptr<EndpointSecrets>> read_endpoint_secrets(const std::string& directory) {
+  SIDEDB_ASSIGN(std::unique_ptr<TlsContext> tls_context, TlsContext::create_for_sql_server(directory));
+  SIDEDB_ASSIGN(const std::string secret, read_secret_file(directory, kClusterSecretFile));
+  SIDEDB_ASSIGN(const std::string password, read_administrator_password(directory));
+  std::string certificate_hash = tls_context->compute_certificate_hash();
+  return std::make_unique<EndpointSecrets>(
+      std::move(tls_context), std::move(certificate_hash), secret,
+      compute_scram_verifier(password, derive_scram_salt(secret, kAdministratorName)));
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const EndpointCredentials>> read_endpoint_credentials(const ClusterConfig& cluster) {
   const std::string& directory = cluster.credentials_directory;
   if (directory.empty()) return nullptr;
-  SIDEDB_ASSIGN(std::unique_ptr<TlsContext> tls_context, TlsContext::create_for_sql_server(directory));
-  SIDEDB_ASSIGN(const std::string secret, read_secret_file(directory, kClusterSecretFile));
-  SIDEDB_ASSIGN(const std::string password, read_administrator_password(directory));
-  std::string certificate_hash = tls_context->compute_certificate_hash();
+  const auto paths =
+      list_credential_paths(directory, {kServerKeyFile, kServerCertificateFile, kClusterSecretFile, kPasswordFile});
+  SIDEDB_ASSIGN(auto secrets, ReloadedValue<EndpointSecrets>::create(
+                                  paths, [directory] { return read_endpoint_secrets(directory); }));
   return std::make_shared<const EndpointCredentials>(
-      std::move(tls_context), std::move(certificate_hash),
-      get_environment().create_thread_pool("tls-handshake", 1, Priority::kForeground), secret,
-      compute_scram_verifier(password, derive_scram_salt(secret, kAdministratorName)));
+      std::move(secrets), get_environment().create_thread_pool("tls-handshake", 1, Priority::kForeground));
 }
 
 std::string format_password_file(std::string_view password) {

@@ -4,18 +4,23 @@
 #include "common/cluster_config.h"
 #include "pgwire/scram.h"
 #include "runtime/environment.h"
+#include "runtime/reloaded_files.h"
 #include "runtime/tls_context.h"
 
 namespace sidedb {
 
 // Immutable.
-struct EndpointCredentials {
+struct EndpointSecrets {
   std::unique_ptr<TlsContext> tls_context;
   std::string certificate_hash;
-  Executor& handshake_pool;
   // All endpoints derive the same salts from it, for the administrator and for users who do not exist.
   std::string cluster_secret;
   ScramVerifier administrator_verifier;
+};
+
+struct EndpointCredentials {
+  std::unique_ptr<ReloadedValue<EndpointSecrets>> secrets;
+  Executor& handshake_pool;
 };
 
 // Null if cluster has no credentials. It blocks for some milliseconds, so call it while the node starts.

@@ -7,6 +7,13 @@
 
 namespace sidedb {
 
+std::vector<std::string> list_credential_paths(const std::string& directory,
+                                               std::initializer_list<std::string_view> names) {
+  std::vector<std::string> paths;
+  for (const std::string_view name : names) paths.push_back(fmt::format("{}/{}", directory, name));
+  return paths;
+}
+
 Result<std::string> read_secret_file(const std::string& directory, std::string_view name) {
   using std::filesystem::perms;
   const std::string path = fmt::format("{}/{}", directory, name);

@@ -1,8 +1,10 @@
 #include "runtime/rpc.h"
 
+#include "runtime/credential_files.h"
 #include "runtime/frame_connection.h"
 #include "runtime/log_locations.h"
 #include "runtime/node.h"
+#include "runtime/socket_network.h"
 #include "runtime/version_marker.h"
 
 namespace sidedb {
@@ -168,6 +170,8 @@ RpcServer::RpcServer() {
   add_handler<GetSupportedVersion>(
       [](GetSupportedVersion) -> Task<Result<ClusterVersion>> { co_return get_supported_cluster_version(); });
   add_handler<WriteVersionMarker>([](WriteVersionMarker request) { return write_version_marker(request.version); });
+  add_handler<ListKeyIdentities>(
+      [](ListKeyIdentities) -> Task<Result<ListKeyIdentities::Response>> { co_return list_node_key_identities(); });
   add_handler<Echo>([](Echo request) -> Task<Result<EchoResponse>> {
     co_return EchoResponse{std::string(std::min(request.response_bytes, kMaximumEchoBytes), '\0')};
   });

@@ -12,9 +12,11 @@
 #include <array>
 #include <atomic>
 
+#include "runtime/credential_files.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/future.h"
 #include "runtime/open_file_limit.h"
+#include "runtime/reloaded_files.h"
 #include "runtime/tls_stream.h"
 #include "runtime/watched_descriptor.h"
 
@@ -299,13 +301,17 @@ class SocketNetwork final : public Network {
                              handshake_pool};
     const EventLoop::TimerId timer = get_current_loop().start_timer(get_monotonic_time() + kHandshakeTimeout,
                                                                     [transport = stream.get()] { transport->close(); });
-    Result<std::unique_ptr<Stream>> result = co_await start_tls(std::move(stream), *tls_context_, options);
+    const std::shared_ptr<const TlsContext> context = tls_context_->get_value();
+    Result<std::unique_ptr<Stream>> result = co_await start_tls(std::move(stream), *context, options);
     get_current_loop().cancel_timer(timer);
     if (result.has_error(ErrorCode::kInvalidAuthorization)) report_refusal(result.get_error());
     co_return result;
   }
 
-  void set_tls_context(std::unique_ptr<TlsContext> context) { tls_context_ = std::move(context); }
+  void set_tls_context(std::unique_ptr<ReloadedValue<TlsContext>> context) { tls_context_ = std::move(context); }
+  std::vector<std::string> list_key_identities() const {
+    return tls_context_ ? tls_context_->get_value()->list_key_identities() : std::vector<std::string>();
+  }
 
  private:
   // Peers retry many times a second, so only the first refusal of each minute is logged.
@@ -315,7 +321,7 @@ class SocketNetwork final : public Network {
     spdlog::warn("a peer does not have the same cluster secret as this process: {}", error.message);
   }
 
-  std::unique_ptr<TlsContext> tls_context_;
+  std::unique_ptr<ReloadedValue<TlsContext>> tls_context_;
   std::atomic<int64_t> reported_minute_ = -1;
 };
 
@@ -334,10 +340,15 @@ uint64_t count_sent_bytes() {
 
 Network& get_socket_network() { return get_network_instance(); }
 
+std::vector<std::string> list_node_key_identities() { return get_network_instance().list_key_identities(); }
+
 Status set_node_credentials(const std::string& directory) {
-  std::unique_ptr<TlsContext> context;
+  std::unique_ptr<ReloadedValue<TlsContext>> context;
   if (!directory.empty()) {
-    SIDEDB_ASSIGN(context, TlsContext::create_for_nodes(directory));
+    SIDEDB_ASSIGN(context,
+                  ReloadedValue<TlsContext>::create(
+                      list_credential_paths(directory, {kClusterSecretFile, kNextSecretFile, kPreviousSecretFile}),
+                      [directory] { return TlsContext::create_for_nodes(directory); }));
   }
   get_network_instance().set_tls_context(std::move(context));
   return Ok{};

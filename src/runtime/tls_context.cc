@@ -4,7 +4,9 @@
 #include <openssl/err.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <array>
+#include <filesystem>
 
 #include "runtime/credential_files.h"
 
@@ -12,15 +14,35 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMinimumSecretBytes = 32;
-constexpr std::string_view kKeyIdentity = "sidedb";
+constexpr size_t kKeyIdentityBytes = 8;
 constexpr const char* kNodeCipherSuite = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> kNodeCipherSuiteId{0x13, 0x01};
 
 const unsigned char* get_bytes(std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); }
 
+std::string compute_sha256(std::string_view text) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(get_bytes(text), text.size(), reinterpret_cast<unsigned char*>(digest.data()));
+  return digest;
+}
+
+Result<PreSharedKey> read_pre_shared_key(const std::string& directory, std::string_view name) {
+  SIDEDB_ASSIGN(const std::string contents, read_secret_file(directory, name));
+  const std::string_view secret = absl::StripAsciiWhitespace(contents);
+  if (secret.size() < kMinimumSecretBytes) {
+    return make_error(ErrorCode::kConfigFileError, "{}/{} has {} bytes, but a cluster secret needs at least {}",
+                      directory, name, secret.size(), kMinimumSecretBytes);
+  }
+  const std::string key = compute_sha256(secret);
+  return PreSharedKey{compute_sha256("identity " + key).substr(0, kKeyIdentityBytes), key};
+}
+
+const std::vector<PreSharedKey>& get_pre_shared_keys(SSL* connection) {
+  return *static_cast<const std::vector<PreSharedKey>*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
+}
+
 // OpenSSL takes an external pre-shared key in the form of a session, and frees that.
-SSL_SESSION* create_key_session(SSL* connection) {
-  const auto& key = *static_cast<const std::string*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
+SSL_SESSION* create_key_session(SSL* connection, const std::string& key) {
   SSL_SESSION* session = SSL_SESSION_new();
   SIDEDB_CHECK(session != nullptr && SSL_SESSION_set1_master_key(session, get_bytes(key), key.size()) == 1 &&
                SSL_SESSION_set_cipher(session, SSL_CIPHER_find(connection, kNodeCipherSuiteId.data())) == 1 &&
@@ -30,15 +52,19 @@ SSL_SESSION* create_key_session(SSL* connection) {
 
 int offer_key(SSL* connection, const EVP_MD*, const unsigned char** identity, size_t* identity_size,
               SSL_SESSION** session) {
-  *identity = get_bytes(kKeyIdentity);
-  *identity_size = kKeyIdentity.size();
-  *session = create_key_session(connection);
+  const PreSharedKey& key = get_pre_shared_keys(connection).front();
+  *identity = get_bytes(key.identity);
+  *identity_size = key.identity.size();
+  *session = create_key_session(connection, key.bytes);
   return 1;
 }
 
-// There is only one key, whatever identity the client names.
-int find_key(SSL* connection, const unsigned char*, size_t, SSL_SESSION** session) {
-  *session = create_key_session(connection);
+// An unknown identity gets the first key, with which the handshake fails unless the client has that one.
+int find_key(SSL* connection, const unsigned char* identity, size_t identity_size, SSL_SESSION** session) {
+  const std::vector<PreSharedKey>& keys = get_pre_shared_keys(connection);
+  const auto key = std::ranges::find(keys, std::string_view(reinterpret_cast<const char*>(identity), identity_size),
+                                     &PreSharedKey::identity);
+  *session = create_key_session(connection, (key == keys.end() ? keys.front() : *key).bytes);
   return 1;
 }
 
@@ -61,21 +87,22 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method())) {
 }
 
 Result<std::unique_ptr<TlsContext>> TlsContext::create_for_nodes(const std::string& directory) {
-  SIDEDB_ASSIGN(const std::string contents, read_secret_file(directory, kClusterSecretFile));
-  const std::string_view secret = absl::StripAsciiWhitespace(contents);
-  if (secret.size() < kMinimumSecretBytes) {
-    return make_error(ErrorCode::kConfigFileError, "{}/{} has {} bytes, but a cluster secret needs at least {}",
-                      directory, kClusterSecretFile, secret.size(), kMinimumSecretBytes);
-  }
   std::unique_ptr<TlsContext> result(new TlsContext());
-  result->pre_shared_key_.resize(SHA256_DIGEST_LENGTH);
-  SHA256(get_bytes(secret), secret.size(), reinterpret_cast<unsigned char*>(result->pre_shared_key_.data()));
+  SIDEDB_ASSIGN(result->keys_.emplace_back(), read_pre_shared_key(directory, kClusterSecretFile));
+  for (const std::string_view name : {kNextSecretFile, kPreviousSecretFile}) {
+    const Result<PreSharedKey> key = read_pre_shared_key(directory, name);
+    if (std::error_code error; !key && !std::filesystem::exists(std::filesystem::path(directory) / name, error))
+      continue;
+    SIDEDB_TRY(key);
+    // After a rotation, these files may repeat the secret.
+    if (key->bytes != result->keys_.front().bytes) result->keys_.push_back(*key);
+  }
   SSL_CTX* context = result->context_.get();
   SIDEDB_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                SSL_CTX_set_ciphersuites(context, kNodeCipherSuite) == 1 &&
                SSL_CTX_set1_groups_list(context, "X25519") == 1);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
-  SSL_CTX_set_app_data(context, &result->pre_shared_key_);
+  SSL_CTX_set_app_data(context, &result->keys_);
   SSL_CTX_set_psk_use_session_callback(context, offer_key);
   SSL_CTX_set_psk_find_session_callback(context, find_key);
   return result;
@@ -100,6 +127,13 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create_for_sql_server(const std:
                       certificate_path, key_path, take_openssl_error());
   }
   return result;
+}
+
+std::vector<std::string> TlsContext::list_key_identities() const {
+  std::vector<std::string> identities;
+  identities.reserve(keys_.size());
+  for (const PreSharedKey& key : keys_) identities.push_back(key.identity);
+  return identities;
 }
 
 SslPointer TlsContext::create_connection() const {

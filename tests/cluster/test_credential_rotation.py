@@ -1,0 +1,101 @@
+"""The cluster secret, the certificate and the administrator's password change while the nodes run."""
+
+import json
+import shutil
+import subprocess
+
+import psycopg
+import pytest
+from cluster import test_log_membership
+from cluster.test_failover_sessions import replace_primary
+from cluster.test_log_membership import run_bookings
+from cluster.test_membership import assert_scan_finds_price, load_rates, repeat_in_background
+from support.cluster import run_program, wait_until
+
+cluster = test_log_membership.cluster
+
+
+def rotate(cluster, step, **options):
+    return cluster.run_command(f"credentials rotate {step}", **options)
+
+
+def copy_cluster_file(cluster, directory):
+    """With a credentials directory that does not follow the rotation."""
+    shutil.copytree(cluster.credentials_directory, directory / "credentials")
+    return shutil.copy(cluster.cluster_file, directory)
+
+
+def count_answering_nodes(cluster, cluster_file):
+    output = run_program(cluster.executable, "status", "--cluster", cluster_file, "--json", check=False).stdout
+    return sum(node["state"] != "down" for node in json.loads(output)["nodes"])
+
+
+def can_connect(url, **options):
+    try:
+        psycopg.connect(url, **options).close()
+        return True
+    except psycopg.OperationalError:
+        return False
+
+
+def list_urls(cluster):
+    status = cluster.get_status()
+    return [status[name] for name in ("primary_url", "stable_primary_url", "scan_url")]
+
+
+def test_a_rotation_interrupts_nothing_and_ends_the_old_credentials(cluster, tmp_path):
+    old_file = copy_cluster_file(cluster, tmp_path / "old")
+    urls = list_urls(cluster)
+    trust_current = {"sslmode": "verify-ca", "sslrootcert": cluster.credentials_directory / "root.crt"}
+    trust_old = {"sslmode": "verify-ca", "sslrootcert": tmp_path / "old/credentials/root.crt"}
+
+    def log_in(iteration):
+        psycopg.connect(urls[iteration % len(urls)], channel_binding="require", **trust_current).close()
+
+    assert "rotate prepare" in rotate(cluster, "activate", check=False).stderr
+    with run_bookings(cluster), repeat_in_background(lambda _: load_rates(cluster, 1), log_in):
+        rotate(cluster, "prepare")
+        assert "rotate activate" in rotate(cluster, "finish", check=False).stderr
+        assert count_answering_nodes(cluster, old_file) > 0
+        assert all(can_connect(url, **trust_old) for url in urls)
+        rotate(cluster, "activate")
+        wait_until(lambda: not any(can_connect(url, **trust_old) for url in urls), "the certificate has changed")
+        rotate(cluster, "finish")
+        wait_until(lambda: count_answering_nodes(cluster, old_file) == 0, "the old secret is refused")
+    replace_primary(cluster)
+    load_rates(cluster, 2)
+    assert_scan_finds_price(cluster, 2)
+    assert {path.stat().st_mode & 0o777 for path in cluster.credentials_directory.iterdir()} == {0o600}
+    rotate(cluster, "prepare")
+
+
+def test_a_step_waits_for_a_node_with_its_own_copy(cluster, tmp_path):
+    other_file = tmp_path / "other/cluster.toml"
+    copy_cluster_file(cluster, other_file.parent)
+    cluster.kill_node("loader-1")
+    with subprocess.Popen([cluster.executable, "serve", "--cluster", other_file, "--node=loader-1"]) as loader:
+        try:
+            wait_until(lambda: cluster.get_node("loader-1")["state"] == "up", "the loader has started")
+            rotate(cluster, "prepare")
+            result = rotate(cluster, "activate", check=False)
+            assert (result.returncode, result.stderr.endswith("first: loader-1\n")) == (75, True)
+            shutil.copytree(cluster.credentials_directory, tmp_path / "other/credentials", dirs_exist_ok=True)
+            rotate(cluster, "activate")
+            assert cluster.get_node("loader-1")["state"] == "up"
+        finally:
+            loader.kill()
+
+
+@pytest.mark.parametrize("name", ["server.crt", "cluster.secret"])
+def test_an_invalid_file_is_ignored_and_a_new_password_applies(cluster, name):
+    urls, old_password = list_urls(cluster), cluster.read_password()
+    path = cluster.credentials_directory / name
+    contents = path.read_text()
+    path.write_text("invalid")
+    log_path = cluster.directory / "logs/primary-1.log"
+    wait_until(lambda: "stay in use" in log_path.read_text(), "the primary has read the file")
+    assert all(can_connect(url, sslmode="require") for url in urls)
+    path.write_text(contents)
+    (cluster.credentials_directory / "pgpass").write_text("*:*:*:sidedb:changed\n")
+    wait_until(lambda: all(can_connect(url) for url in urls), "the new password applies")
+    assert not can_connect(urls[0], password=old_password)
