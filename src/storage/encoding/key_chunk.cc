@@ -200,6 +200,17 @@ void KeyChunk::decode_rows(const std::optional<VersionStamp>& load_stamp, Decode
 }
 
 size_t KeyChunk::find_row(std::string_view key) const {
+  if (key_bytes_ == sizeof(int64_t) && key.size() == sizeof(int64_t) && row_count_ > 0) {
+    const PackedIntegers& words = words_[0];
+    const int64_t word = load_key_word(key.data());
+    if (word <= words.get_value(0)) return 0;
+    if (words.is_consecutive())
+      return std::min<uint64_t>(static_cast<uint64_t>(word) - static_cast<uint64_t>(words.get_value(0)), row_count_);
+    size_t row = 0;  // its key is less; the search has no branch to mispredict
+    for (size_t count = row_count_; count > 1; count -= count / 2)
+      row += words.get_value(row + count / 2) < word ? count / 2 : 0;
+    return row + 1;
+  }
   KeyBuffer buffer;
   const auto rows = std::views::iota(uint32_t{0}, static_cast<uint32_t>(row_count_));
   return std::ranges::partition_point(rows, [&](size_t row) { return get_key(row, buffer) < key; }) - rows.begin();

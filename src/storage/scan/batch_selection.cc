@@ -13,6 +13,9 @@ namespace {
 // stripe, selected by the number of settled runs.
 constexpr size_t kCachedSignatureCount = 3;
 
+// Searching a page for one key costs about as much as merging this many of its rows.
+constexpr size_t kMergedRowsPerProbe = 16;
+
 // Sets the bits [begin, end).
 template <size_t WordCount>
 void set_bit_range(std::array<uint64_t, WordCount>& bitmap, size_t begin, size_t end) {
@@ -211,6 +214,47 @@ Status BatchSelection::select_settled_rows(KeyLoader load_keys) {
   return Ok{};
 }
 
+void BatchSelection::plan_probes(uint32_t source_index, RunState& run, std::vector<KeyProbe>& probes) const {
+  const std::span<const MemtableEntry> entries = sources_[source_index].entries;
+  uint32_t index = 0;
+  for (PageState& page : run.pages) {
+    const KeyFilter& filter = plan_.stripes[page.stripe_index].segment->get_metadata().key_filter;
+    const size_t first_probe = probes.size();
+    if (index < entries.size() && is_key_less(entries[index].key, page.minimum_key))
+      index = std::ranges::lower_bound(entries.subspan(index), page.minimum_key, is_key_less, &MemtableEntry::key) -
+              entries.begin();
+    for (; index < entries.size() && !is_key_less(page.last_key, entries[index].key); ++index) {
+      if (page.needs_merge || !filter.may_contain(entries[index].key)) continue;
+      probes.push_back({&page, source_index, index});
+      page.needs_merge = (probes.size() - first_probe) * kMergedRowsPerProbe > page.row_count;
+    }
+  }
+}
+
+Status BatchSelection::apply_probes(std::span<const KeyProbe> probes, KeyLoader load_keys) {
+  const PageState* parsed_page = nullptr;
+  KeyChunk keys;
+  KeyBuffer buffer;
+  for (const auto& [page, source_index, entry_index] : probes) {
+    if (page->needs_merge) continue;
+    if (std::exchange(parsed_page, page) != page) {
+      SIDEDB_ASSIGN(keys, parse_keys(*page, load_keys));
+    }
+    MergeSource& source = sources_[source_index];
+    const auto& [key, version] = source.entries[entry_index];
+    const size_t row = keys.find_row(key);
+    if (row >= page->row_count || compare_keys(keys.get_key(row, buffer), key) != 0) continue;
+    const SortedRun& run = *view_.runs[plan_.stripes[page->stripe_index].run_index];
+    // As in select_winning_rows(), a run wins against an equal version in a memtable.
+    if (version->get_stamp() > keys.get_header(row, run.load_stamp).stamp) {
+      page->selection[row / 64] &= ~(uint64_t{1} << row % 64);
+    } else {
+      source.selection[entry_index] = 0;
+    }
+  }
+  return Ok{};
+}
+
 Status BatchSelection::select_recent_rows(KeyLoader load_keys) {
   sources_.resize(runs_.size());
   for (size_t i = 0; i < runs_.size(); ++i) {
@@ -221,12 +265,12 @@ Status BatchSelection::select_recent_rows(KeyLoader load_keys) {
   for (const std::vector<MemtableEntry>& entries : plan_.memtables) sources_.push_back(make_memtable_source(entries));
   const auto mark_page = [](PageState& page) { page.needs_merge = true; };
   KeyBuffer buffer;
+  std::vector<KeyProbe> probes;
   for (size_t i = 0; i < runs_.size(); ++i) {
     if (!runs_[i].signature) continue;
+    for (size_t index = runs_.size(); index < sources_.size(); ++index) plan_probes(index, runs_[i], probes);
     for (const MergeSource& source : sources_) {
       if (source.is_settled) continue;
-      const auto get_entry_key = [&](size_t index) { return source.entries[index].key; };
-      visit_pages_of_keys(runs_[i].pages, 0, source.entries.size(), get_entry_key, mark_page);
       for (const MergePage& page : source.pages) {
         const auto get_row_key = [&](size_t row) { return page.keys.get_key(row, buffer); };
         visit_pages_of_keys(runs_[i].pages, page.begin_row, page.end_row, get_row_key, mark_page);
@@ -236,6 +280,7 @@ Status BatchSelection::select_recent_rows(KeyLoader load_keys) {
     sources_[i].is_settled = true;
   }
   select_winning_rows(sources_, lsn_);
+  SIDEDB_TRY(apply_probes(probes, load_keys));
   for (size_t i = 0; i < runs_.size(); ++i) apply_merge(sources_[i], runs_[i]);
   return Ok{};
 }

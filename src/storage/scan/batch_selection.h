@@ -49,6 +49,13 @@ class BatchSelection {
     std::vector<PageState> pages;       // of the stripes whose needs_merge is set
   };
 
+  // An entry of a memtable, and the page of a settled run that may have the best version of its key.
+  struct KeyProbe {
+    PageState* page;
+    uint32_t source_index;  // in sources_
+    uint32_t entry_index;
+  };
+
   void compute_signatures();
   Result<KeyChunk> parse_keys(const PageState& page, KeyLoader load_keys) const;
   Status add_stripe(size_t stripe_index, KeyLoader load_keys);
@@ -65,6 +72,10 @@ class BatchSelection {
   bool try_apply_cached_rows(size_t stripe_index);
   void cache_settled_rows(size_t stripe_index);
   Status select_settled_rows(KeyLoader load_keys);
+  // Appends the probes of one memtable in a settled run, or sets needs_merge of the pages that would have many.
+  void plan_probes(uint32_t source_index, RunState& run, std::vector<KeyProbe>& probes) const;
+  // Deselects the loser of each probe whose key is in its page, unless the page is merged.
+  Status apply_probes(std::span<const KeyProbe> probes, KeyLoader load_keys);
   Status select_recent_rows(KeyLoader load_keys);
 
   const ShardView& view_;
