@@ -98,6 +98,9 @@ class ScanThread : public duckdb::LocalTableFunctionState {
   }
 
  private:
+  // Screening all rows of a block costs less than decoding more than one in this many.
+  static constexpr size_t kScreenedRowsPerDecodedRow = 5;
+
   struct Filter {
     size_t column;
     std::unique_ptr<ColumnFilter> evaluator;
@@ -134,7 +137,8 @@ class ScanThread : public duckdb::LocalTableFunctionState {
   void apply_filter(const Filter& filter) {
     const size_t tested_count = rows_.size();
     CellFilter* const cell_filter = filter.evaluator->find_cell_filter();
-    if (cell_filter != nullptr && cell_filter->should_screen_rows(tested_count, batch_->get_row_count(block_))) {
+    if (cell_filter != nullptr && cell_filter->has_substring() &&
+        tested_count * kScreenedRowsPerDecodedRow >= batch_->get_row_count(block_)) {
       uint8_t flags[kMaximumBlockRows];
       get_or_throw(batch_->screen_rows(block_, filter.column, *cell_filter, flags));
       rows_.resize(retain_rows(std::span(rows_), [&](size_t i) { return flags[rows_[i]]; }));

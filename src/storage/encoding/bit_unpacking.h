@@ -32,4 +32,12 @@ size_t list_set_bits(std::string_view bitmap, uint16_t* output);
 template <typename Row>
 size_t compact_rows(Row* rows, const uint8_t* flags, size_t count);
 
+// Writes base + divisor * value, truncated to Output, for each of count packed values: those at the ascending indexes,
+// or the first ones if indexes is null. It requires has_fast_avx512(), a count above 0, a width from 1 to
+// kMaximumNarrowWidth, and 8 readable bytes after the last value. Output is uint32_t or int64_t.
+template <typename Output>
+[[gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,bmi2")]] void unpack_scaled_values(
+    const char* data, uint32_t width, const uint16_t* indexes, size_t count, uint64_t base, uint64_t divisor,
+    Output* output);
+
 }  // namespace sidedb

@@ -13,6 +13,9 @@
 namespace sidedb {
 namespace {
 
+// Searching the codes of all rows at once costs less than testing more than one in this many rows.
+constexpr size_t kSearchedRowsPerTestedRow = 5;
+
 template <typename T>
 void grow_array(std::vector<T>& array, size_t size) {
   if (array.size() < size) array.resize(size);
@@ -151,17 +154,29 @@ const Dictionary* ColumnChunk::find_symbol_dictionary() const {
   return has_only_strings && encoding_ == BytesEncoding::kSymbols ? dictionary_ : nullptr;
 }
 
-void ColumnChunk::screen_strings(const SubstringScreen& screen, size_t row_count, uint8_t* flags) const {
+// A NULL has no codes.
+bool ColumnChunk::screen_strings(const SubstringScreen& screen, RowSelection rows, uint8_t* flags) const {
   uint32_t offsets[kMaximumPageRows + 1];
-  // The rows of a malformed chunk pass, so that decoding them reports it.
-  const bool is_valid = decode_offsets(row_count, offsets);
-  std::fill_n(flags, row_count, !is_valid);
-  for (size_t row = 0; is_valid && row < row_count; ++row) {
-    const size_t index = screen.find_candidate({data_.data(), offsets[row], offsets[row_count]});
-    if (index == offsets[row_count]) return;
-    row = std::upper_bound(offsets + row + 1, offsets + row_count, index) - offsets - 1;
-    flags[row] = 1;
+  const size_t end_row = rows.get_row(rows.count - 1) + 1;
+  if (!decode_offsets(end_row, offsets)) return false;
+  const auto test_row = [&](size_t row) {
+    return screen.contains_pattern({data_.data(), offsets[row], offsets[row + 1]});
+  };
+  if (rows.count * kSearchedRowsPerTestedRow < end_row) {
+    for (size_t i = 0; i < rows.count; ++i) __builtin_prefetch(data_.data() + offsets[rows.get_row(i)] * 3 / 2);
+    for (size_t i = 0; i < rows.count; ++i) flags[i] = test_row(rows.get_row(i));
+    return true;
   }
+  uint8_t row_flags[kMaximumPageRows];
+  std::fill_n(row_flags, end_row, 0);
+  for (size_t row = 0; row < end_row; ++row) {
+    const size_t index = screen.find_candidate({data_.data(), offsets[row], offsets[end_row]});
+    if (index == offsets[end_row]) break;
+    while (offsets[row + 1] <= index) ++row;
+    row_flags[row] = screen.contains_pattern({data_.data(), index, offsets[row + 1]});
+  }
+  for (size_t i = 0; i < rows.count; ++i) flags[i] = row_flags[rows.get_row(i)];
+  return true;
 }
 
 std::optional<Cell> ColumnChunk::read_cell(size_t row, std::string& scratch) const {

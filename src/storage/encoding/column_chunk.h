@@ -36,9 +36,9 @@ class ColumnChunk {
 
   // Null unless every cell is NULL or a string that is compressed with this dictionary's symbols.
   const Dictionary* find_symbol_dictionary() const;
-  // Requires that dictionary. Sets the flags of the first row_count rows: 0 if the cell cannot contain the screen's
-  // pattern, and otherwise 1.
-  void screen_strings(const SubstringScreen& screen, size_t row_count, uint8_t* flags) const;
+  // Requires that dictionary. Sets one flag for each of rows, which is not empty: whether the cell contains the
+  // screen's pattern. Returns false if the chunk is malformed.
+  bool screen_strings(const SubstringScreen& screen, RowSelection rows, uint8_t* flags) const;
 
   // The rows to decode of one chunk.
   struct Slice {

@@ -195,6 +195,9 @@ void PackedIntegers::decode_into(RowSelection rows, Output* output) const {
       output[i] = static_cast<Output>(value);
   } else if (is_constant()) {
     std::fill_n(output, rows.count, static_cast<Output>(base_));
+  } else if (slope_ == 0 && width_ <= kMaximumNarrowWidth && first_bit_ == 0 && end_row <= kMaximumUnpackedCount &&
+             has_fast_avx512()) {
+    unpack_scaled_values(data_, width_, rows.indexes, rows.count, base_, divisor_, output);
   } else if (width_ == 0 || width_ > kMaximumNarrowWidth || first_bit_ != 0 ||
              end_row > std::min(kMaximumUnpackedCount, rows.count * kSparseSelectionRatio)) {
     for (size_t i = 0; i < rows.count; ++i) output[i] = static_cast<Output>(array.get_value(rows.get_row(i)));

@@ -9,7 +9,18 @@ namespace {
 
 // The cost of decompressing and testing a string, relative to that of an integer or a dictionary code.
 constexpr double kStringCost = 10;
+constexpr double kScreenedStringCost = 3;
 constexpr size_t kMaximumCachedDictionaries = 128;
+constexpr size_t kMaximumCachedScreens = 32;
+
+// Building a screen takes about as long as searching 20,000 rows, so a thread keeps them for a scan's next batches.
+std::shared_ptr<const SubstringScreen> get_screen(const Dictionary& dictionary, std::string_view pattern) {
+  thread_local absl::flat_hash_map<std::pair<uint64_t, std::string>, std::shared_ptr<const SubstringScreen>> screens;
+  if (screens.size() > kMaximumCachedScreens) screens.clear();
+  auto& screen = screens[{dictionary.get_id(), std::string(pattern.substr(0, SubstringScreen::kMaximumPatternBytes))}];
+  if (!screen) screen = std::make_shared<SubstringScreen>(*dictionary.get_symbol_table(), pattern);
+  return screen;
+}
 
 // Null if there is no bound of type Value.
 template <typename Value>
@@ -27,6 +38,11 @@ int64_t get_integer_bound(const std::optional<ColumnBounds::Bound>& bound, int64
 void FilterStatistics::record_rows(const DecodedColumn& cells, size_t row_count, size_t retained_count) {
   const bool has_strings = cells.has_kind(CellKind::kBytes) && cells.dictionary == nullptr;
   cost_ += static_cast<double>(row_count) * (has_strings ? kStringCost : 1);
+  removed_row_count_ += static_cast<double>(row_count - retained_count);
+}
+
+void FilterStatistics::record_screened_rows(size_t row_count, size_t retained_count) {
+  cost_ += static_cast<double>(row_count) * kScreenedStringCost;
   removed_row_count_ += static_cast<double>(row_count - retained_count);
 }
 
@@ -54,14 +70,12 @@ const uint8_t* CellFilter::match_dictionary(const Dictionary& dictionary) {
   return entry->second.data();
 }
 
-bool CellFilter::try_screen_rows(const ColumnChunk& chunk, size_t row_count, uint8_t* flags) {
+bool CellFilter::try_screen_rows(const ColumnChunk& chunk, RowSelection rows, uint8_t* flags) {
   const Dictionary* const dictionary = chunk.find_symbol_dictionary();
-  if (dictionary == nullptr || bounds_.substring.empty()) return false;
-  if (screens_.size() > kMaximumCachedDictionaries) screens_.clear();
-  std::unique_ptr<const SubstringScreen>& screen = screens_[dictionary->get_id()];
-  if (!screen) screen = std::make_unique<SubstringScreen>(*dictionary->get_symbol_table(), bounds_.substring);
-  chunk.screen_strings(*screen, row_count, flags);
-  return true;
+  if (dictionary == nullptr || !has_substring() || rows.count == 0) return false;
+  if (std::exchange(screen_dictionary_id_, dictionary->get_id()) != dictionary->get_id())
+    screen_ = get_screen(*dictionary, bounds_.substring);
+  return chunk.screen_strings(*screen_, rows, flags);
 }
 
 void CellFilter::match_strings(const DecodedColumn& cells, size_t row_count) {

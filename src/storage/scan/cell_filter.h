@@ -30,6 +30,7 @@ size_t retain_rows(std::span<Row> rows, Predicate is_retained) {
 class FilterStatistics {
  public:
   void record_rows(const DecodedColumn& cells, size_t row_count, size_t retained_count);
+  void record_screened_rows(size_t row_count, size_t retained_count);
   // Filters run in ascending order of it.
   double estimate_removal_cost() const { return cost_ / (removed_row_count_ + 1); }
 
@@ -47,27 +48,27 @@ class CellFilter {
   // stands for a default value that storage does not know, and returns their count. Row is uint16_t or uint32_t.
   template <typename Row>
   size_t filter_rows(const DecodedColumn& cells, std::span<Row> rows);
-  // Tests the first row_count rows of a chunk while they are compressed, and sets a flag to 0 for most of those that
-  // filter_rows() would remove, and to 1 for the others. Returns false, and does nothing, if it cannot.
-  bool try_screen_rows(const ColumnChunk& chunk, size_t row_count, uint8_t* flags);
-  // Whether screening row_count rows costs less than decoding the tested_count of them that are still to be tested.
-  bool should_screen_rows(size_t tested_count, size_t row_count) const {
-    return !bounds_.substring.empty() && tested_count * kScreenedRowsPerDecodedRow >= row_count;
+  // Tests rows of a chunk while they are compressed, and sets one flag for each: 0 only if filter_rows() would remove
+  // it. Returns false if it cannot, which includes a malformed chunk.
+  bool try_screen_rows(const ColumnChunk& chunk, RowSelection rows, uint8_t* flags);
+  bool has_substring() const { return !bounds_.substring.empty(); }
+  // Whether filter_rows() would keep every row whose flag try_screen_rows() sets.
+  bool is_screen_exact() const {
+    return bounds_.substring.size() <= SubstringScreen::kMaximumPatternBytes && !bounds_.minimum && !bounds_.maximum;
   }
   // As filter_rows(), for one cell.
   bool matches_cell(const Cell& cell) const;
 
  private:
-  static constexpr size_t kScreenedRowsPerDecodedRow = 5;
-
   bool matches_string(std::string_view value) const;
   const uint8_t* match_dictionary(const Dictionary& dictionary);
   // Sets string_matches_.
   void match_strings(const DecodedColumn& cells, size_t row_count);
 
   ColumnBounds bounds_;
-  absl::flat_hash_map<uint64_t, std::vector<uint8_t>> dictionary_matches_;         // by dictionary id and code
-  absl::flat_hash_map<uint64_t, std::unique_ptr<const SubstringScreen>> screens_;  // by dictionary id
+  absl::flat_hash_map<uint64_t, std::vector<uint8_t>> dictionary_matches_;  // by dictionary id and code
+  uint64_t screen_dictionary_id_ = 0;
+  std::shared_ptr<const SubstringScreen> screen_;  // for that dictionary
   std::vector<uint8_t> string_matches_;
 };
 

@@ -345,9 +345,8 @@ Status ScanBatch::screen_rows(size_t block, size_t column_index, CellFilter& fil
     const Contents::Page& page = contents_->pages[index];
     ColumnChunk chunk;
     SIDEDB_TRY(contents_->parse_chunk(pages, index, column_index, chunk));
-    uint8_t page_flags[kMaximumPageRows];
-    if (!filter.try_screen_rows(chunk, page.row_count, page_flags)) std::fill_n(page_flags, page.row_count, 1);
-    for (size_t i = 0; i < page.rows.count; ++i) *flags++ = page_flags[page.rows.get_row(i)];
+    if (!filter.try_screen_rows(chunk, page.rows, flags)) std::fill_n(flags, page.rows.count, 1);
+    flags += page.rows.count;
   }
   return Ok{};
 }

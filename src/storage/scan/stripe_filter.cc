@@ -36,11 +36,15 @@ Status StripeFilter::match_page(const Segment& segment, size_t page, size_t page
   size_t count = row_count;
   for (auto& [column, column_index, filter, statistics] : conditions_) {
     SIDEDB_ASSIGN(const ColumnChunk chunk, segment.parse_chunk(*columns[column_index], column, page, page_in_stripe));
+    const auto get_rows = [&] { return RowSelection{count == row_count ? nullptr : candidates, count}; };
+    if (uint8_t flags[kMaximumPageRows]; filter.try_screen_rows(chunk, get_rows(), flags)) {
+      const size_t screened_count = std::exchange(count, compact_rows(candidates, flags, count));
+      statistics.record_screened_rows(screened_count, count);
+      if (count == 0) break;
+      if (filter.is_screen_exact()) continue;
+    }
     const size_t tested_count = count;
-    uint8_t flags[kMaximumPageRows];
-    if (filter.should_screen_rows(count, row_count) && filter.try_screen_rows(chunk, row_count, flags))
-      count = retain_rows(std::span(candidates, count), [&](size_t i) { return flags[candidates[i]]; });
-    const ColumnChunk::Slice slice{&chunk, {count == row_count ? nullptr : candidates, count}};
+    const ColumnChunk::Slice slice{&chunk, get_rows()};
     if (!ColumnChunk::decode_slices({&slice, 1}, cells_)) return segment.make_chunk_error(page, column);
     count = filter.filter_rows(cells_, std::span(candidates, count));
     statistics.record_rows(cells_, tested_count, count);

@@ -7,8 +7,6 @@
 namespace sidedb {
 namespace {
 
-// Only this prefix of a longer pattern is searched.
-constexpr size_t kMaximumPatternBytes = 16;
 constexpr uint32_t kContainsBit = 1 << 15;
 constexpr size_t kCodeMask = kSymbolCodeCount - 1;
 
@@ -38,8 +36,9 @@ constexpr auto kCodeByteIndexes = [] {
 
 }  // namespace
 
-SubstringScreen::SubstringScreen(const SymbolTable& symbols, std::string_view pattern) {
-  pattern = pattern.substr(0, kMaximumPatternBytes);
+SubstringScreen::SubstringScreen(const SymbolTable& symbols, std::string_view pattern)
+    : pattern_bytes_(std::min(pattern.size(), kMaximumPatternBytes)) {
+  pattern = pattern.substr(0, pattern_bytes_);
   std::array<uint32_t, 256> positions{};  // of each byte in pattern
   for (size_t i = 0; i < pattern.size(); ++i) positions[static_cast<uint8_t>(pattern[i])] |= 1 << i;
   const uint32_t last_position = 1 << (pattern.size() - 1);
@@ -55,11 +54,26 @@ SubstringScreen::SubstringScreen(const SymbolTable& symbols, std::string_view pa
       continued_prefixes &= (positions[bytes[i]] | later_positions) >> (i + 1);
     }
     beginnings_[code] = (prefixes & (last_position - 1)) | ((earlier_prefixes & last_position) != 0 ? kContainsBit : 0);
+    symbol_sizes_[code] = size;
     continuations_[code] = continued_prefixes | kContainsBit;
     containing_codes_[code / 16] |= static_cast<int>((earlier_prefixes & last_position) != 0) << code % 16;
     beginning_codes_[code / 16] |= static_cast<int>((prefixes & (last_position - 1)) != 0) << code % 16;
     continuing_codes_[code / 16] |= static_cast<int>((continued_prefixes & (last_position - 1)) != 0) << code % 16;
   }
+}
+
+// The shift-and algorithm, one symbol at a time. Bit i of prefixes means that the text so far ends with the pattern's
+// first i + 1 bytes, and any higher bit than those of the proper prefixes means an occurrence.
+bool SubstringScreen::contains_pattern(SymbolCodes codes) const {
+  const uint32_t proper_prefixes = (1U << (pattern_bytes_ - 1)) - 1;
+  uint32_t prefixes = 0;
+  uint32_t all_prefixes = 0;
+  for (size_t index = codes.begin; index < codes.end; ++index) {
+    const size_t code = codes.load_code(index) & kCodeMask;
+    prefixes = (prefixes & proper_prefixes & continuations_[code]) << symbol_sizes_[code] | beginnings_[code];
+    all_prefixes |= prefixes;
+  }
+  return all_prefixes > proper_prefixes;
 }
 
 bool SubstringScreen::test_code_pair(SymbolCodes codes, size_t index) const {

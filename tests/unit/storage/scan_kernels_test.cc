@@ -6,6 +6,7 @@
 #include <random>
 
 #include "storage/encoding/bit_unpacking.h"
+#include "storage/encoding/packed_integers.h"
 #include "storage/scan/substring_screen.h"
 
 namespace sidedb {
@@ -33,6 +34,38 @@ TEST(ScanKernelsTest, CompactionAndSelectionKeepTheFlaggedRows) {
     values.resize(expected.back() + 1 + kSelectionPadding);
     select_values(values.data(), expected.data(), expected.size());
     ASSERT_TRUE(std::ranges::equal(std::span(values).first(expected.size()), expected));
+  }
+}
+
+TEST(ScanKernelsTest, PackedIntegersDecodeSelectionsOfEveryDensity) {
+  std::mt19937_64 random;
+  for (int round = 0; round < 3000; ++round) {
+    const uint64_t base = random() >> 2;
+    const uint64_t divisor = round % 3 == 0 ? 1 + (random() >> (30 + random() % 34)) : 1;
+    std::vector<int64_t> values(1 + random() % 1024);
+    for (int64_t& value : values)
+      value = static_cast<int64_t>(base + divisor * (random() % (uint64_t{2} << round % 28)));
+    std::string bytes;
+    std::vector<int64_t> overwritten_values = values;
+    append_packed_integers(bytes, overwritten_values);
+    std::vector<char> padded_bytes(bytes.size() + sizeof(uint64_t));
+    bytes.copy(padded_bytes.data(), bytes.size());
+    ByteReader reader({padded_bytes.data(), bytes.size()});
+    const PackedIntegers packed(reader, values.size());
+    const uint64_t percent = random() % 110;
+    std::vector<uint16_t> indexes;
+    for (size_t i = 0; i < values.size(); ++i) {
+      if (random() % 100 < percent) indexes.push_back(i);
+    }
+    const RowSelection rows{indexes.size() == values.size() ? nullptr : indexes.data(), indexes.size()};
+    std::vector<int64_t> wide_values(rows.count);
+    std::vector<uint32_t> narrow_values(rows.count);
+    packed.decode_values(rows, wide_values.data());
+    packed.decode_values(rows, narrow_values.data());
+    for (size_t i = 0; i < rows.count; ++i) {
+      ASSERT_EQ(wide_values[i], values[indexes[i]]);
+      ASSERT_EQ(narrow_values[i], static_cast<uint32_t>(values[indexes[i]]));
+    }
   }
 }
 
@@ -78,6 +111,14 @@ TEST(ScanKernelsTest, ScreenFindsTheFirstSymbolOfEveryOccurrence) {
       const size_t begin = code_indexes[offset] - random() % (code_indexes[offset] + 1);
       ASSERT_EQ(screen.find_candidate({packed_codes.data(), code_indexes[offset], kCodeCount}), code_indexes[offset]);
       ASSERT_LE(screen.find_candidate({packed_codes.data(), begin, kCodeCount}), code_indexes[offset]);
+    }
+    const std::string_view searched = std::string_view(pattern).substr(0, SubstringScreen::kMaximumPatternBytes);
+    for (size_t begin = 0; begin < kCodeCount; ++begin) {
+      const size_t end = std::min<size_t>(begin + random() % 12, kCodeCount);
+      const std::string_view string(
+          text.data() + (std::ranges::lower_bound(code_indexes, begin) - code_indexes.begin()),
+          text.data() + (std::ranges::lower_bound(code_indexes, end) - code_indexes.begin()));
+      ASSERT_EQ(screen.contains_pattern({packed_codes.data(), begin, end}), string.find(searched) != string.npos);
     }
     rejected_count += SubstringScreen(*table, "ac").find_candidate({packed_codes.data(), 0, kCodeCount}) == kCodeCount;
   }
