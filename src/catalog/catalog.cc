@@ -99,6 +99,12 @@ size_t Catalog::count_under_replicated_shards() const {
   return shard_count;
 }
 
+Catalog make_expression_catalog(const Table& table) {
+  Catalog catalog{.character_rules = table.environment.character_rules};
+  for (const UserObjectPointer& object : table.environment.objects) catalog.user_objects[object->id] = object;
+  return catalog;
+}
+
 CatalogPointer omit_labels(const CatalogPointer& catalog) {
   if (catalog->omits_labels) return catalog;
   const auto copy = std::make_shared<Catalog>(*catalog);

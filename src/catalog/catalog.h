@@ -76,6 +76,8 @@ struct Catalog {
   SharedMap<std::string, std::shared_ptr<const RetentionHold>> holds;  // by name
   // A bounded number, the newest last.
   std::shared_ptr<const std::vector<ReleaseHold>> released_holds = std::make_shared<std::vector<ReleaseHold>>();
+  CharacterRules character_rules = CharacterRules::kAscii;  // of the default collation; see StartTerm
+  SharedMap<ObjectId, UserObjectPointer> user_objects;
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.
@@ -99,6 +101,9 @@ struct Catalog {
   bool has_relation(std::string_view name) const;
   size_t count_under_replicated_shards() const;
 };
+
+// A catalog that suffices to bind the stored expressions of table.
+Catalog make_expression_catalog(const Table& table);
 
 // A catalog with omits_labels, which otherwise equals catalog.
 CatalogPointer omit_labels(const CatalogPointer& catalog);

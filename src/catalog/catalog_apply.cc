@@ -59,6 +59,7 @@ class ChangeApplier {
 
   Status apply(const StartTerm& change) {
     SIDEDB_TRY(apply(RaiseClusterVersion{change.minimum_version}));
+    catalog_.character_rules = change.character_rules.value_or(catalog_.character_rules);
     catalog_.term = change.term;
     catalog_.primary = change.primary;
     if (catalog_.access->forgotten_revocation_lsn > catalog_.lsn) {
@@ -69,6 +70,20 @@ class ChangeApplier {
     for (auto& [id, load] : catalog_.open_loads) load.seal_lsn = {};
     const auto is_staging = [](const auto& table) { return table->is_staging; };
     for (const MapId table : catalog_.tables.list_keys_if(is_staging)) SIDEDB_TRY(apply(DropTable{table}));
+    return drop_temporary_schemas();
+  }
+
+  Status drop_temporary_schemas() {
+    if (std::erase_if(catalog_.schemas, [](const Schema& schema) { return is_temporary_schema(schema.name); }) == 0)
+      return Ok{};
+    const auto is_temporary = [](const auto& object) { return is_temporary_schema(object->schema_name); };
+    for (const MapId table : catalog_.tables.list_keys_if(is_temporary)) SIDEDB_TRY(apply(DropTable{table}));
+    for (const ObjectId id : catalog_.user_objects.list_keys_if(is_temporary)) catalog_.user_objects.erase(id);
+    for (const SequenceId id :
+         catalog_.sequences.list_keys_if([&](const Sequence& sequence) { return is_temporary(&sequence); }))
+      catalog_.sequences.erase(id);
+    std::erase_if(catalog_.views, [&](const auto& entry) { return is_temporary(entry.second); });
+    ++catalog_.schema_version;
     return Ok{};
   }
 
@@ -168,6 +183,19 @@ class ChangeApplier {
 
   Status apply(const DropView& change) {
     catalog_.views.erase(change.view);
+    ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const PutUserObject& change) {
+    catalog_.user_objects[change.object.id] = std::make_shared<UserObject>(change.object);
+    record_object_id(change.object.id);
+    ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const DropUserObject& change) {
+    catalog_.user_objects.erase(change.object);
     ++catalog_.schema_version;
     return Ok{};
   }
@@ -289,6 +317,13 @@ class ChangeApplier {
     if (change.tables.empty() || change.tables.size() > kMaximumTablesPerLoad) {
       return make_error(ErrorCode::kProgramLimitExceeded, "a load has 1 to {} tables, not {}", kMaximumTablesPerLoad,
                         change.tables.size());
+    }
+    for (const MapId id : change.tables) {
+      const std::shared_ptr<const Table> table = catalog_.find_table(id);
+      if (!table || std::ranges::none_of(table->triggers, &Trigger::is_enabled)) continue;
+      return Error{ErrorCode::kFeatureNotSupported,
+                   fmt::format("a load cannot fire the triggers of table \"{}\"", table->name), "",
+                   "Use COPY on the primary, or run ALTER TABLE ... DISABLE TRIGGER USER first."};
     }
     if (change.label_check_term && change.label_check_term != catalog_.term) {
       return make_error(ErrorCode::kPreconditionFailed, "label \"{}\" was checked in term {}, not in term {}",
@@ -483,6 +518,7 @@ class ChangeApplier {
     record_object_id(table.object_id);  // a new table may take over a staging map
     for (const Index& index : table.indexes) record_object_id(index.object_id);
     for (const CheckConstraint& check : table.checks) record_object_id(check.id);
+    for (const Trigger& trigger : table.triggers) record_object_id(trigger.id);
     for (const ForeignKey& foreign_key : table.foreign_keys) record_object_id(foreign_key.id);
   }
 

@@ -15,12 +15,14 @@
 namespace sidedb {
 
 // The first record of every term. Invalidates all seals: the new primary knows no writes made since them. Drops
-// all staging tables, whose sessions have ended.
+// all staging tables and temporary schemas, whose sessions have ended.
 struct StartTerm {
   Term term;
   NodeName primary;
   ClusterVersion minimum_version;  // raises a lower Catalog::cluster_version
   std::optional<Lsn> begin_lsn;    // of this record, where the previous term ends; releases up to 0.3.0 omit it
+  // Only in the first record of a log: stored indexes and constraints depend on Catalog::character_rules.
+  std::optional<CharacterRules> character_rules;
 };
 
 // Raises a lower Catalog::cluster_version. The proposer has checked that every node supports version.
@@ -80,6 +82,17 @@ struct PutView {
 
 struct DropView {
   ObjectId view;
+};
+
+// Creates a type, function or extension, or replaces its definition.
+struct PutUserObject {
+  static constexpr ClusterVersion kRequiredVersion = kClusterVersion1;
+  UserObject object;
+};
+
+struct DropUserObject {
+  static constexpr ClusterVersion kRequiredVersion = kClusterVersion1;
+  ObjectId object;
 };
 
 // Adds a page server, loader or scan worker, or changes its state. A name keeps its role and address, and a removal is

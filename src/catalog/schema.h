@@ -4,12 +4,18 @@
 #include <string>
 #include <vector>
 
+#include "catalog/user_object.h"
 #include "common/row.h"
+#include "types/characters.h"
 #include "types/sql_type.h"
 
 namespace sidedb {
 
 constexpr std::string_view kDefaultSchemaName = "public";
+
+// Of the schema that has one session's temporary objects. No other object depends on them.
+constexpr std::string_view kTemporarySchemaPrefix = "pg_temp_";
+constexpr bool is_temporary_schema(std::string_view name) { return name.starts_with(kTemporarySchemaPrefix); }
 
 // A namespace of relations, which refer to it by name.
 struct Schema {
@@ -40,9 +46,10 @@ struct StoredCell {
   Cell get_cell() const { return {kind, integer, bytes}; }
 };
 
-// Hints have no effect. They are stored for the system catalogs, with the codes of pg_attribute; zero is the default.
+// They are stored for the system catalogs, with the codes of pg_attribute; zero is the default. Only the collation has
+// an effect.
 struct ColumnHints {
-  bool has_c_collation = false;  // COLLATE "C", which sorts like the default
+  bool has_c_collation = false;  // COLLATE "C", which sorts like the default but has CharacterRules::kAscii
   char storage = 0;
   char compression = 0;
   int32_t statistics_target = -1;
@@ -62,6 +69,10 @@ struct Column {
   std::vector<ColumnId> generation_columns;  // those that it reads
 
   bool is_generated() const { return !generation_expression.empty(); }
+  // The type with the collation of a reference to the column.
+  SqlType get_collated_type() const {
+    return {type.id, type.modifier, hints.has_c_collation ? Collation::kC : type.collation};
+  }
 };
 
 struct KeyColumn {
@@ -158,6 +169,34 @@ struct ViewRelation {
   std::vector<ViewColumn> columns;
 };
 
+// The bits of pg_trigger.tgtype.
+enum TriggerFlag : uint8_t {
+  kForEachRow = 1,
+  kBefore = 2,
+  kOnInsert = 4,
+  kOnDelete = 8,
+  kOnUpdate = 16,
+  kOnTruncate = 32
+};
+
+struct Trigger {
+  ObjectId id;
+  std::string name;
+  ObjectId function;
+  uint8_t flags = 0;              // of TriggerFlag
+  std::vector<ColumnId> columns;  // of UPDATE OF
+  std::string condition;          // of WHEN, as SQL text
+  std::vector<std::string> arguments;
+  bool is_enabled = true;
+  std::string comment;
+};
+
+// What the stored expressions of a table need from the catalog, which loaders and page servers bind them without.
+struct ExpressionEnvironment {
+  CharacterRules character_rules = CharacterRules::kAscii;
+  std::vector<UserObjectPointer> objects;  // the types and the extensions' functions that the table uses
+};
+
 // A row stores all columns, those of the primary key too.
 struct Table {
   MapId id;  // changes when the table is truncated or rewritten
@@ -190,6 +229,11 @@ struct Table {
   std::string view_definition;
   std::vector<ViewRelation> view_relations;
   bool is_populated = true;  // false after WITH NO DATA
+  ExpressionEnvironment environment;
+  std::vector<Trigger> triggers;  // in name order, in which they fire
+  bool has_disabled_foreign_keys =
+      false;                 // after DISABLE TRIGGER ALL, writes to it are not checked and have no actions
+  bool is_unlogged = false;  // only shown: every table is durable
 
   bool is_materialized_view() const { return !view_definition.empty(); }
   // The identity of the table for its whole life.
@@ -243,9 +287,9 @@ enum class OidKind : uint8_t {
   kRowType,          // of a table or view
 };
 
-// The OID in pg_catalog, which is above those of PostgreSQL's built-in objects.
+// The OID in pg_catalog.
 constexpr uint32_t compute_oid(ObjectId object, OidKind kind = OidKind::kObject) {
-  return 16384 + object.value * 4 + static_cast<uint32_t>(kind);
+  return kFirstUserOid + object.value * kOidsPerObject + static_cast<uint32_t>(kind);
 }
 
 }  // namespace sidedb

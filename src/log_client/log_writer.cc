@@ -86,7 +86,8 @@ class ElectedLogWriter : public LogWriter {
   Task<Status> start_term(ElectionResult election) {
     SIDEDB_CO_TRY(co_await candidate_.check_page_servers(election.start));
     const ClusterVersion minimum_version = election.start.lsn ? kOldestWrittenClusterVersion : kNewestClusterVersion;
-    const CatalogChange change = StartTerm{election.term, config_.name, minimum_version, election.start.lsn};
+    const CatalogChange change = StartTerm{election.term, config_.name, minimum_version, election.start.lsn,
+                                           election.start.lsn ? std::nullopt : std::optional(CharacterRules::kUnicode)};
     SIDEDB_CO_TRY(co_await commit_changes(election, std::span(&change, 1)));
     const std::vector<CatalogChange> changes = plan_renumbering(cluster_, *catalog_, election.skipped_term);
     if (changes.empty()) co_return Ok{};

@@ -11,7 +11,11 @@ class RedefinedTables final : public TableSource {
  public:
   RedefinedTables(SnapshotPointer snapshot, std::span<const Table> tables) : snapshot_(std::move(snapshot)) {
     catalog_.maps = snapshot_->get_catalog().maps;
-    for (const Table& table : tables) catalog_.tables[table.id] = std::make_shared<Table>(table);
+    catalog_.character_rules = snapshot_->get_catalog().character_rules;
+    for (const Table& table : tables) {
+      catalog_.tables[table.id] = std::make_shared<Table>(table);
+      for (const UserObjectPointer& object : table.environment.objects) catalog_.user_objects[object->id] = object;
+    }
   }
 
   Lsn get_lsn() const override { return snapshot_->get_lsn(); }

@@ -1,4 +1,10 @@
 sidedb_add_library(types sidedb_common)
+# PostgreSQL's Unicode tables. The other members of that library define the same symbols as libpg_query.
+set(unicode_objects unicode_case_shlib.o unicode_category_shlib.o)
+set(common_library "${SIDEDB_ENVIRONMENT}/lib/libpgcommon_shlib.a")
+add_custom_command(OUTPUT ${unicode_objects} COMMAND "${CMAKE_AR}" x "${common_library}" ${unicode_objects}
+                   DEPENDS "${common_library}")
+target_sources(sidedb_types PRIVATE ${unicode_objects})
 
 # Writes the environment's time zone files as the array elements that time_zone_rules.cc includes.
 set(zone_directory "${SIDEDB_ENVIRONMENT}/share/zoneinfo")

@@ -62,11 +62,21 @@ enum class TypeId : uint32_t {
   kAnyCompatibleArray = 5078,
 };
 
+// Lower OIDs are those of PostgreSQL's built-in objects. See compute_oid().
+constexpr uint32_t kFirstUserOid = 16384;
+constexpr uint32_t kOidsPerObject = 4;
+
+// Where collations meet, the greatest prevails. The explicit ones come from a COLLATE clause of the expression.
+enum class Collation : uint8_t { kDefault, kC, kExplicitDefault, kExplicitC, kExplicitUnicode };
+
 struct SqlType {
   TypeId id = TypeId::kUnspecified;
   int32_t modifier = -1;  // as pg_attribute.atttypmod; -1 means none. That of an array applies to its elements
 
-  bool operator==(const SqlType&) const = default;
+  Collation collation = Collation::kDefault;  // of an expression; see sql/expression/collation.h
+
+  // No collation changes a value or its order.
+  constexpr bool operator==(const SqlType& other) const { return id == other.id && modifier == other.modifier; }
 };
 
 // The limit of one text, bytea, JSON or array value.

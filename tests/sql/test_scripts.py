@@ -9,6 +9,7 @@ SCRIPTS = sorted(Path(__file__).parent.glob("*.sql"))
 # The queries of these also run on the scan endpoint.
 SCAN_SCRIPTS = {
     "analytic_queries",
+    "character_rules",
     "client_queries",
     "guarded_errors",
     "operand_types",

@@ -31,11 +31,12 @@ def grant_directory_to_server(directory):
 
 @contextlib.contextmanager
 def run_postgres(uses_tcp=False):
-    """Yields a Postgres with the C collation and time zone UTC, on a Unix socket or on a loopback port."""
+    """Yields a Postgres with the builtin locale C.UTF-8 and time zone UTC, on a Unix socket or on a loopback port."""
     with tempfile.TemporaryDirectory(prefix="sidedb-postgres-") as directory:
         prefix = grant_directory_to_server(directory)
         data = f"--pgdata={directory}/data"
-        run_program(*prefix, "initdb", data, "--no-sync", "--auth=trust", "-U", "sidedb", "-E", "UTF8", "--locale=C")
+        locale = ["-E", "UTF8", "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"]
+        run_program(*prefix, "initdb", data, "--no-sync", "--auth=trust", "-U", "sidedb", *locale)
         options = f"-c listen_addresses= -c unix_socket_directories={directory} -c fsync=off -c timezone=UTC"
         url = f"postgresql://sidedb@/postgres?host={directory}"
         if uses_tcp:

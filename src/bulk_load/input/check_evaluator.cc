@@ -17,7 +17,7 @@ class ConditionEvaluator final : public CheckEvaluator {
   }
 
   Status add_check(const CheckConstraint& check, int64_t timestamp) {
-    Result<ExpressionPointer> condition = expressions_.bind_check(Catalog(), check);
+    Result<ExpressionPointer> condition = expressions_.bind_check(make_expression_catalog(get_table()), check);
     if (condition) condition = make_sessionless_expression(**condition, timestamp);
     if (!condition) return add_constraint_name(condition.get_error(), check);
     conditions_.emplace_back(check, *std::move(condition));

@@ -17,10 +17,9 @@ class ExpressionEvaluator final : public DefaultEvaluator {
   ExpressionEvaluator(const Column& column, GenerationSeed seed)
       : column_(column.id), type_(column.type), seed_(std::move(seed)) {}
 
-  Status bind_expression(const Column& column, TimeZone time_zone) {
-    const Catalog empty_catalog;
+  Status bind_expression(const Catalog& catalog, const Column& column, TimeZone time_zone) {
     Plan plan;
-    BindContext binder(empty_catalog, {.time_zone = time_zone}, plan);
+    BindContext binder(catalog, {.time_zone = time_zone}, plan);
     SIDEDB_ASSIGN(const ExpressionPointer expression, bind_column_default(binder, column));
     const auto replace_random_call = [&](const Expression& call) -> ExpressionPointer {
       if (!call.arguments.empty() || !absl::c_linear_search(kRandomFunctions, call.function->name)) return nullptr;
@@ -63,10 +62,10 @@ class ExpressionEvaluator final : public DefaultEvaluator {
 
 }  // namespace
 
-Result<std::unique_ptr<DefaultEvaluator>> DefaultEvaluator::create(const Column& column, const GenerationSeed& seed,
-                                                                   TimeZone time_zone) {
+Result<std::unique_ptr<DefaultEvaluator>> DefaultEvaluator::create(const Table& table, const Column& column,
+                                                                   const GenerationSeed& seed, TimeZone time_zone) {
   auto evaluator = std::make_unique<ExpressionEvaluator>(column, seed);
-  SIDEDB_TRY(evaluator->bind_expression(column, time_zone));
+  SIDEDB_TRY(evaluator->bind_expression(make_expression_catalog(table), column, time_zone));
   return evaluator;
 }
 

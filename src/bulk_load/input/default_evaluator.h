@@ -12,8 +12,8 @@ class DefaultEvaluator {
  public:
   virtual ~DefaultEvaluator() = default;
   // Fails if the expression needs a session or the catalog, as current_user and nextval() do.
-  static Result<std::unique_ptr<DefaultEvaluator>> create(const Column& column, const GenerationSeed& seed,
-                                                          TimeZone time_zone);
+  static Result<std::unique_ptr<DefaultEvaluator>> create(const Table& table, const Column& column,
+                                                          const GenerationSeed& seed, TimeZone time_zone);
 
   // The cell views arena.
   virtual Result<Cell> evaluate_default(uint64_t record_index, CellArena& arena) = 0;

@@ -59,7 +59,8 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const Inp
     choose_fast_path(conversion);
     converter.conversions_.push_back(conversion);
     if (!layout.sources[i].evaluates_default) continue;
-    SIDEDB_ASSIGN(converter.evaluators_[i], DefaultEvaluator::create(column, layout.seed, converter.time_zone_));
+    SIDEDB_ASSIGN(converter.evaluators_[i],
+                  DefaultEvaluator::create(*layout.table, column, layout.seed, converter.time_zone_));
   }
   if (!layout.table->checks.empty()) {
     SIDEDB_ASSIGN(converter.checks_, CheckEvaluator::create(layout.table, layout.table->checks, layout.seed.timestamp,

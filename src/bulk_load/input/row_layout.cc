@@ -166,7 +166,8 @@ Result<Table> project_table(const Table& table, const FieldIndexes& fields, cons
   return projected;
 }
 
-Result<ColumnSource> bind_missing_column(const Column& column, const BindingOptions& options, bool is_json) {
+Result<ColumnSource> bind_missing_column(const Table& table, const Column& column, const BindingOptions& options,
+                                         bool is_json) {
   const std::string problem = fmt::format("the header lacks column \"{}\"", column.name);
   if (!takes_defaults(options.mode, options.policy)) {
     Error error =
@@ -188,7 +189,7 @@ Result<ColumnSource> bind_missing_column(const Column& column, const BindingOpti
     default:
       if (options.default_sequences.contains(column.id))
         return ColumnSource{.sequence_values = SequenceValues{options.default_sequences.at(column.id)}};
-      const auto evaluator = DefaultEvaluator::create(column, {}, {});
+      const auto evaluator = DefaultEvaluator::create(table, column, {}, {});
       if (evaluator) return ColumnSource{.evaluates_default = true};
       return make_error(ErrorCode::kFeatureNotSupported, "{}, and evaluating its default {} in a load is not supported",
                         problem, default_value.expression);
@@ -229,7 +230,7 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
       continue;
     }
     if (column.is_generated()) continue;
-    SIDEDB_ASSIGN(source, bind_missing_column(column, options, is_json));
+    SIDEDB_ASSIGN(source, bind_missing_column(*layout.table, column, options, is_json));
     if (is_json && read_options.columns.empty() && column.default_value.kind == DefaultKind::kNone &&
         !is_ignored(column)) {
       source.field_index = layout.field_names.size();  // a later record may have the key

@@ -236,8 +236,11 @@ OptionalFragment ExpressionWriter::write_regular_expression(const Expression& ca
   const bool is_test = arguments.size() == 2 && (name == "~" || name == "~*" || name == "!~" || name == "!~*");
   const std::string* source = is_test ? find_constant_text(*call.arguments[1]) : nullptr;
   const std::string_view flags = name.ends_with('*') ? "i" : "";
-  if (source == nullptr || !RegularExpression::compile_pattern(*source, flags)) return std::nullopt;
-  std::string text = translate_pattern(*source, flags)->root.text;
+  const Alphabet alphabet{call.function->get_character_rules()};
+  if (source == nullptr || !RegularExpression::compile_pattern(*source, flags, alphabet)) return std::nullopt;
+  const TranslatedPattern translated = *translate_pattern(*source, flags, alphabet);
+  if (translated.has_ascii_word_boundary) return std::nullopt;
+  std::string text = translated.root.text;
   // DuckDB rewrites a pattern outside any group as LIKE, and mistakes anchors and empty matches.
   if (source->find_first_of("^$.\\(|{") != std::string::npos) text = fmt::format("({})", text);
   const Fragment pattern = write_constant({kText}, Value::make_string(std::move(text)));

@@ -5,6 +5,7 @@
 #include "catalog/materialized_view.h"
 #include "catalog/relation_privileges.h"
 #include "sql/binder/name_scope.h"
+#include "sql/expression/collation.h"
 #include "sql/expression/setting_usage.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/system_relation.h"
@@ -154,7 +155,7 @@ ExpressionPointer BindContext::bind_column(TableReference& reference, size_t col
     position = reference.column_slots.insert(position, {column_index, allocate_slots(), is_row_field});
   }
   position->is_only_row_field &= is_row_field;
-  return make_slot_reference(reference.table->columns[column_index].type, position->slot);
+  return make_slot_reference(reference.table->columns[column_index].get_collated_type(), position->slot);
 }
 
 Result<ExpressionPointer> BindContext::bind_parameter(int32_t number) {
@@ -236,6 +237,7 @@ Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, Ty
 
 Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expression, SqlType target,
                                                          CastContext cast_context) {
+  target.collation = expression->type.collation;
   if (expression->type.id == TypeId::kUnknown) {
     if (target.id == TypeId::kInterval && target.modifier >= 0) {  // the fields decide how a literal is read
       if (expression->kind == ExpressionKind::kParameter && options_.has_extracted_literals)
@@ -246,6 +248,7 @@ Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expre
       }
     }
     SIDEDB_ASSIGN(expression, assign_type(*expression, target.id));
+    expression = set_collation(std::move(expression), target.collation);
   }
   const TypeId source = expression->type.id;
   const bool keeps_modifier = target.modifier == -1 && cast_context != CastContext::kExplicit;
@@ -303,7 +306,7 @@ Result<ExpressionPointer> BindContext::coerce_for_assignment(ExpressionPointer e
 
 Result<ExpressionPointer> BindContext::resolve_unknown_type(ExpressionPointer expression) {
   if (expression->type.id != TypeId::kUnknown) return expression;
-  return assign_type(*expression, TypeId::kText);
+  return coerce_expression(std::move(expression), {TypeId::kText});
 }
 
 Result<SqlType> BindContext::coerce_to_common_type(std::span<ExpressionPointer> expressions,
@@ -315,7 +318,7 @@ Result<SqlType> BindContext::coerce_to_common_type(std::span<ExpressionPointer> 
   const SqlType first_type = expressions.front()->type;
   const bool have_same_modifier = std::ranges::all_of(
       expressions, [&](const ExpressionPointer& expression) { return expression->type == first_type; });
-  return have_same_modifier ? first_type : SqlType{type};
+  return SqlType{type, have_same_modifier ? first_type.modifier : -1, combine_collations(expressions)};
 }
 
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& catalog,

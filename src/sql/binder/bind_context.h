@@ -76,8 +76,8 @@ class BindContext {
   // Searches the path, and makes the plan invalid once name denotes another relation.
   Result<CatalogRelation> resolve_relation(const QualifiedName& name);
 
-  // All collations sort like C, but PostgreSQL fails if two of them meet, which the binder does not track. So this
-  // refuses a statement that names POSIX or ucs_basic together with another collation.
+  // All collations sort like C, but PostgreSQL fails if two of them meet, which the binder does not detect. So this
+  // refuses a statement that names POSIX, ucs_basic or pg_c_utf8 together with another collation.
   Status add_explicit_collation(std::string_view name);
 
   // Returns the first of slot_count new, consecutive slots.

@@ -5,6 +5,7 @@
 
 #include <absl/strings/numbers.h>
 #include "common/interruption.h"
+#include "sql/expression/collation.h"
 #include "sql/expression/setting_usage.h"
 #include "sql/functions/record_functions.h"
 #include "sql/parser/literal_extraction.h"
@@ -209,8 +210,11 @@ Result<ExpressionPointer> ExpressionBinder::bind_cast(const PgQuery__TypeCast& c
 Result<ExpressionPointer> ExpressionBinder::bind_collation(const PgQuery__CollateClause& clause) {
   SIDEDB_ASSIGN(ExpressionPointer argument, bind_expression(*clause.arg));
   SIDEDB_TRY(check_collation(SIDEDB_NODE_LIST(clause, collname), argument->type.id));
-  SIDEDB_TRY(context_.add_explicit_collation(get_string(*SIDEDB_NODE_LIST(clause, collname).back())));
-  return argument;
+  const std::string_view name = get_string(*SIDEDB_NODE_LIST(clause, collname).back());
+  SIDEDB_TRY(context_.add_explicit_collation(name));
+  return set_collation(std::move(argument), name == "default"               ? Collation::kExplicitDefault
+                                            : name == kUnicodeCollationName ? Collation::kExplicitUnicode
+                                                                            : Collation::kExplicitC);
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_logical_operator(const PgQuery__BoolExpr& expression) {

@@ -3,6 +3,7 @@
 
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/named_arguments.h"
+#include "sql/expression/collation.h"
 #include "sql/expression/setting_usage.h"
 #include "types/object_reference.h"
 #include "types/record.h"
@@ -70,7 +71,9 @@ Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, Ex
                                              : context_.coerce_expression(argument, {type}));
   }
   collect_read_settings(function, function->result_type, arguments, context_.get_plan().read_settings);
-  return function;
+  if ((function->flags & Function::kUsesCharacterRules) == 0) return function;
+  return &context_.get_options().functions->get_variant(
+      *function, get_character_rules(combine_collations(arguments), context_.get_catalog().character_rules));
 }
 
 Result<ExpressionPointer> ExpressionBinder::make_resolved_call(std::string_view name, ExpressionList arguments,

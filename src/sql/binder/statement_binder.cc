@@ -63,7 +63,8 @@ ResultColumn describe_column(const Plan& plan, const std::string& name, const Ex
     if (slot == reference.column_slots.end()) continue;
     const Column& column = reference.table->columns[slot->column_index];
     if (column.type != expression.type) break;
-    return {name, column.type, compute_oid(reference.table->get_object_id()), static_cast<uint16_t>(column.id.value)};
+    return {name, expression.type, compute_oid(reference.table->get_object_id()),
+            static_cast<uint16_t>(column.id.value)};
   }
   return {name, expression.type};
 }

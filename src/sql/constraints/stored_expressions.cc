@@ -8,13 +8,16 @@
 namespace sidedb {
 namespace {
 
-// All collations sort like C. The binder refuses some combinations of them, which earlier versions have stored.
+// The binder refuses some combinations of the synonyms of C, which earlier versions have stored.
 Result<std::string> normalize_collations(std::string text) {
   SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
   for (size_t first = tokens.size(); first-- > 1;) {
     if (tokens[first - 1].kind != PG_QUERY__TOKEN__COLLATE) continue;
     size_t last = first;
     while (last + 2 < tokens.size() && tokens[last + 1].kind == PG_QUERY__TOKEN__ASCII_46) last += 2;
+    const std::string_view name =
+        std::string_view(text).substr(tokens[last].begin, tokens[last].end - tokens[last].begin);
+    if (name == "\"default\"" || name == kUnicodeCollationName) continue;
     text.replace(tokens[last].begin, tokens[last].end - tokens[last].begin, "\"C\"");
   }
   return text;

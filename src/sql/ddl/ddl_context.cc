@@ -175,6 +175,8 @@ std::shared_ptr<const Table> DdlContext::get_table(ObjectId table) const {
 }
 
 Status DdlContext::change_catalog(CatalogChange change) const {
+  if (auto* put = std::get_if<PutTable>(&change))
+    put->table.environment.character_rules = get_catalog()->character_rules;
   if (auto* put = std::get_if<PutTable>(&change); put != nullptr && !put->table.pending_indexes.empty()) {
     Table& table = put->table;
     const std::shared_ptr<const Table> previous = get_table(table.get_object_id());

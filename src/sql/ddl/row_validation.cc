@@ -26,7 +26,10 @@ Task<Result<ScanOutcome>> try_scan(DdlContext& context, std::vector<Table> table
   SIDEDB_CO_ASSIGN(const bool is_large, co_await is_large_table(context, tables.front()));
   for (size_t i = 0; i < tables.size(); ++i) {
     if (!is_large || session.engine.has_written(tables[i].id)) co_return ScanOutcome{};
-    tables[i] = {.id = tables[i].id, .name = fmt::format("t{}", i), .columns = std::move(tables[i].columns)};
+    tables[i] = {.id = tables[i].id,
+                 .name = fmt::format("t{}", i),
+                 .columns = std::move(tables[i].columns),
+                 .environment = std::move(tables[i].environment)};
   }
   FindFirstRow request{.tables = std::move(tables),
                        .query = std::move(query),

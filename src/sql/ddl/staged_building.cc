@@ -177,9 +177,10 @@ Task<Status> stage_rewritten_table(DdlContext& context, Table definition, bool i
   Table layout{.name = definition.name,
                .primary_key = definition.primary_key,
                .primary_key_name = definition.primary_key_name,
-               .schema_name = ""};
+               .schema_name = "",
+               .environment = definition.environment};
   for (const Column& column : definition.columns) {
-    layout.columns.push_back({column.id, column.name, column.type, column.is_not_null});
+    layout.columns.push_back({column.id, column.name, column.get_collated_type(), column.is_not_null});
     layout.columns.back().generation_expression = column.generation_expression;
   }
   for (const Index& index : definition.indexes) {

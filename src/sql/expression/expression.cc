@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/expression/collation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/integer_evaluation.h"
 #include "sql/functions/function.h"
@@ -73,6 +74,7 @@ bool is_operation_on_constants(const Expression& expression) {
 }
 
 ExpressionPointer make_expression(Expression expression) {
+  expression.type.collation = derive_collation(expression);
   expression.volatility = get_own_volatility(expression);
   expression.reads_slots = expression.kind == ExpressionKind::kSlot;
   expression.reads_parameters = expression.kind == ExpressionKind::kParameter;

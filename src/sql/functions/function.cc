@@ -51,7 +51,17 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
 void FunctionRegistry::add_function(Function function) {
   std::deque<Function>& overloads = overloads_[function.name];
   std::erase_if(overloads, [&](const Function& other) { return other.parameter_types == function.parameter_types; });
+  if ((function.flags & Function::kUsesCharacterRules) != 0) {
+    overloads.push_back(function);
+    function.flags |= Function::kIsUnicodeVariant;
+  }
   overloads.push_back(std::move(function));
+}
+
+const Function& FunctionRegistry::get_variant(const Function& function, CharacterRules rules) const {
+  return *std::ranges::find_if(overloads_.at(function.name), [&](const Function& overload) {
+    return overload.parameter_types == function.parameter_types && overload.get_character_rules() == rules;
+  });
 }
 
 void FunctionRegistry::add_with_optional_parameters(Function function, size_t optional_count) {

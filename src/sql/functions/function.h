@@ -64,7 +64,14 @@ struct Aggregate {
 };
 
 struct Function {
-  enum Flags : uint8_t { kStable = 1, kVolatile = 2, kAcceptsNull = 4, kVariadic = 8 /* the last parameter repeats */ };
+  enum Flags : uint8_t {
+    kStable = 1,
+    kVolatile = 2,
+    kAcceptsNull = 4,
+    kVariadic = 8,             // the last parameter repeats
+    kUsesCharacterRules = 16,  // the registry adds an overload with kIsUnicodeVariant, which the collation selects
+    kIsUnicodeVariant = 32,
+  };
 
   std::string_view name;  // of an operator: its symbol
   std::vector<TypeId> parameter_types;
@@ -82,6 +89,10 @@ struct Function {
     return (flags & kStable) != 0 ? Volatility::kStable : Volatility::kImmutable;
   }
   bool is_strict() const { return (flags & kAcceptsNull) == 0; }
+  bool is_unicode_variant() const { return (flags & kIsUnicodeVariant) != 0; }
+  CharacterRules get_character_rules() const {
+    return is_unicode_variant() ? CharacterRules::kUnicode : CharacterRules::kAscii;
+  }
   TypeId get_parameter_type(size_t index) const { return parameter_types[std::min(index, parameter_types.size() - 1)]; }
 };
 
@@ -97,6 +108,8 @@ class FunctionRegistry {
                      Aggregate aggregate);
   // Null for an unknown name.
   const std::deque<Function>* find_overloads(std::string_view name) const;
+  // function has kUsesCharacterRules.
+  const Function& get_variant(const Function& function, CharacterRules rules) const;
   // For a function that has one overload.
   const Function& get_function(std::string_view name) const { return overloads_.at(name).front(); }
   const std::map<std::string_view, std::deque<Function>>& get_all_overloads() const { return overloads_; }

@@ -56,7 +56,7 @@ ExpressionPointer make_set_call_result(const Expression& call, size_t first_slot
 }
 
 Result<ExpressionPointer> select_record_field(ExpressionPointer record, std::string_view name) {
-  const auto [type, modifier] = record->type;
+  const auto [type, modifier, collation] = record->type;
   if (type != TypeId::kRecord || modifier < 0) return make_unsupported_error("field selection from this value");
   const auto overloads =
       std::next(FunctionRegistry::get_instance().get_all_overloads().begin(), modifier >> kTypeBitCount);

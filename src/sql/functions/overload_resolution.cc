@@ -147,7 +147,7 @@ Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::
     return is_postgres_function_or_operator(name) ? make_unsupported_error(describe_call()) : make_undefined_error();
   Candidates candidates;
   for (const Function& overload : *overloads) {
-    if (accepts_arguments(overload, argument_types)) candidates.push_back(&overload);
+    if (!overload.is_unicode_variant() && accepts_arguments(overload, argument_types)) candidates.push_back(&overload);
   }
   if (candidates.empty()) return make_undefined_error();
   narrow_candidates(candidates, argument_types, syntax);

@@ -1,5 +1,4 @@
 // LIKE and ILIKE.
-#include <absl/strings/ascii.h>
 
 #include "sql/functions/call_budget.h"
 #include "sql/functions/function.h"
@@ -48,8 +47,9 @@ Result<bool> match_pattern(std::string_view text, std::string_view pattern) {
 
 template <bool kIgnoresCase, bool kIsNegated>
 Result<Value> compute_like(const FunctionCall& call) {
-  SIDEDB_ASSIGN(const bool is_match, kIgnoresCase ? match_pattern(absl::AsciiStrToLower(call.get_string(0)),
-                                                                  absl::AsciiStrToLower(call.get_string(1)))
+  const CharacterRules rules = call.expression.function->get_character_rules();
+  SIDEDB_ASSIGN(const bool is_match, kIgnoresCase ? match_pattern(convert_to_lower_case(call.get_string(0), rules),
+                                                                  convert_to_lower_case(call.get_string(1), rules))
                                                   : match_pattern(call.get_string(0), call.get_string(1)));
   return Value::make_boolean(is_match != kIsNegated);
 }
@@ -76,8 +76,8 @@ void register_pattern_functions(FunctionRegistry& registry) {
   for (const TypeId type : {kText, kChar}) {
     registry.add_function({"~~", {type, kText}, kBoolean, compute_like<false, false>});
     registry.add_function({"!~~", {type, kText}, kBoolean, compute_like<false, true>});
-    registry.add_function({"~~*", {type, kText}, kBoolean, compute_like<true, false>});
-    registry.add_function({"!~~*", {type, kText}, kBoolean, compute_like<true, true>});
+    registry.add_function({"~~*", {type, kText}, kBoolean, compute_like<true, false>, Function::kUsesCharacterRules});
+    registry.add_function({"!~~*", {type, kText}, kBoolean, compute_like<true, true>, Function::kUsesCharacterRules});
   }
   registry.add_function({"~~", {kBytea, kBytea}, kBoolean});
   registry.add_function({"!~~", {kBytea, kBytea}, kBoolean});

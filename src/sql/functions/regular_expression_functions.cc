@@ -25,6 +25,11 @@ std::string_view get_flags(const FunctionCall& call, size_t minimum_index = 2) {
   return index >= minimum_index && call.get_argument_type(index) == kText ? call.get_string(index) : "";
 }
 
+Result<RegularExpression*> compile_call_pattern(const FunctionCall& call, std::string_view flags) {
+  return RegularExpression::compile_pattern(
+      call.get_string(1), flags, choose_alphabet(call.get_string(0), call.expression.function->get_character_rules()));
+}
+
 struct Search {
   std::string_view flags;
   bool needs_groups = false;
@@ -33,7 +38,7 @@ struct Search {
 
 Status visit_matches(const FunctionCall& call, const Search& search,
                      absl::FunctionRef<bool(const MatchGroups&)> visit) {
-  SIDEDB_ASSIGN(auto* expression, RegularExpression::compile_pattern(call.get_string(1), search.flags));
+  SIDEDB_ASSIGN(auto* expression, compile_call_pattern(call, search.flags));
   const std::string_view skipped_text = get_character_prefix(call.get_string(0), search.start - 1);
   if (std::cmp_less(count_characters(skipped_text), search.start - 1)) return Ok{};
   return expression->visit_matches(call.get_string(0), skipped_text.size(), search.needs_groups, visit);
@@ -67,8 +72,7 @@ Result<Value> make_group_array(const MatchGroups& groups) {
 
 template <bool kIgnoresCase, bool kIsNegated>
 Result<Value> test_match(const FunctionCall& call) {
-  SIDEDB_ASSIGN(const auto* expression,
-                RegularExpression::compile_pattern(call.get_string(1), kIgnoresCase ? "i" : get_flags(call)));
+  SIDEDB_ASSIGN(const auto* expression, compile_call_pattern(call, kIgnoresCase ? "i" : get_flags(call)));
   SIDEDB_ASSIGN(const bool is_match, expression->has_match(call.get_string(0)));
   return Value::make_boolean(is_match != kIsNegated);
 }
@@ -193,24 +197,27 @@ Result<RowGenerator> start_matches(const FunctionCall& call) {
 }  // namespace
 
 void register_regular_expression_functions(FunctionRegistry& registry) {
+  constexpr uint8_t kFlags = Function::kUsesCharacterRules;
   for (const TypeId type : {kText, kChar}) {
-    registry.add_function({"~", {type, kText}, kBoolean, test_match<false, false>});
-    registry.add_function({"!~", {type, kText}, kBoolean, test_match<false, true>});
-    registry.add_function({"~*", {type, kText}, kBoolean, test_match<true, false>});
-    registry.add_function({"!~*", {type, kText}, kBoolean, test_match<true, true>});
+    registry.add_function({"~", {type, kText}, kBoolean, test_match<false, false>, kFlags});
+    registry.add_function({"!~", {type, kText}, kBoolean, test_match<false, true>, kFlags});
+    registry.add_function({"~*", {type, kText}, kBoolean, test_match<true, false>, kFlags});
+    registry.add_function({"!~*", {type, kText}, kBoolean, test_match<true, true>, kFlags});
   }
   registry.add_with_optional_parameters({"similar_to_escape", {kText, kText}, kText, convert_similar_argument}, 1);
-  registry.add_function({"substring", {kText, kText}, kText, extract_first_group});
-  registry.add_function({"substring", {kText, kText, kText}, kText, extract_similar_part});
-  registry.add_function({"regexp_replace", {kText, kText, kText, kText}, kText, replace_matches});
+  registry.add_function({"substring", {kText, kText}, kText, extract_first_group, kFlags});
+  registry.add_function({"substring", {kText, kText, kText}, kText, extract_similar_part, kFlags});
+  registry.add_function({"regexp_replace", {kText, kText, kText, kText}, kText, replace_matches, kFlags});
   registry.add_with_optional_parameters(
-      {"regexp_replace", {kText, kText, kText, kInteger, kInteger, kText}, kText, replace_matches}, 3);
+      {"regexp_replace", {kText, kText, kText, kInteger, kInteger, kText}, kText, replace_matches, kFlags}, 3);
   for (const size_t parameter_count : {2, 3}) {
     const std::vector parameter_types(parameter_count, kText);
-    add_set_returning_function(registry, {"regexp_matches", parameter_types, kTextArray}, {start_matches});
-    add_set_returning_function(registry, {"regexp_split_to_table", parameter_types, kText}, {start_fields});
+    add_set_returning_function(registry, {"regexp_matches", parameter_types, kTextArray, nullptr, kFlags},
+                               {start_matches});
+    add_set_returning_function(registry, {"regexp_split_to_table", parameter_types, kText, nullptr, kFlags},
+                               {start_fields});
   }
-  for (const Function& function : {
+  for (Function function : {
            Function{"regexp_like", {kText, kText, kText}, kBoolean, test_match<false, false>},
            {"regexp_match", {kText, kText, kText}, kTextArray, extract_groups},
            {"regexp_split_to_array", {kText, kText, kText}, kTextArray, split_at_matches},
@@ -218,6 +225,7 @@ void register_regular_expression_functions(FunctionRegistry& registry) {
            {"regexp_substr", {kText, kText, kInteger, kInteger, kText, kInteger}, kText, select_match},
            {"regexp_instr", {kText, kText, kInteger, kInteger, kInteger, kText, kInteger}, kInteger, select_match},
        }) {
+    function.flags = kFlags;
     registry.add_with_optional_parameters(function, function.parameter_types.size() - 2);
   }
 }

@@ -43,12 +43,9 @@ Result<Value> compute_bit_length(const FunctionCall& call) {
   return Value::make_integer(8 * count_units(kBytea, call.get_string(0)));
 }
 
-Result<Value> convert_to_lower_case(const FunctionCall& call) {
-  return Value::make_string(absl::AsciiStrToLower(call.get_string(0)));
-}
-
-Result<Value> convert_to_upper_case(const FunctionCall& call) {
-  return Value::make_string(absl::AsciiStrToUpper(call.get_string(0)));
+template <std::string (*kConvertText)(std::string_view, CharacterRules)>
+Result<Value> convert_case(const FunctionCall& call) {
+  return make_checked_string(kConvertText(call.get_string(0), call.expression.function->get_character_rules()));
 }
 
 Result<Value> concatenate_operands(const FunctionCall& call) {
@@ -195,15 +192,6 @@ Result<Value> extract_field(const FunctionCall& call) {
   return make_text(index >= 0 && index < std::ssize(fields) ? fields[index] : "");
 }
 
-Result<Value> capitalize_words(const FunctionCall& call) {
-  std::string text = absl::AsciiStrToLower(call.get_string(0));
-  bool is_in_word = false;
-  for (char& character : text) {
-    if (!std::exchange(is_in_word, absl::ascii_isalnum(character))) character = absl::ascii_toupper(character);
-  }
-  return Value::make_string(std::move(text));
-}
-
 Result<Value> translate_characters(const FunctionCall& call) {
   const std::string_view sources = call.get_string(1);
   // By the offset of the character in sources.
@@ -254,14 +242,14 @@ void register_string_functions(FunctionRegistry& registry) {
   constexpr uint8_t kConcatFlags = Function::kStable | Function::kAcceptsNull | Function::kVariadic;
   registry.add_function({"concat", {kAnyType}, kText, concatenate_arguments, kConcatFlags});
   registry.add_function({"concat_ws", {kText, kAnyType}, kText, concatenate_with_separator, kConcatFlags});
-  registry.add_function({"initcap", {kText}, kText, capitalize_words});
+  registry.add_function({"initcap", {kText}, kText, convert_case<capitalize_words>, Function::kUsesCharacterRules});
   registry.add_function({"translate", {kText, kText, kText}, kText, translate_characters});
   registry.add_function({"^@", {kText, kText}, kBoolean, test_prefix});
   registry.add_function({"octet_length", {kChar}, kInteger, compute_octet_length});
   registry.add_function({"char_length", {kText}, kInteger, compute_length});
   registry.add_function({"character_length", {kText}, kInteger, compute_length});
-  registry.add_function({"lower", {kText}, kText, convert_to_lower_case});
-  registry.add_function({"upper", {kText}, kText, convert_to_upper_case});
+  registry.add_function({"lower", {kText}, kText, convert_case<convert_to_lower_case>, Function::kUsesCharacterRules});
+  registry.add_function({"upper", {kText}, kText, convert_case<convert_to_upper_case>, Function::kUsesCharacterRules});
   registry.add_function({"left", {kText, kInteger}, kText, extract_left});
   registry.add_function({"right", {kText, kInteger}, kText, extract_right});
   registry.add_function({"strpos", {kText, kText}, kInteger, find_substring});

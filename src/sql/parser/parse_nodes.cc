@@ -148,7 +148,8 @@ Status check_collation(ParseNodeList name_parts, TypeId type) {
   if (type != TypeId::kUnknown && !is_string_type(type) && !is_string_type(get_element_type(type)))
     return make_error(ErrorCode::kDatatypeMismatch, "collations are not supported by type {}", format_type_name(type));
   SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(name_parts));
-  if (name == "C" || name == "POSIX" || name == "default" || name == "ucs_basic") return Ok{};
+  if (name == "C" || name == "POSIX" || name == "default" || name == "ucs_basic" || name == kUnicodeCollationName)
+    return Ok{};
   return make_unsupported_error(fmt::format("COLLATE \"{}\"", name));
 }
 

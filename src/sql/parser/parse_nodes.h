@@ -33,7 +33,8 @@ Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation);
 Result<QualifiedName> read_relation_name(ParseNodeList name_parts);
 
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name);
-// Fails unless values of type have a collation and name_parts denotes the C collation, which is the default.
+constexpr std::string_view kUnicodeCollationName = "pg_c_utf8";
+// Fails unless values of type have a collation and name_parts denotes one that sorts by bytes.
 Status check_collation(ParseNodeList name_parts, TypeId type);
 // The same for a column or an index, whose collation is not stored, so that it cannot be a synonym such as POSIX.
 Status check_column_collation(ParseNodeList name_parts, TypeId type);

@@ -16,10 +16,12 @@ using Kind = PatternNode::Kind;
 using Replacement = std::pair<std::string_view, std::string_view>;
 
 constexpr size_t kMaximumPatternBytes = 100'000;
+constexpr size_t kMaximumTranslatedBytes = size_t{4} << 20;
 constexpr size_t kMaximumGroupDepth = 50;
 constexpr int32_t kMaximumRepetitionCount = 255;
 constexpr int32_t kUnbounded = std::numeric_limits<int32_t>::max();
-constexpr uint32_t kCaseBit = 'a' ^ 'A';
+// No greater code point has a case.
+constexpr uint32_t kMaximumCasedCodePoint = 0x1ffff;
 // They are valid inside RE2's brackets.
 constexpr Replacement kClassEscapes[] = {{"\\d", "\\d"},        {"\\D", "\\D"}, {"\\s", "[:space:]"},
                                          {"\\S", "[:^space:]"}, {"\\w", "\\w"}, {"\\W", "\\W"}};
@@ -29,6 +31,41 @@ constexpr Replacement kAssertions[] = {{"^", "^"}, {"$", "$"}, {"\\A", "\\A"}, {
 constexpr std::string_view kClassNames[] = {"[:alnum:]", "[:alpha:]", "[:ascii:]", "[:blank:]", "[:digit:]",
                                             "[:graph:]", "[:lower:]", "[:print:]", "[:punct:]", "[:space:]",
                                             "[:upper:]", "[:word:]",  "[:xdigit:]"};
+
+// The classes that differ under CharacterRules::kUnicode, by their text for RE2.
+struct UnicodeClass {
+  std::string_view text;
+  CharacterClass members;
+  bool is_negated = false;
+  bool adds_underscore = false;  // before the negation
+};
+
+constexpr UnicodeClass kUnicodeClasses[] = {
+    {"[:alnum:]", CharacterClass::kAlnum},        {"[:alpha:]", CharacterClass::kAlpha},
+    {"[:graph:]", CharacterClass::kGraph},        {"[:lower:]", CharacterClass::kLower},
+    {"[:print:]", CharacterClass::kPrint},        {"[:punct:]", CharacterClass::kPunct},
+    {"[:space:]", CharacterClass::kSpace},        {"[:upper:]", CharacterClass::kUpper},
+    {"[:^space:]", CharacterClass::kSpace, true}, {"[:word:]", CharacterClass::kAlnum, false, true},
+    {"\\w", CharacterClass::kAlnum, false, true}, {"\\W", CharacterClass::kAlnum, true, true}};
+
+std::string format_code_points(uint32_t first, uint32_t last) {
+  return first == last ? fmt::format("\\x{{{:x}}}", first) : fmt::format("\\x{{{:x}}}-\\x{{{:x}}}", first, last);
+}
+
+std::string format_unicode_class(const UnicodeClass& definition, uint32_t maximum_code_point) {
+  std::vector<CodePointRange> ranges = list_class_ranges(definition.members);
+  if (definition.adds_underscore)
+    ranges.insert(std::ranges::upper_bound(ranges, uint32_t{'_'}, {}, &CodePointRange::first), {'_', '_'});
+  std::string text;
+  uint32_t gap_first = 0;
+  for (const auto& [first, last] : ranges) {
+    if (first > maximum_code_point) break;
+    if (!definition.is_negated) text += format_code_points(first, last);
+    if (definition.is_negated && gap_first < first) text += format_code_points(gap_first, first - 1);
+    gap_first = last + 1;
+  }
+  return definition.is_negated ? text + format_code_points(gap_first, kMaximumCodePoint) : text;
+}
 
 Error make_pattern_error(std::string_view problem) {
   return make_error(ErrorCode::kInvalidRegularExpression, "invalid regular expression: {}", problem);
@@ -89,7 +126,7 @@ PatternNode apply_quantifier(PatternNode atom, const Quantifier& quantifier) {
 // Each method consumes a prefix of the pattern.
 class PatternTranslator {
  public:
-  explicit PatternTranslator(std::string_view pattern) : pattern_(pattern) {}
+  PatternTranslator(std::string_view pattern, Alphabet alphabet) : pattern_(pattern), alphabet_(alphabet) {}
 
   Result<TranslatedPattern> translate_all(std::string_view flags) {
     if (!apply_flags(flags))
@@ -97,7 +134,7 @@ class PatternTranslator {
     if (!is_literal_) SIDEDB_TRY(read_embedded_options());
     while (is_literal_ && !pattern_.empty()) {
       const uint32_t code_point = get_first_code_point(consume_first_character(pattern_));
-      result_.root.text += fmt::format("[{}]", write_range(code_point, code_point));
+      result_.root.text += fmt::format("[{}]", write_character(code_point));
     }
     if (is_literal_) return std::move(result_);
     SIDEDB_ASSIGN(result_.root, read_alternatives(0));
@@ -189,6 +226,7 @@ class PatternTranslator {
   }
 
   Result<PatternNode> read_quantified_atom(size_t depth) {
+    result_.has_ascii_word_boundary |= alphabet_.rules == CharacterRules::kUnicode && pattern_.starts_with("\\y");
     if (const auto assertion = consume_replacement(kAssertions))
       return PatternNode{.text = anchors_lines_ ? fmt::format("(?m:{})", *assertion) : std::string(*assertion)};
     if (is_at_quantifier()) return make_pattern_error("quantifier operand invalid");
@@ -248,6 +286,8 @@ class PatternTranslator {
     do {
       SIDEDB_ASSIGN(const std::string member, read_set_member(is_list));
       text += member;
+      written_bytes_ += member.size();
+      if (written_bytes_ > kMaximumTranslatedBytes) return make_feature_error("this number of character classes");
     } while (is_list && !consume_prefix("]"));
     return PatternNode{.text = text + ']'};
   }
@@ -266,8 +306,14 @@ class PatternTranslator {
     std::string member(consume_class(is_list).value_or(""));
     if (member.empty()) {
       SIDEDB_ASSIGN(const uint32_t first, read_code_point());
-      SIDEDB_ASSIGN(const uint32_t last, consume_range_symbol() ? read_code_point() : first);
-      if (first <= last) member = write_range(first, last);
+      const bool is_range = consume_range_symbol();
+      SIDEDB_ASSIGN(const uint32_t last, is_range ? read_code_point() : first);
+      if (first <= last) member = is_list ? write_range(first, last) : write_character(first);
+    } else if (const auto* definition = std::ranges::find(kUnicodeClasses, member, &UnicodeClass::text);
+               definition != std::end(kUnicodeClasses) && alphabet_.rules == CharacterRules::kUnicode) {
+      result_.depends_on_alphabet = true;
+      if (alphabet_.maximum_code_point > kMaximumAsciiCodePoint)
+        member = format_unicode_class(*definition, alphabet_.maximum_code_point);
     }
     if (member.empty() || consume_range_symbol()) return make_pattern_error("invalid character range");
     return member;
@@ -292,16 +338,30 @@ class PatternTranslator {
     return make_pattern_error("invalid escape \\ sequence");
   }
 
-  std::string write_range(uint32_t first, uint32_t last) const {
-    std::string text = fmt::format("\\x{{{:x}}}", first);
-    if (last != first) text += fmt::format("-\\x{{{:x}}}", last);
-    for (uint32_t letter = first; ignores_case_ && letter <= std::min<uint32_t>(last, 'z'); ++letter) {
-      if (absl::ascii_isalpha(letter)) text += static_cast<char>(letter ^ kCaseBit);
+  // As in PostgreSQL, a title-case letter that ignores case matches only its two other cases.
+  std::string write_character(uint32_t code_point) const {
+    const uint32_t lower = ignores_case_ ? map_to_lower_case(code_point, alphabet_.rules) : code_point;
+    const uint32_t upper = ignores_case_ ? map_to_upper_case(code_point, alphabet_.rules) : code_point;
+    return format_code_points(lower, lower) + (upper == lower ? "" : format_code_points(upper, upper));
+  }
+
+  std::string write_range(uint32_t first, uint32_t last) {
+    std::string text = format_code_points(first, last);
+    const uint32_t last_letter =
+        std::min(last, alphabet_.rules == CharacterRules::kAscii ? kMaximumAsciiCodePoint : kMaximumCasedCodePoint);
+    for (uint32_t letter = first; ignores_case_ && letter <= last_letter; ++letter) {
+      ++written_bytes_;  // bounds the work for wide ranges
+      for (const uint32_t other :
+           {map_to_lower_case(letter, alphabet_.rules), map_to_upper_case(letter, alphabet_.rules)}) {
+        if (other < first || other > last) text += format_code_points(other, other);
+      }
     }
     return text;
   }
 
   std::string_view pattern_;
+  const Alphabet alphabet_;
+  size_t written_bytes_ = 0;
   bool ignores_case_ = false;
   bool is_literal_ = false;
   bool is_expanded_ = false;
@@ -326,12 +386,20 @@ void copy_bracket_expression(std::string& output, std::string_view& pattern, std
 
 }  // namespace
 
-Result<TranslatedPattern> translate_pattern(std::string_view pattern, std::string_view flags) {
+Alphabet choose_alphabet(std::string_view text, CharacterRules rules) {
+  if (rules == CharacterRules::kAscii) return {};
+  unsigned char greatest_byte = 0;
+  for (const unsigned char byte : text) greatest_byte = std::max(greatest_byte, byte);
+  // The first bytes 0xc2 to 0xd4 encode the Latin, Greek and Cyrillic letters up to U+053F.
+  return {rules, greatest_byte < 0x80 ? kMaximumAsciiCodePoint : greatest_byte <= 0xd4 ? 0x53f : kMaximumCodePoint};
+}
+
+Result<TranslatedPattern> translate_pattern(std::string_view pattern, std::string_view flags, Alphabet alphabet) {
   if (pattern.size() > kMaximumPatternBytes) {
     return make_error(ErrorCode::kProgramLimitExceeded, "regular expression exceeds the limit of {} bytes",
                       kMaximumPatternBytes);
   }
-  return PatternTranslator(pattern).translate_all(flags);
+  return PatternTranslator(pattern, alphabet).translate_all(flags);
 }
 
 Result<std::string> convert_similar_pattern(std::string_view pattern, std::string_view escape) {

@@ -1,11 +1,11 @@
-// Parses PostgreSQL's regular expressions and writes them in RE2's syntax. Character classes and letter case are those
-// of the C locale.
+// Parses PostgreSQL's regular expressions and writes them in RE2's syntax.
 #pragma once
 
 #include <string>
 #include <vector>
 
 #include "common/result.h"
+#include "types/characters.h"
 
 namespace sidedb {
 
@@ -31,10 +31,25 @@ struct TranslatedPattern {
   // PostgreSQL chooses among matches by their lengths, and RE2 by the order of the alternatives. They are known to
   // agree without alternatives, quantified groups and mixed preferences.
   bool has_same_matches = true;
+  bool depends_on_alphabet = false;  // root.text is valid only up to Alphabet::maximum_code_point
+  // RE2 finds word boundaries only between ASCII characters, so the text must have no other letter.
+  bool has_ascii_word_boundary = false;
 };
 
+// The characters that a pattern will be matched against. A Unicode class such as \w takes RE2 over 1,000 instructions
+// for each repetition, so it is cut off at maximum_code_point.
+struct Alphabet {
+  CharacterRules rules = CharacterRules::kAscii;
+  uint32_t maximum_code_point = kMaximumCodePoint;
+
+  bool operator==(const Alphabet&) const = default;
+};
+
+// The smallest of a few alphabets that has the characters of text.
+Alphabet choose_alphabet(std::string_view text, CharacterRules rules);
+
 // flags are PostgreSQL's option letters. kFeatureNotSupported for what RE2 lacks, such as back references.
-Result<TranslatedPattern> translate_pattern(std::string_view pattern, std::string_view flags);
+Result<TranslatedPattern> translate_pattern(std::string_view pattern, std::string_view flags, Alphabet alphabet);
 
 // The regular expression that is equivalent to a pattern of SIMILAR TO.
 Result<std::string> convert_similar_pattern(std::string_view pattern, std::string_view escape);

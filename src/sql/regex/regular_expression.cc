@@ -40,23 +40,27 @@ Status check_search_size(const RE2& program, std::string_view text) {
 
 }  // namespace
 
-Result<RegularExpression*> RegularExpression::compile_pattern(std::string_view pattern, std::string_view flags) {
+Result<RegularExpression*> RegularExpression::compile_pattern(std::string_view pattern, std::string_view flags,
+                                                              Alphabet alphabet) {
   struct CacheEntry {
     std::string pattern;
     std::string flags;
+    Alphabet alphabet;
     std::unique_ptr<RegularExpression> expression;
   };
   thread_local std::list<CacheEntry> cache;  // most recently used first
-  const auto found = std::ranges::find_if(
-      cache, [&](const CacheEntry& entry) { return entry.pattern == pattern && entry.flags == flags; });
+  const auto found = std::ranges::find_if(cache, [&](const CacheEntry& entry) {
+    return entry.pattern == pattern && entry.flags == flags && entry.alphabet.rules == alphabet.rules &&
+           (entry.alphabet == alphabet || !entry.expression->pattern_.depends_on_alphabet);
+  });
   if (found != cache.end()) {
     cache.splice(cache.begin(), cache, found);
   } else {
-    SIDEDB_ASSIGN(TranslatedPattern translated, translate_pattern(pattern, flags));
+    SIDEDB_ASSIGN(TranslatedPattern translated, translate_pattern(pattern, flags, alphabet));
     auto expression = std::make_unique<RegularExpression>(std::move(translated));
     if (!expression->program_->ok()) return make_complexity_error();
     if (cache.size() == kMaximumCachedPatterns) cache.pop_back();
-    cache.push_front({std::string(pattern), std::string(flags), std::move(expression)});
+    cache.push_front({std::string(pattern), std::string(flags), alphabet, std::move(expression)});
   }
   return cache.front().expression.get();
 }
@@ -67,14 +71,25 @@ RegularExpression::RegularExpression(TranslatedPattern pattern)
 
 RegularExpression::~RegularExpression() = default;
 
+Status RegularExpression::check_text(std::string_view text) const {
+  for (std::string_view rest = text; pattern_.has_ascii_word_boundary && !rest.empty();) {
+    const uint32_t code_point = get_first_code_point(consume_first_character(rest));
+    if (code_point <= kMaximumAsciiCodePoint || !is_class_member(code_point, CharacterClass::kAlnum)) continue;
+    Error error = make_unsupported_error("\\y in a regular expression on a text with non-ASCII letters");
+    error.hint = R"(Write (^|\W) and (\W|$) instead, or add COLLATE "C" if only ASCII letters form words.)";
+    return error;
+  }
+  return check_search_size(*program_, text);
+}
+
 Result<bool> RegularExpression::has_match(std::string_view text) const {
-  SIDEDB_TRY(check_search_size(*program_, text));
+  SIDEDB_TRY(check_text(text));
   return program_->Match(text, 0, text.size(), RE2::UNANCHORED, nullptr, 0);
 }
 
 Status RegularExpression::visit_matches(std::string_view text, size_t offset, bool needs_groups,
                                         absl::FunctionRef<bool(const MatchGroups&)> visit) {
-  SIDEDB_TRY(check_search_size(*program_, text));
+  SIDEDB_TRY(check_text(text));
   text_ = text;
   budget_ = {};
   status_ = Ok{};

@@ -24,7 +24,8 @@ using MatchGroups = absl::InlinedVector<std::string_view, 4>;
 class RegularExpression {
  public:
   // From a cache of the calling thread. The result is valid until that thread's next call.
-  static Result<RegularExpression*> compile_pattern(std::string_view pattern, std::string_view flags);
+  static Result<RegularExpression*> compile_pattern(std::string_view pattern, std::string_view flags,
+                                                    Alphabet alphabet);
 
   explicit RegularExpression(TranslatedPattern pattern);
   ~RegularExpression();
@@ -38,6 +39,8 @@ class RegularExpression {
 
  private:
   using NodeSequence = std::span<const PatternNode>;
+
+  Status check_text(std::string_view text) const;
 
   // Offsets are in text_. After an error, which sets status_, nothing matches.
   std::optional<size_t> find_longest_end(NodeSequence nodes, size_t begin, size_t limit);

@@ -13,9 +13,10 @@ CellExpression::CellExpression(const Table& table, std::string_view text, SqlTyp
 Result<ExpressionPointer> CellExpression::bind_text(const Table& table, std::string_view text) {
   // It has no expression of its own, which the table reference would bind in turn.
   Table bare_table{.name = table.name};
-  for (const Column& column : table.columns) bare_table.columns.push_back({column.id, column.name, column.type});
+  for (const Column& column : table.columns)
+    bare_table.columns.push_back({column.id, column.name, column.get_collated_type()});
   RowExpressions expressions(std::make_shared<const Table>(std::move(bare_table)));
-  const Catalog catalog;
+  const Catalog catalog = make_expression_catalog(table);
   const BindOptions options{.definition_kind = DefinitionKind::kStored};
   SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
   SIDEDB_ASSIGN(ExpressionPointer value,

@@ -100,13 +100,14 @@ void generate_operator_classes(const SystemCatalog& /*catalog*/, SystemRowSink a
 
 constexpr std::string_view kCollationColumns = R"(
     oid oid, collname name, collnamespace oid 11, collowner oid 10, collprovider char, collisdeterministic bool t,
-    collencoding int4 -1, collcollate text, collctype text, colllocale text NULL, collicurules text NULL,
+    collencoding int4, collcollate text, collctype text, colllocale text, collicurules text NULL,
     collversion text NULL)";
 
 void generate_collations(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
-  add_row({kDefaultCollationOid, "default", 'd', nullptr, nullptr});
-  add_row({kCCollationOid, "C", 'c', "C", "C"});
-  add_row({951, "POSIX", 'c', "POSIX", "POSIX"});
+  add_row({kDefaultCollationOid, "default", 'd', -1, nullptr, nullptr, nullptr});
+  add_row({kCCollationOid, "C", 'c', -1, "C", "C", nullptr});
+  add_row({951, "POSIX", 'c', -1, "POSIX", "POSIX", nullptr});
+  add_row({811, "pg_c_utf8", 'b', 6, nullptr, nullptr, "C.UTF-8"});
 }
 
 void generate_access_methods(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
@@ -124,14 +125,17 @@ constexpr std::string_view kLanguageColumns = R"(
     laninline oid 0, lanvalidator oid 0, lanacl _aclitem NULL)";
 
 constexpr std::string_view kDatabaseColumns = R"(
-    oid oid 5, datname name, datdba oid 10, encoding int4 6, datlocprovider char c, datistemplate bool f,
+    oid oid 5, datname name, datdba oid 10, encoding int4 6, datlocprovider char, datistemplate bool f,
     datallowconn bool t, dathasloginevt bool f, datconnlimit int4, datfrozenxid xid 0, datminmxid xid 0,
-    dattablespace oid 1663, datcollate text C, datctype text C, datlocale text NULL, daticurules text NULL,
+    dattablespace oid 1663, datcollate text C, datctype text C, datlocale text, daticurules text NULL,
     datcollversion text NULL, datacl _aclitem NULL)";
 
 void generate_database(const SystemCatalog& catalog, SystemRowSink add_row) {
-  add_row({catalog.get_session().connection.get_startup_request().database,
-           get_login_options(*catalog.get_catalog().access, kPublicRole).connection_limit});
+  const std::string& name = catalog.get_session().connection.get_startup_request().database;
+  const auto connection_limit = get_login_options(*catalog.get_catalog().access, kPublicRole).connection_limit;
+  if (catalog.get_catalog().character_rules == CharacterRules::kAscii)
+    return add_row({name, 'c', connection_limit, nullptr});
+  add_row({name, 'b', connection_limit, "C.UTF-8"});
 }
 
 constexpr std::string_view kSettingColumns = R"(

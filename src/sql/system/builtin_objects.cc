@@ -42,7 +42,7 @@ bool is_plain_array_type(TypeId type) { return is_array_type(type) && !is_vector
 bool is_callable_by_name(const Function& function) {
   const bool is_implemented = function.compute != nullptr || function.compute_asynchronously != nullptr ||
                               function.aggregate || function.set_returning;
-  return is_implemented && absl::ascii_islower(function.name.front());
+  return is_implemented && !function.is_unicode_variant() && absl::ascii_islower(function.name.front());
 }
 
 }  // namespace

@@ -54,7 +54,10 @@ constexpr std::string_view kAttributeColumns = R"(
     attoptions _text NULL, attfdwoptions _text NULL, attmissingval _text NULL)";
 
 uint32_t get_collation_oid(const Column& column) {
-  return column.hints.has_c_collation ? kCCollationOid : get_type_properties(column.type.id).collation;
+  const Collation collation = column.get_collated_type().collation;
+  return collation == Collation::kC || collation == Collation::kExplicitC
+             ? kCCollationOid
+             : get_type_properties(column.type.id).collation;
 }
 
 void add_column_row(const RelationEntry& relation, const Column& column, SystemRowSink add_row) {
