@@ -79,7 +79,7 @@ class Value {
   template <typename T>
   const T& get_member(Kind kind, const T& member) const {
     SIDEDB_CHECK(kind_ == kind);
-    return member;
+    return member;  // NOLINT(bugprone-return-const-ref-from-parameter): it is a member
   }
 
   template <typename ValueReference>
