@@ -89,6 +89,7 @@ Task<Status> MessageChannel::write_output() {
   is_writing_ = true;
   // If this revokes the account, the connection ends unless the client reads the output soon.
   if (output_.capacity() > kRetainedBufferBytes) std::ignore = output_memory_.set_bytes(memory_, output_.capacity());
+  if (is_writing_in_background()) co_await *background_write_;
   if (probe_write_) co_await *probe_write_;
   Status status = co_await stream_->write(std::string_view(output_).substr(0, kRetainedBufferBytes));
   for (size_t offset = kRetainedBufferBytes; status && offset < output_.size(); offset += kRetainedBufferBytes) {
@@ -103,6 +104,30 @@ Task<Status> MessageChannel::write_output() {
     output_memory_.release_bytes();
   }
   co_return status;
+}
+
+void MessageChannel::write_output_in_background(Task<Status> wait) {
+  background_output_ += output_;
+  output_.clear();
+  background_output_wait_ = std::move(wait);
+  if (!is_writing_in_background()) background_write_ = start_task(write_in_background());
+}
+
+Task<Ok> MessageChannel::write_in_background() {
+  co_await yield_to_loop();  // the requests that do not suspend then share one wait and one write
+  if (probe_write_) co_await *probe_write_;
+  while (background_output_wait_) {
+    const std::string output = std::exchange(background_output_, {});
+    Task<Status> wait = *std::exchange(background_output_wait_, std::nullopt);
+    Status status = co_await wait;
+    if (status) status = co_await stream_->write(output);
+    if (status) continue;
+    // No later reply and no error message may follow the lost replies.
+    is_closed_ = true;
+    stream_->close();
+    break;
+  }
+  co_return Ok{};
 }
 
 void MessageChannel::start_background_read() {
@@ -124,7 +149,7 @@ Task<Ok> MessageChannel::read_in_background() {
 }
 
 void MessageChannel::start_probe() {
-  if (is_writing_ || is_receiving_copy_data_) return;
+  if (is_writing_ || is_receiving_copy_data_ || is_writing_in_background()) return;
   if (!probe_write_ || probe_write_->is_ready()) probe_write_ = start_task(write_probe());
 }
 
@@ -146,6 +171,7 @@ void MessageChannel::close(std::optional<Error> fatal_error) {
 }
 
 Task<Ok> MessageChannel::send_error_and_close(Error fatal_error) {
+  if (is_writing_in_background()) co_await *background_write_;
   if (probe_write_) co_await *probe_write_;
   co_await send_fatal_error(*stream_, std::move(fatal_error));
   if (refused_message_bytes_ > 0) co_await discard_refused_message();
@@ -168,6 +194,7 @@ Task<> MessageChannel::discard_refused_message() {
 
 Task<> MessageChannel::wait_for_background_tasks() {
   if (fatal_error_write_) co_await *fatal_error_write_;
+  if (is_writing_in_background()) co_await *background_write_;
   if (probe_write_) co_await *probe_write_;
   if (background_read_) co_await *background_read_;
 }

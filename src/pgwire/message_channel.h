@@ -23,6 +23,11 @@ class MessageChannel {
   std::string& get_output() { return output_; }
   bool is_output_full() const { return output_.size() >= kOutputBufferBytes; }
   Task<Status> write_output();
+  // Whether the output is small enough for write_output_in_background().
+  bool can_write_in_background() const { return background_output_.size() + output_.size() < kOutputBufferBytes; }
+  // Writes the output once wait has succeeded, or else closes the channel. wait replaces an earlier one that has not
+  // started.
+  void write_output_in_background(Task<Status> wait);
 
   // Reads in the background while the connection is not reading, so that is_closed() notices a disconnected client.
   void start_background_read();
@@ -45,6 +50,8 @@ class MessageChannel {
   // Moves the unread input to the start of the buffer, and returns the free space, which is at least minimum_size.
   Result<std::span<char>> prepare_input_space(size_t minimum_size);
   Task<Ok> read_in_background();
+  Task<Ok> write_in_background();
+  bool is_writing_in_background() const { return background_write_ && !background_write_->is_ready(); }
   // The end of the stream is queued behind the unread input. A closed socket answers a write with a reset, which
   // fails the next write.
   void start_probe();
@@ -62,6 +69,9 @@ class MessageChannel {
   std::string_view unread_input_;  // within input_buffer_
   std::string background_input_;   // follows unread_input_ in the stream
   std::string output_;
+  std::string background_output_;  // precedes output_ in the stream
+  std::optional<Task<Status>> background_output_wait_;
+  std::optional<Future<>> background_write_;
   std::optional<Future<>> background_read_;
   std::optional<Future<>> probe_write_;
   std::optional<Future<>> fatal_error_write_;

@@ -214,6 +214,8 @@ Task<Status> QueryProcessor::process_buffered_messages() {
     }
     if (!status) report_error(status.get_error());
     if (ends_request(type)) append_ready_for_query();
+    // The permit stays until the replies have been sent.
+    if (ends_request(type) && try_flush_in_background()) continue;
     if (ends_request(type) || type == FrontendType::kFlush || channel_.is_output_full())
       SIDEDB_CO_TRY(co_await flush_output());
     if (ends_request(type) && handler_.get_transaction_status() == TransactionStatus::kIdle) permit_.reset();
@@ -231,6 +233,19 @@ Status QueryProcessor::end_lost_block(const WireStatement& statement) {
   const RestorableSession& session = reporter_->get_session();
   const TransactionEffects effects = session.list_transaction_effects(session.get_statement_text(statement));
   return effects.at(0) == TransactionEffect::kRollback ? Status(Ok{}) : make_lost_transaction_error();
+}
+
+bool QueryProcessor::try_flush_in_background() {
+  std::string_view input = channel_.get_unread_input();
+  if (input.empty() || channel_.is_closed() || !channel_.can_write_in_background()) return false;
+  // The next request must be complete, so that a flush follows without further input.
+  for (std::optional<FrontendMessage> message; !message || !ends_request(message->type);) {
+    message = split_message(input);
+    if (!message || !(is_skippable(message->type) || ends_request(message->type))) return false;
+  }
+  std::optional<Task<Status>> wait = handler_.make_background_write_wait();
+  if (wait) channel_.write_output_in_background(*std::move(wait));
+  return wait.has_value();
 }
 
 Task<Status> QueryProcessor::flush_output() {

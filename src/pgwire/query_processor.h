@@ -60,6 +60,8 @@ class QueryProcessor {
   // These fail only if the connection must end.
   Task<Status> process_buffered_messages();
   Task<Status> flush_output();
+  // At the end of a request. If the next one is buffered, it need not wait for the log or the socket.
+  bool try_flush_in_background();
 
   // An error of these is reported to the client.
   Task<Status> process_query(std::string_view body);

@@ -168,6 +168,9 @@ class SessionHandler {
 
   // Awaited before every write to the socket. After an error the connection is closed and nothing more is sent.
   virtual Task<Status> wait_before_write() { co_return Ok{}; }
+  // The same for the replies so far, while the handler goes on with later requests. The task may outlive the handler,
+  // and covers the earlier ones. nullopt if the next request must wait for the replies.
+  virtual std::optional<Task<Status>> make_background_write_wait() { return std::nullopt; }
   // A hint that input has arrived. The session's memory has probably left the processor's cache since its last request,
   // and loading all of it at once is several times faster than one miss after another.
   virtual void prefetch_state() const {}

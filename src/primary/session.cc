@@ -379,13 +379,18 @@ void Session::end_transaction() {
   if (std::exchange(transaction_.has_read_pages, false)) loop_.metrics.transactions_with_page_reads.add();
 }
 
-Task<Status> Session::wait_until_durable() {
+std::optional<Task<Status>> Session::make_durability_wait() {
   transaction_.observe_lsn(catalog_.get_schema_lsn());
   if (may_show_writes_) transaction_.observe_lsn(hidden_lsn_);
+  return loop_.durability.wait_until_durable(transaction_.observed_lsn, unconfirmed_round_);
+}
+
+Task<Status> Session::wait_until_durable() {
   DelayTrace& trace = owner_.get_trace();
   if (trace.is_started()) trace.set_cause(DelayCause::kLog, get_monotonic_time());
   is_interactive_ = is_in_transaction_;
-  SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(transaction_.observed_lsn, unconfirmed_round_));
+  Task<Status> durability = *make_durability_wait();
+  SIDEDB_CO_TRY(co_await durability);
   unconfirmed_round_ = Lsn();
   const TimePoint now = get_monotonic_time();
   if (trace.is_started() && is_in_transaction_) trace.set_cause(DelayCause::kClient, now);

@@ -38,6 +38,7 @@ class Session final : public EngineSession {
   void release_savepoint(size_t index) override;
   void release_statement_savepoint(bool undoes_writes) override;
   Task<Status> wait_until_durable() override;
+  std::optional<Task<Status>> make_durability_wait() override;
   uint64_t get_transaction_bytes() const override;
   Task<> yield_to_transactions() override;
   void interrupt(Error error) override { owner_.interrupt(std::move(error)); }

@@ -243,6 +243,8 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   // lease. No byte may be sent to the client before it succeeds; after an error the connection must be closed without a
   // reply.
   virtual Task<Status> wait_until_durable() = 0;
+  // The same for the results so far, while the session goes on. The task may outlive the session.
+  virtual std::optional<Task<Status>> make_durability_wait() { return std::nullopt; }
 
   // The memory that the open transaction's writes, locks and savepoints hold.
   virtual uint64_t get_transaction_bytes() const { return 0; }

@@ -102,6 +102,11 @@ class SqlSession final : public BaseSession, public RestorableSession {
     return engine_->wait_until_durable();
   }
 
+  std::optional<Task<Status>> make_background_write_wait() override {
+    end_command();
+    return engine_->make_durability_wait();
+  }
+
   void prefetch_state() const override {
     prefetch_object(this);
     engine_->prefetch_state();
