@@ -32,6 +32,16 @@ has no variants and samples nothing. Variants are not counted against `memory_by
 A table that looks small still costs 1,000 rows to scan. Otherwise a test that fills a table inside its transaction
 would get a hash join over rows that no sample can see.
 
+## The scan endpoint
+
+DuckDB knew only row counts, and joined two copies of a dimension on `country` before the fact table: 400 million rows
+that it had estimated at 40,000. It now gets a distinct count for the first column of a primary key and for columns with
+up to 256 values, in queries over three tables or more. 512 sampled rows cannot tell 200,000 values from 6 million, and
+DuckDB divides by the greatest count in a join, so it gets none for the others. Each sampled run counts a value once,
+since neighboring rows share values. That join went from a timeout to 0.08 CPU-seconds. Twelve TPC-H queries at scale 1,
+one run each, kept their warm ratio to DuckDB (geometric mean 0.81 before, 0.79 after); sampling adds about 20 ms of CPU
+to a cold query (1.00 before, 1.05 after).
+
 ## Measurements
 
 `bench/measure_orm_queries.py`, 500,000 tickets, CPU microseconds of all nodes, one run each on a busy machine.

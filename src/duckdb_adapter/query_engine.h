@@ -66,6 +66,7 @@ struct QueryDescription {
   bool has_fallible_subquery = false;
   bool has_row_order = false;             // PostgreSQL returns the rows in one order, whatever its plan
   bool has_collecting_aggregate = false;  // QueryRequest::spills_aggregate_inputs has an effect
+  std::vector<MapId> tables;
 };
 
 struct EncodedRows {

@@ -14,6 +14,7 @@
 #include "duckdb_adapter/type_mapping.h"
 #include "runtime/bulk_pacing.h"
 #include "sql/parser/parse_nodes.h"
+#include "sql/statistics/table_statistics.h"
 
 namespace sidedb {
 namespace {
@@ -37,6 +38,7 @@ struct TableBinding : duckdb::TableFunctionData {
   std::vector<KeyRange> ranges{KeyRange()};
   KeyFilters key_filters;  // by position in the table
   uint64_t estimated_row_count = 0;
+  TableStatisticsPointer statistics;  // may be null
   std::shared_ptr<DecimalScan> progress = std::make_shared<DecimalScan>();
 };
 
@@ -199,6 +201,7 @@ duckdb::unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context, duckd
   auto binding = duckdb::make_uniq<TableBinding>();
   binding->table = tables.get_catalog().find_table(MapId(input.inputs[0].GetValue<uint32_t>()));
   binding->estimated_row_count = tables.estimate_row_count(binding->table->id);
+  binding->statistics = tables.find_statistics(binding->table->id);
   if (input.inputs.size() > 1) binding->ranges = request.scan_ranges.at(input.inputs[1].GetValue<uint32_t>());
   for (const Column& column : binding->table->columns) {
     types.push_back(get_logical_type(get_scanned_type(request, column)));
@@ -243,6 +246,27 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& c
   return scan;
 }
 
+// DuckDB divides a join's size by the greatest count among its columns, so a count that is too high does more harm than
+// none. A sample is reliable only for few values, and for the first column of the primary key.
+duckdb::unique_ptr<duckdb::BaseStatistics> get_distinct_count(ClientContext& context, const duckdb::FunctionData* data,
+                                                              duckdb::column_t position) {
+  constexpr double kMaximumReliableCount = 256;
+  const auto& binding = data->Cast<TableBinding>();
+  if (!binding.statistics || duckdb::IsVirtualColumn(position)) return nullptr;
+  const Column& column = binding.table->columns[position];
+  double value_count = binding.statistics->distinct_value_counts[position];
+  if (!binding.table->primary_key.empty() && binding.table->primary_key[0].column == column.id) {
+    value_count = static_cast<double>(binding.estimated_row_count) /
+                  std::max(binding.statistics->primary_key.estimate_value(1), 1.0);
+  } else if (value_count > kMaximumReliableCount) {
+    return nullptr;
+  }
+  const duckdb::LogicalType type = get_logical_type(get_scanned_type(QueryState::get_request(context), column));
+  auto statistics = duckdb::BaseStatistics::CreateUnknown(type).ToUnique();
+  statistics->SetDistinctCount(static_cast<duckdb::idx_t>(value_count));
+  return statistics;
+}
+
 duckdb::TableFunction make_scan_function() {
   duckdb::TableFunction function(kTableScanFunction, {duckdb::LogicalType::BIGINT}, nullptr, bind_scan, start_scan);
   function.varargs = duckdb::LogicalType::BIGINT;
@@ -257,6 +281,7 @@ duckdb::TableFunction make_scan_function() {
   function.cardinality = [](ClientContext&, const duckdb::FunctionData* binding) {
     return duckdb::make_uniq<duckdb::NodeStatistics>(binding->Cast<TableBinding>().estimated_row_count);
   };
+  function.statistics = get_distinct_count;
   function.get_virtual_columns = [](ClientContext&, duckdb::optional_ptr<duckdb::FunctionData>) {
     return duckdb::virtual_column_map_t{{duckdb::COLUMN_IDENTIFIER_EMPTY, {"", duckdb::LogicalType::BOOLEAN}}};
   };

@@ -12,6 +12,8 @@
 
 namespace sidedb {
 
+struct TableStatistics;
+
 using ScanBatchPointer = std::shared_ptr<const ScanBatch>;
 using ByteCounter = std::shared_ptr<std::atomic<uint64_t>>;
 
@@ -46,6 +48,8 @@ class TableSource {
   virtual Lsn get_lsn() const = 0;
   virtual const Catalog& get_catalog() const = 0;
   virtual uint64_t estimate_row_count(MapId table) const = 0;
+  // Null if the table has not been sampled in its definition at get_lsn().
+  virtual std::shared_ptr<const TableStatistics> find_statistics(MapId /*table*/) const { return nullptr; }
   virtual std::unique_ptr<BatchStream> start_scan(TableScan scan) const = 0;
 };
 

@@ -1,1 +1,1 @@
-sidedb_add_library(primary sidedb_bulk_load sidedb_log_client sidedb_page_client sidedb_pgwire sidedb_sql absl::int128)
+sidedb_add_library(primary sidedb_bulk_load sidedb_log_client sidedb_page_client sidedb_pgwire sidedb_sql sidedb_statistics absl::int128)

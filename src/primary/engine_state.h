@@ -9,9 +9,9 @@
 #include "primary/rows/row_access.h"
 #include "primary/rows/row_relocations.h"
 #include "primary/sequence_allocator.h"
-#include "primary/statistics/statistics_cache.h"
 #include "primary/write_throttle.h"
 #include "runtime/memory_quota.h"
+#include "statistics/statistics_cache.h"
 
 namespace sidedb {
 

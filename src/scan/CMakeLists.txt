@@ -1,1 +1,1 @@
-sidedb_add_library(scan sidedb_duckdb_adapter sidedb_bulk_load sidedb_export sidedb_page_client sidedb_log_client)
+sidedb_add_library(scan sidedb_duckdb_adapter sidedb_bulk_load sidedb_export sidedb_page_client sidedb_statistics sidedb_log_client)

@@ -105,6 +105,7 @@ Task<Result<std::unique_ptr<RunningQuery>>> start_query(QueryContext& context, S
   if (catalog.schema_version != statement.schema_version || search_path_hash != statement.search_path_hash) {
     SIDEDB_CO_ASSIGN(const QueryDescription description, co_await describe_query(context, statement, snapshot));
     if (description.columns != statement.columns) co_return make_changed_result_error();
+    statement.tables = description.tables;
     statement.has_fallible_subquery = description.has_fallible_subquery;
     statement.has_row_order = description.has_row_order;
     statement.has_collecting_aggregate = description.has_collecting_aggregate;
@@ -117,6 +118,8 @@ Task<Result<std::unique_ptr<RunningQuery>>> start_query(QueryContext& context, S
   // Only the order of joins and the distribution depend on the estimates.
   if (statement.table_reference_count > 1 || dispatcher)
     co_await context.services.snapshots.refresh_row_counts(catalog);
+  // Two tables have only one order of joins.
+  if (statement.tables.size() > 2) co_await context.services.snapshots.refresh_statistics(snapshot, statement.tables);
   QueryRequest request = create_request(context, statement, snapshot, std::move(setting_names));
   request.dispatcher = std::move(dispatcher);
   const auto start = [&](Query& running) { return running.start(statement.parameter_types, parameters); };

@@ -12,6 +12,7 @@ Task<Status> ExecutorSelector::prepare_query(ScanStatement& statement, SnapshotP
   statement.parameter_types = std::move(description.parameter_types);
   statement.columns = std::move(description.columns);
   statement.table_reference_count = description.table_reference_count;
+  statement.tables = std::move(description.tables);
   statement.has_fallible_subquery = description.has_fallible_subquery;
   statement.has_row_order = description.has_row_order;
   statement.has_collecting_aggregate = description.has_collecting_aggregate;

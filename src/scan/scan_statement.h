@@ -8,6 +8,7 @@ namespace sidedb {
 // One with a plan runs on the row executor of src/sql instead of DuckDB.
 struct ScanStatement : SqlStatement {
   size_t table_reference_count = 0;
+  std::vector<MapId> tables;
   bool has_fallible_subquery = false;
   bool has_row_order = false;
   bool has_collecting_aggregate = false;

@@ -29,6 +29,12 @@ class SnapshotSource::Snapshot final : public TableSource {
     return std::max<uint64_t>(row_count * shard_count / replica_count, 1);
   }
 
+  TableStatisticsPointer find_statistics(MapId table) const override {
+    const std::scoped_lock lock(source_.row_count_mutex_);
+    const auto entry = source_.statistics_.find({table, catalog_->find_table(table)->schema_lsn});
+    return entry == source_.statistics_.end() ? nullptr : entry->second.lock();
+  }
+
   std::unique_ptr<BatchStream> start_scan(TableScan scan) const override {
     scan.request.lsn = get_lsn();
     if (!scan.index_ranges.empty()) return start_index_scan(source_.index_context_, catalog_, std::move(scan));
@@ -86,6 +92,22 @@ Task<CatalogPointer> SnapshotSource::get_routing_catalog(MapId map, bool is_stal
     if (CatalogPointer older = pinned_catalogs_[i - 1].lock()) routing_catalog = std::move(older);
   }
   co_return routing_catalog;
+}
+
+Task<> SnapshotSource::refresh_statistics(SnapshotPointer snapshot, std::vector<MapId> tables) {
+  std::vector<std::shared_ptr<const Table>> definitions;
+  std::vector<Task<TableStatisticsPointer>> tasks;
+  for (const MapId id : tables) {
+    const std::shared_ptr<const Table> table = snapshot->get_catalog().find_table(id);
+    if (!table) continue;
+    definitions.push_back(table);
+    tasks.push_back(statistics_cache_.get_statistics(table, snapshot->get_lsn()));
+  }
+  const std::vector<TableStatisticsPointer> statistics = co_await wait_for_all(std::move(tasks));
+  const std::scoped_lock lock(row_count_mutex_);
+  std::erase_if(statistics_, [](const auto& entry) { return entry.second.expired(); });
+  for (size_t i = 0; i < statistics.size(); ++i)
+    statistics_[{definitions[i]->id, definitions[i]->schema_lsn}] = statistics[i];
 }
 
 Task<> SnapshotSource::refresh_row_counts(const Catalog& catalog) {

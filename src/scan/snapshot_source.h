@@ -7,6 +7,7 @@
 #include "scan/index_scan.h"
 #include "scan/scan_unit_cache.h"
 #include "scan/snapshot_row_reader.h"
+#include "statistics/statistics_cache.h"
 
 namespace sidedb {
 
@@ -27,6 +28,8 @@ class SnapshotSource {
   // Refreshes the snapshots' row count estimates, unless they are recent and no load was published since. It waits
   // only briefly for page servers.
   Task<> refresh_row_counts(const Catalog& catalog);
+  // Makes the statistics of tables available through the snapshots. See StatisticsCache.
+  Task<> refresh_statistics(SnapshotPointer snapshot, std::vector<MapId> tables);
   // See assign_scan_units(). snapshot must stay valid during the call.
   Task<ScanUnitsPointer> get_scan_units(const TableSource& snapshot, MapId table, std::vector<NodeName> workers,
                                         uint64_t minimum_row_count = kMinimumUnitRowCount) {
@@ -51,6 +54,7 @@ class SnapshotSource {
   std::unique_ptr<LogReader> log_reader_;
   std::unique_ptr<PageClient> page_client_;
   ScanUnitCache unit_cache_{*page_client_};
+  StatisticsCache statistics_cache_{*page_client_};
   std::unique_ptr<BatchFetcher> fetcher_;
   IndexScanContext index_context_;
   MapCopyBudget copy_budget_;
@@ -64,6 +68,8 @@ class SnapshotSource {
   Lsn row_count_lsn_;
   std::mutex row_count_mutex_;
   std::map<MapId, MapTotals> row_counts_;
+  // By table and Table::schema_lsn. They belong to statistics_cache_, and row_count_mutex_ guards the map.
+  std::map<std::pair<MapId, Lsn>, std::weak_ptr<const TableStatistics>> statistics_;
 };
 
 }  // namespace sidedb

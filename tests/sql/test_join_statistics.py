@@ -96,3 +96,20 @@ def test_prepared_join_follows_growth_and_schema_changes(cluster):
             assert primary.execute("EXECUTE counting").fetchone() == (1,)
         primary.execute("TRUNCATE parts")
         assert primary.execute("EXECUTE counting").fetchone() == (0,)
+
+
+def test_scan_does_not_join_two_dimensions_on_a_column_with_few_values(cluster, postgres):
+    """That join would have 8 billion rows."""
+    with cluster.connect_primary() as primary:
+        primary.execute("""CREATE TABLE parties (id int PRIMARY KEY, country text, segment int);
+            CREATE TABLE cargo (id int PRIMARY KEY, shipper int, consignee int)""")
+    parties = "SELECT n AS id, 'NO' AS country, n % 5 AS segment FROM generate_series(0, 199999) n"
+    cargo = "SELECT n AS id, n * 7 % 200000 AS shipper, n % 200000 AS consignee FROM generate_series(1, 400000) n"
+    load_query_result(cluster, postgres, "parties", parties)
+    load_query_result(cluster, postgres, "cargo", cargo)
+    query = """SELECT count(*) FROM cargo JOIN parties a ON a.id = shipper JOIN parties b ON b.id = consignee
+        WHERE a.country = b.country AND b.segment = 1"""
+    with cluster.connect_scan() as scan:
+        scan.execute("SET statement_timeout = '5s'")
+        wait_until(lambda: run_simple_query(scan, query).sqlstate != "57014", "a plan that ends", 30)
+        assert scan.execute(query).fetchone() == (80_000,)

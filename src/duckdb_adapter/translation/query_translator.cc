@@ -90,6 +90,8 @@ StatementTranslation translate_statement(const QueryRequest& request, std::span<
                         context.has_fallible_subquery,
                         query.order != OrderState::kNone,
                         context.has_collecting_aggregate};
+  for (const TableReference& reference : plan.table_references)
+    result.description.tables.push_back(reference.table->id);
   for (const OutputColumn& column : query.columns) {
     result.description.columns.push_back({column.name, column.type});
     result.column_types.push_back(column.vector_type.get_logical_type());

@@ -1,9 +1,9 @@
-#include "primary/statistics/table_sampling.h"
+#include "statistics/table_sampling.h"
 
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <ranges>
+#include <set>
 
 #include "runtime/future.h"
 #include "sql/rows/row_builder.h"
@@ -58,26 +58,41 @@ double estimate_entries_per_value(const KeyStatistics& statistics, std::span<con
   return std::max(statistics.entry_count / std::max(value_count, 1.0), pair_count / (change_count + 1));
 }
 
-std::vector<double> estimate_column_values(const Table& table, const TableCodec& codec,
-                                           std::span<const SampledRun> runs, double row_count) {
-  std::vector<absl::flat_hash_map<size_t, size_t>> frequencies(table.columns.size());  // by the hash of the value
+// Neighboring rows often share values, so each run counts a value once. Zero if the column's type has no key encoding.
+double estimate_column_values(const Column& column, std::span<const std::vector<Cell>> runs, double row_count) {
+  if (!is_key_type(column.type.id)) return 0;
+  absl::flat_hash_map<std::string, size_t> frequencies;
+  double sampled_row_count = 0;
+  double sampled_value_count = 0;
+  for (const std::vector<Cell>& run : runs) {
+    std::set<std::string> values;
+    for (const Cell& cell : run) {
+      std::string value;
+      append_key_part(value, {column.type, true}, cell);
+      values.insert(value.substr(0, kMaximumHistogramKeyBytes));
+    }
+    for (const std::string& value : values) ++frequencies[value];
+    sampled_row_count += static_cast<double>(run.size());
+    sampled_value_count += static_cast<double>(values.size());
+  }
+  return estimate_distinct_values(frequencies, sampled_value_count,
+                                  row_count * sampled_value_count / std::max(sampled_row_count, 1.0));
+}
+
+Result<std::vector<double>> estimate_table_values(const Table& table, const TableCodec& codec,
+                                                  std::span<const SampledRun> runs, double row_count) {
+  std::vector<std::vector<std::vector<Cell>>> columns(table.columns.size());  // by column, then by run
   std::vector<Cell> cells(table.columns.size());
-  double sample_size = 0;
-  std::string key;
-  for (const KeyedVersion& entry : runs | std::views::join) {
-    if (!codec.decode_row(entry.version.row, cells)) continue;
-    ++sample_size;
-    for (size_t i = 0; i < cells.size(); ++i) {
-      if (!is_key_type(table.columns[i].type.id)) continue;
-      key.clear();
-      append_key_part(key, {table.columns[i].type, true}, cells[i]);
-      ++frequencies[i][std::hash<std::string>()(key)];
+  for (const SampledRun& run : runs) {
+    for (auto& column : columns) column.emplace_back();
+    for (const KeyedVersion& entry : run) {
+      SIDEDB_TRY(codec.decode_row(entry.version.row, cells));
+      for (size_t i = 0; i < cells.size(); ++i) columns[i].back().push_back(cells[i]);
     }
   }
-  std::vector<double> value_counts;
-  value_counts.reserve(frequencies.size());
-  for (const auto& column : frequencies)
-    value_counts.push_back(estimate_distinct_values(column, sample_size, row_count));
+  std::vector<double> value_counts(columns.size());
+  for (size_t i = 0; i < columns.size(); ++i)
+    value_counts[i] = estimate_column_values(table.columns[i], columns[i], row_count);
   return value_counts;
 }
 
@@ -173,8 +188,8 @@ Task<Result<TableStatistics>> sample_table(PageClient& page_client, const Table&
   for (Result<KeyStatistics>& index : std::span(keys).subspan(1)) {
     SIDEDB_CO_ASSIGN(statistics.indexes.emplace_back(), std::move(index));
   }
-  statistics.distinct_value_counts =
-      estimate_column_values(table, codec, samplers[0].get_runs(), statistics.get_row_count());
+  SIDEDB_CO_ASSIGN(statistics.distinct_value_counts,
+                   estimate_table_values(table, codec, samplers[0].get_runs(), statistics.get_row_count()));
   co_return statistics;
 }
 

@@ -1,6 +1,6 @@
-#include "primary/statistics/statistics_cache.h"
+#include "statistics/statistics_cache.h"
 
-#include "primary/statistics/table_sampling.h"
+#include "statistics/table_sampling.h"
 
 namespace sidedb {
 namespace {
@@ -36,7 +36,7 @@ Task<TableStatisticsPointer> StatisticsCache::get_statistics(std::shared_ptr<con
         entries_, {}, [](const auto& entry) { return std::pair(entry.second->expiry_time, entry.first); }));
   }
   std::shared_ptr<Entry>& cached = entries_[table->id];
-  if (!cached || cached->table != table) cached = std::make_shared<Entry>(std::move(table));
+  if (!cached || cached->table->schema_lsn != table->schema_lsn) cached = std::make_shared<Entry>(std::move(table));
   const TimePoint now = get_monotonic_time();
   if (cached->expiry_time > now) co_return cached->statistics;
   const std::shared_ptr<Entry> entry = cached;

@@ -1,0 +1,1 @@
+sidedb_add_library(statistics sidedb_page_client sidedb_sql)
