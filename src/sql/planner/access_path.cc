@@ -149,6 +149,10 @@ class PathSelector {
                candidate.used_conjuncts.lower_bound(context_size) != candidate.used_conjuncts.end();
       });
       if (path == paths.end()) return;
+      // The subqueries of keys run before the scan, but one in an OR must not fail unless a row reaches it.
+      bool has_subquery = false;
+      path->search.visit_values([&](const ExpressionPointer& value) { has_subquery |= value->is_asynchronous; });
+      if (has_subquery) return;
       row_count += path->searched_row_count;
       searches.push_back(std::move(path->search));
     }
