@@ -301,8 +301,8 @@ void add_night_figures(const ClusterConfig& cluster, const NightOptions& options
   add_scan_figures(options.table_rows, night.queries, night.loaded, figures);
 
   // Measured before the transactions' own rows and events weigh on it.
-  const size_t copy_count = std::min(cluster.list_primary_candidates().front()->settings.replica_count,
-                                     cluster.list_nodes(Role::kPageServer).size());
+  const size_t copy_count = std::min<size_t>(cluster.list_primary_candidates().front()->settings.replica_count,
+                                             cluster.list_nodes(Role::kPageServer).size());
   const double stored_bytes = add_up_page_server_metric(cluster, night.first_idle.begin, "stored_bytes");
   const double final_bytes = add_up_page_server_metric(cluster, night.second_idle.end, "stored_bytes");
   figures["stored_bytes_per_row"] = round_figure(stored_bytes / copy_count / options.table_rows);

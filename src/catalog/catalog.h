@@ -78,6 +78,7 @@ struct Catalog {
   std::shared_ptr<const std::vector<ReleaseHold>> released_holds = std::make_shared<std::vector<ReleaseHold>>();
   CharacterRules character_rules = CharacterRules::kAscii;  // of the default collation; see StartTerm
   SharedMap<ObjectId, UserObjectPointer> user_objects;
+  SettingOverrides settings;
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.

@@ -11,6 +11,7 @@
 #include "catalog/legacy_extracts.h"
 #include "catalog/placement_summary.h"
 #include "catalog/released_names.h"
+#include "catalog/replica_count_change.h"
 #include "catalog/sequence_change.h"
 #include "common/cluster_config.h"
 #include "common/election_number.h"
@@ -110,7 +111,9 @@ class ChangeApplier {
       catalog_.tables[index.id] = std::make_shared<Table>(
           Table{.id = index.id, .name = index.name, .schema_lsn = catalog_.lsn, .schema_name = "", .is_staging = true});
     }
+    uint32_t replica_count = 0;
     if (const auto previous = catalog_.find_table(definition.get_object_id())) {
+      replica_count = catalog_.find_map(previous->id)->replica_count;
       replaced_tables.insert(previous->id);
       if (previous->id != definition.id) {
         edit_map(definition.id).rewrite_lsn = catalog_.lsn;
@@ -127,6 +130,8 @@ class ChangeApplier {
     auto table = std::make_shared<Table>(definition);
     table->schema_lsn = catalog_.lsn;
     catalog_.tables[definition.id] = std::move(table);
+    // The count may have changed since the transaction created its maps.
+    if (replica_count > 0 && catalog_.cluster_version) set_table_replica_count(catalog_, definition.id, replica_count);
     return Ok{};
   }
 
@@ -434,6 +439,13 @@ class ChangeApplier {
 
   Status apply(const CreateHold& change) { return apply_hold_change(catalog_, change); }
   Status apply(const ReleaseHold& change) { return apply_hold_change(catalog_, change); }
+
+  Status apply(const ChangeReplicaCount& change) { return apply_replica_count_change(catalog_, change); }
+
+  Status apply(const OverrideSetting& change) {
+    apply_setting_change(catalog_.settings, change, catalog_.lsn);
+    return Ok{};
+  }
 
   Status apply(const PutMember& change) {
     const auto member = std::make_shared<Member>(change.member);

@@ -11,6 +11,7 @@
 #include "catalog/schema.h"
 #include "common/cluster_version.h"
 #include "common/member.h"
+#include "common/setting_overrides.h"
 
 namespace sidedb {
 
@@ -217,10 +218,16 @@ struct AbortLoad {
   LoadId load;
 };
 
+// Applies to the table's indexes too. kLockNotAvailable while the table has an open load.
+struct ChangeReplicaCount {
+  ObjectId table;
+  uint32_t replica_count = 0;
+};
+
 using CatalogChange =
     std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
                  SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
                  DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess, RaiseClusterVersion,
-                 RecordDefaultPosition, CreateHold, ReleaseHold>;
+                 RecordDefaultPosition, CreateHold, ReleaseHold, OverrideSetting, ChangeReplicaCount>;
 
 }  // namespace sidedb

@@ -15,6 +15,7 @@
 #include "cli/node_command.h"
 #include "cli/primary_command.h"
 #include "cli/serve_command.h"
+#include "cli/settings_command.h"
 #include "cli/status_command.h"
 #include "cli/url_command.h"
 
@@ -76,6 +77,7 @@ int main(int argc, char** argv) {
   sidedb::add_node_command(application);
   sidedb::add_primary_command(application);
   sidedb::add_serve_command(application);
+  sidedb::add_settings_command(application);
   sidedb::add_status_command(application);
   sidedb::add_url_command(application);
   try {

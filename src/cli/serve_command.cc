@@ -15,6 +15,7 @@
 #include "log_client/history_guard.h"
 #include "log_client/log_reader.h"
 #include "log_client/membership_follower.h"
+#include "log_client/settings_follower.h"
 #include "log_node/log_node.h"
 #include "monitoring/metrics_server.h"
 #include "page_server/page_server.h"
@@ -23,6 +24,7 @@
 #include "runtime/core_affinity.h"
 #include "runtime/node.h"
 #include "runtime/rpc.h"
+#include "runtime/running_settings.h"
 #include "runtime/version_marker.h"
 #include "scan/scan_worker.h"
 
@@ -109,6 +111,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
   SIDEDB_TRY(open_version_marker(config->data_directory));
   set_own_node_name(name);
   const Settings& settings = config->settings;
+  set_running_settings(settings);
   if (settings.core_count > 0) {
     const auto restrict_thread = [&] { return restrict_current_thread(settings.first_core, settings.core_count); };
     SIDEDB_TRY(restrict_thread());
@@ -127,6 +130,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));
   get_main_loop().post([&cluster, name, role = config->role] {
     start_following_membership(cluster);
+    spawn(follow_setting_overrides(cluster));
     if (role != Role::kLogNode && role != Role::kPageServer) start_guarding_history(cluster);
     spawn(exit_after_removal(cluster, name));
   });

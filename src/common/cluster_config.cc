@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "common/connection_url.h"
+#include "common/setting_overrides.h"
 #include "common/switch_settings.h"
 
 namespace sidedb {
@@ -133,11 +134,10 @@ Result<toml::table> parse_cluster_file(const std::string& path) {
 }
 
 std::map<std::string, uint64_t> list_changed_settings(const Settings& settings) {
-  const auto default_values = boost::pfr::structure_to_tuple(Settings());
-  const auto defaults = std::apply([](auto... values) { return std::array{values...}; }, default_values);
+  const SettingNumbers defaults = list_setting_values({});
   std::map<std::string, uint64_t> changed_settings;
   boost::pfr::for_each_field(settings, [&](uint64_t value, size_t index) {
-    if (value != defaults[index]) changed_settings.emplace(kSettingNames[index], value);
+    if (value != defaults.find(kSettingNames[index])->second) changed_settings.emplace(kSettingNames[index], value);
   });
   return changed_settings;
 }
@@ -212,8 +212,8 @@ Status assign_setting(Settings& settings, std::string_view name, int64_t value) 
                       kMaximumThreadCount, value);
   }
   if (name.ends_with("_ms")) value = std::min(value, kMaximumMilliseconds);
-  boost::pfr::for_each_field(settings, [&](uint64_t& field, size_t index) {
-    if (index == setting_index) field = value;
+  boost::pfr::for_each_field(settings, [&](auto& field, size_t index) {
+    if (index == setting_index) field = static_cast<uint64_t>(value);
   });
   return Ok{};
 }

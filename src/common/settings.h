@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "common/online_setting.h"
+
 namespace sidedb {
 
 struct Settings {
@@ -11,7 +13,7 @@ struct Settings {
   uint64_t cache_bytes = uint64_t{256} << 20;  // row cache of a primary; page cache of a page server
   // All other memory of a primary, page server, loader or scan worker; docs/operations.md has the shares.
   uint64_t memory_bytes = uint64_t{256} << 20;
-  uint64_t replica_count = 2;
+  OnlineSetting replica_count = 2;
   uint64_t metrics_port = 0;  // of the HTTP endpoint for Prometheus, on the node's host; 0 serves none
   // The node runs only on these cores, unless core_count is 0. A primary with thread_count to thread_count + 2 cores
   // gives each loop its own. Use it to confine a role on a shared machine. It is off because it gained no capacity
@@ -25,7 +27,7 @@ struct Settings {
   // Log.
   uint64_t primary_lease_ms = 1000;
   uint64_t log_file_bytes = uint64_t{64} << 20;
-  uint64_t log_retention_limit_bytes = uint64_t{4} << 30;  // beyond it, the primary evicts lagging replicas
+  OnlineSetting log_retention_limit_bytes = uint64_t{4} << 30;  // beyond it, the primary evicts lagging replicas
   // 1 makes a restarting log node wait for its peers even if the running primary and standbys prove that its log is
   // current. Off because no log node can then restart while another one is down, and rolled-back disks are safe without
   // it. See journal/bug-rolled-back-log-directory.md.
@@ -35,26 +37,26 @@ struct Settings {
   uint64_t disable_read_confirmation = 0;
 
   // Primary.
-  uint64_t statement_row_budget = 100'000;
-  uint64_t slow_transaction_ms = 1000;    // a slower one is logged with its time by cause; 0 logs none
-  uint64_t latency_target_percent = 125;  // the accepted p95 during bulk work, relative to the unloaded one
-  uint64_t publish_warmup_ms = 5'000;     // before a publish, cached keys are checked against the load for this long
-  uint64_t publish_timeout_ms = 10'000;   // after it, a publish that transactions still block is kLockNotAvailable
+  OnlineSetting statement_row_budget = 100'000;
+  OnlineSetting slow_transaction_ms = 1000;  // a slower one is logged with its time by cause; 0 logs none
+  uint64_t latency_target_percent = 125;     // the accepted p95 during bulk work, relative to the unloaded one
+  OnlineSetting publish_warmup_ms = 5'000;   // before a publish, cached keys are checked against the load for this long
+  OnlineSetting publish_timeout_ms = 10'000;  // after it, a publish that transactions still block is kLockNotAvailable
   // A publish may delay sessions with long transactions for this long, so that it ends although such transactions
   // always overlap on rows that it changes. Off because transactions take precedence over loads; set it above the
   // duration of those transactions if loads keep naming them. See journal/publish-protocol.md.
-  uint64_t publish_long_hold_ms = 0;
+  OnlineSetting publish_long_hold_ms = 0;
   uint64_t standby_key_bytes = uint64_t{64} << 20;  // for the keys that a standby fetches when it takes over
 
   // Page servers.
   uint64_t read_lease_ms = 10'000;
   uint64_t minimum_history_ms = 5'000;
-  uint64_t flush_interval_ms = 30'000;               // memtables are flushed at least this often
+  OnlineSetting flush_interval_ms = 30'000;          // memtables are flushed at least this often
   uint64_t scrub_interval_ms = 60'000;               // the pause between two passes of the scrubber
   uint64_t reserved_disk_bytes = uint64_t{1} << 30;  // uploads are refused while less disk space is free
-  uint64_t index_sweep_percent = 110;                // a loaded index is swept above this many entries per 100 rows
+  OnlineSetting index_sweep_percent = 110;           // a loaded index is swept above this many entries per 100 rows
   // Obsolete versions per 100 rows that a server's large table shards may keep. See journal/compaction-policy.md.
-  uint64_t obsolete_version_percent = 25;
+  OnlineSetting obsolete_version_percent = 25;
   uint64_t large_merge_bytes = uint64_t{4} << 20;  // from this size on, one replica merges and the others copy
 
   // Scan workers.
@@ -66,11 +68,11 @@ struct Settings {
 
   // Controller.
   uint64_t load_lease_ms = 10'000;
-  uint64_t page_server_timeout_ms = 15'000;  // after it, a silent page server's replicas are replaced
-  uint64_t minimum_shard_bytes = uint64_t{8} << 20;
-  uint64_t maximum_shard_bytes = uint64_t{512} << 20;
+  OnlineSetting page_server_timeout_ms = 15'000;  // after it, a silent page server's replicas are replaced
+  OnlineSetting minimum_shard_bytes = uint64_t{8} << 20;
+  OnlineSetting maximum_shard_bytes = uint64_t{512} << 20;
   uint64_t hot_shard_requests_per_second = 5'000;  // above it, a shard may be split and a server's shards spread
-  uint64_t hot_shard_window_ms = 60'000;           // request rates are averaged over about this long
+  OnlineSetting hot_shard_window_ms = 60'000;      // request rates are averaged over about this long
 };
 
 }  // namespace sidedb

@@ -223,6 +223,11 @@ Task<Result<Members>> CatalogFollower::read_members(ReadMembers request) {
   co_return *catalog->members;
 }
 
+Task<Result<SettingOverrides>> CatalogFollower::read_setting_overrides() {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await wait_for_catalog(Lsn(), 0));
+  co_return catalog->settings;
+}
+
 Task<Result<CatalogPointer>> CatalogFollower::read_stored_catalog(Lsn end_lsn) {
   const LogCheckpoint checkpoint = store_.get_checkpoint();
   Result<CatalogPointer> catalog = checkpoint.catalog;

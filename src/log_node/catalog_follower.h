@@ -25,6 +25,7 @@ class CatalogFollower {
   Task<Result<LabelPage>> read_labels(ReadLabels request);
   Task<Result<LsnBounds>> find_lsn_at_time(FindLsnAtTime request);
   Task<Result<Members>> read_members(ReadMembers request);
+  Task<Result<SettingOverrides>> read_setting_overrides();
   // The catalog at end_lsn, a record boundary that need not be committed.
   Task<Result<CatalogPointer>> read_stored_catalog(Lsn end_lsn);
   Task<Result<Members>> wait_for_members(WaitForMembers request);

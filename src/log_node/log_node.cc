@@ -10,6 +10,7 @@
 #include "log_node/peer_synchronizer.h"
 #include "log_node/subscription_table.h"
 #include "protocol/recovery_messages.h"
+#include "protocol/setting_messages.h"
 #include "runtime/disk_stalls.h"
 
 namespace sidedb {
@@ -105,6 +106,8 @@ class LogNode : public Node {
         [this](auto request) { return serve_reader(catalog_follower_.find_lsn_at_time(request)); });
     server.add_handler<ReadMembers>(
         [this](auto request) { return serve_reader(catalog_follower_.read_members(request)); });
+    server.add_handler<ReadSettingOverrides>(
+        [this](auto) { return serve_reader(catalog_follower_.read_setting_overrides()); });
     server.add_handler<ReadStoredMembers>([this](ReadStoredMembers) { return read_stored_members(); });
     server.add_handler<ReadStoredCatalog>([this](auto request) { return read_stored_catalog(request.lsn); });
     server.add_handler<SummarizeStoredLog>([this](SummarizeStoredLog) { return summarize_stored_log(); });

@@ -16,7 +16,7 @@ const ReplicaReport* PageServerView::find_complete_report(ShardId shard) const {
 
 uint64_t PlacementInput::compute_target_shard_bytes(uint64_t map_bytes) const {
   const uint64_t even_share = map_bytes / (kShardsPerServer * std::max<size_t>(1, servers.size()));
-  return std::min(std::max(even_share, settings.minimum_shard_bytes), (settings.maximum_shard_bytes + 1) / 2);
+  return std::min(std::max<uint64_t>(even_share, settings.minimum_shard_bytes), (settings.maximum_shard_bytes + 1) / 2);
 }
 
 }  // namespace sidedb

@@ -70,7 +70,8 @@ void PlacementModel::add_map(MapId id, const ShardMap& map) {
   model.target_shard_bytes = input_.compute_target_shard_bytes(static_cast<uint64_t>(map_bytes));
 
   // A load will fill the empty shards that were made for it.
-  const uint64_t minimum_weight = model.has_open_load ? model.target_shard_bytes : input_.settings.minimum_shard_bytes;
+  const uint64_t minimum_weight =
+      model.has_open_load ? model.target_shard_bytes : uint64_t{input_.settings.minimum_shard_bytes};
   for (ShardModel& shard : model.shards) {
     shard.weight = std::max(shard.weight, static_cast<double>(minimum_weight));
     for (ServerModel* server : shard.replicas) shard.transfer_load(nullptr, server);

@@ -26,7 +26,7 @@ struct SharedState {
         cache(settings.cache_bytes),
         page_servers(cluster, settings.replica_count) {}
 
-  const Settings settings;
+  const Settings& settings;
   LogWriter& log;
   const Term term = log.get_initial_catalog()->term;
   LockOwnerRegistry owners;  // declared before the members that refer to owners

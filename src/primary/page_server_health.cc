@@ -5,7 +5,7 @@
 
 namespace sidedb {
 
-PageServerHealth::PageServerHealth(const ClusterConfig& cluster, uint64_t replica_count)
+PageServerHealth::PageServerHealth(const ClusterConfig& cluster, const OnlineSetting& replica_count)
     : cluster_(cluster), replica_count_(replica_count) {
   for (const NodeConfig* server : cluster.list_nodes(Role::kPageServer)) states_.try_emplace(server->name);
 }
@@ -48,7 +48,7 @@ void PageServerHealth::assign_replicas(const Catalog& catalog, PutTable& change,
   std::vector<const NodeConfig*> candidates = cluster_.list_nodes(Role::kPageServer);
   const std::shared_ptr<const Table> existing = catalog.find_table(target ? target : change.table.get_object_id());
   change.replica_count =
-      existing ? catalog.find_map(existing->id)->replica_count : std::min(replica_count_, candidates.size());
+      existing ? catalog.find_map(existing->id)->replica_count : std::min<size_t>(replica_count_, candidates.size());
   change.initial_replicas.clear();
   while (change.initial_replicas.size() < change.replica_count && !candidates.empty()) {
     const NodeConfig* chosen = *std::ranges::min_element(candidates, {}, get_rank);

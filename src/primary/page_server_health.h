@@ -18,7 +18,7 @@ using PageServerStates = std::map<NodeName, PageServerState>;
 // Thread-safe.
 class PageServerHealth {
  public:
-  PageServerHealth(const ClusterConfig& cluster, uint64_t replica_count);
+  PageServerHealth(const ClusterConfig& cluster, const OnlineSetting& replica_count);
 
   void record_responses(const std::map<NodeName, Result<ServerProgress>>& responses);
   PageServerStates get_states() const;
@@ -31,7 +31,7 @@ class PageServerHealth {
 
  private:
   const ClusterConfig& cluster_;
-  const size_t replica_count_;
+  const OnlineSetting& replica_count_;
   mutable std::mutex mutex_;
   PageServerStates states_;
 };

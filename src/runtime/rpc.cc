@@ -4,6 +4,7 @@
 #include "runtime/frame_connection.h"
 #include "runtime/log_locations.h"
 #include "runtime/node.h"
+#include "runtime/running_settings.h"
 #include "runtime/socket_network.h"
 #include "runtime/version_marker.h"
 
@@ -169,6 +170,8 @@ RpcServer::RpcServer() {
       [](GetProcessUsage) -> Task<Result<ProcessUsage>> { co_return get_environment().get_process_usage(); });
   add_handler<GetSupportedVersion>(
       [](GetSupportedVersion) -> Task<Result<ClusterVersion>> { co_return get_supported_cluster_version(); });
+  add_handler<GetRunningSettings>(
+      [](GetRunningSettings) -> Task<Result<SettingNumbers>> { co_return list_running_settings(); });
   add_handler<WriteVersionMarker>([](WriteVersionMarker request) { return write_version_marker(request.version); });
   add_handler<ListKeyIdentities>(
       [](ListKeyIdentities) -> Task<Result<ListKeyIdentities::Response>> { co_return list_node_key_identities(); });

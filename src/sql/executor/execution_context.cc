@@ -46,7 +46,7 @@ Status ExecutionContext::count_examined_rows(uint64_t row_count) {
 
 uint64_t ExecutionContext::get_row_budget() const {
   const uint64_t session_budget = session->connection.get_settings().get_row_budget();
-  return session_budget != 0 ? session_budget : session->settings.statement_row_budget;
+  return session_budget != 0 ? session_budget : uint64_t{session->settings.statement_row_budget};
 }
 
 Status ExecutionContext::check_row_budget(uint64_t row_count) const {

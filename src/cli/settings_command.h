@@ -1,0 +1,9 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace sidedb {
+
+void add_settings_command(CLI::App& application);
+
+}  // namespace sidedb
