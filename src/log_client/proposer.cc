@@ -147,6 +147,7 @@ bool Proposer::start_requested_round() {
   if (is_stopped_ || !is_round_requested_.exchange(false)) return false;
   last_requested_round_ = ++started_round_;
   last_round_time_ = get_monotonic_time();
+  round_hint_.record_event(last_round_time_);
   for (size_t index = 0; index < followers_.size(); ++index) {
     if (!get_configuration().is_removed(index) && followers_[index].pending_round_count < kMaximumPendingRounds) {
       spawn(send_round_request(shared_from_this(), index));
@@ -170,6 +171,7 @@ Task<> Proposer::send_round_request([[maybe_unused]] std::shared_ptr<Proposer> s
 void Proposer::record_confirmation(Follower& follower, uint64_t round, const LogNodeState& state) {
   if (is_stopped_ || state.term != election_.term || state.is_recovering || round <= follower.confirmed_round) return;
   follower.confirmed_round = round;
+  round_hint_.expect_event_if_frequent(get_monotonic_time());
   confirmation_watermark_.advance_to(Lsn(find_majority_value(&Follower::confirmed_round)));
   if (!has_unconfirmed_round()) start_requested_round();
 }

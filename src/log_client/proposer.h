@@ -4,6 +4,7 @@
 #include "catalog/log_record.h"
 #include "log_client/append_buffer.h"
 #include "log_client/election.h"
+#include "runtime/busy_polling.h"
 
 namespace sidedb {
 
@@ -116,6 +117,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   uint64_t last_requested_round_ = 0;
   TimePoint last_round_time_ = TimePoint::min();  // when a requested round last started
   std::optional<EventLoop::TimerId> round_timer_;
+  FrequentEventHint round_hint_;
   LsnWatermark confirmation_watermark_;
   std::atomic<TimePoint> lease_expiration_time_ = TimePoint::min();
   std::atomic<Lsn> truncation_lsn_;

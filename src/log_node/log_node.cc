@@ -11,6 +11,7 @@
 #include "log_node/subscription_table.h"
 #include "protocol/recovery_messages.h"
 #include "protocol/setting_messages.h"
+#include "runtime/busy_polling.h"
 #include "runtime/disk_stalls.h"
 
 namespace sidedb {
@@ -85,7 +86,10 @@ class LogNode : public Node {
     server.add_handler<ContinueLog>([this](auto request) { return continue_log(std::move(request)); });
     server.add_handler<AnnounceIncarnation>([this](auto request) { return acceptor_.handle_announcement(request); });
     server.add_handler<RequestVote>([this](auto request) { return acceptor_.handle_vote(request); });
-    server.add_handler<AppendEntries>([this](auto request) { return acceptor_.handle_append(std::move(request)); });
+    server.add_handler<AppendEntries>([this](AppendEntries request) {
+      if (request.entries.empty()) confirmation_hint_.record_event(get_monotonic_time());
+      return acceptor_.handle_append(std::move(request));
+    });
     server.add_handler<SendHeartbeat>([this](SendHeartbeat request, DisconnectCheck is_disconnected) {
       return acceptor_.handle_heartbeat(std::move(request), std::move(is_disconnected));
     });
@@ -232,6 +236,7 @@ class LogNode : public Node {
   RecordScanner scanner_;
   CatalogFollower catalog_follower_;
   SubscriptionTable subscriptions_;
+  FrequentEventHint confirmation_hint_;
   bool has_damaged_metadata_ = false;  // its repair has failed, as on a full disk
   RpcServer protocol_server_;
   RpcServer read_server_;

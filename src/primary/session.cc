@@ -10,6 +10,7 @@
 #include "primary/offload/session_offload.h"
 #include "primary/part_writer.h"
 #include "primary/sequence_rollback.h"
+#include "runtime/busy_polling.h"
 #include "runtime/detachable_section.h"
 #include "types/big_endian.h"
 
@@ -389,8 +390,10 @@ Task<Status> Session::wait_until_durable() {
   DelayTrace& trace = owner_.get_trace();
   if (trace.is_started()) trace.set_cause(DelayCause::kLog, get_monotonic_time());
   is_interactive_ = is_in_transaction_;
+  if (is_interactive_) expect_event_soon();  // the confirmation
   Task<Status> durability = *make_durability_wait();
   SIDEDB_CO_TRY(co_await durability);
+  if (is_interactive_) expect_event_soon();  // the next statement
   unconfirmed_round_ = Lsn();
   const TimePoint now = get_monotonic_time();
   if (trace.is_started() && is_in_transaction_) trace.set_cause(DelayCause::kClient, now);

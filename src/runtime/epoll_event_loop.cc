@@ -34,6 +34,7 @@ EpollEventLoop::EpollEventLoop(Environment& environment, std::string_view name, 
       kernel_timer_(timerfd_create(kSystemClockId, TFD_CLOEXEC)),
       threads_(*this, std::string(name), priority, [this] { run_until_handover(); }),
       start_monitor_(std::move(start_monitor)) {
+  if (priority == Priority::kInteractive) polling_policy_.emplace();
   // Each write and each expiry is an edge, so neither descriptor is ever read.
   SIDEDB_CHECK(change_watch(EPOLL_CTL_ADD, wakeup_event_, EPOLLIN, nullptr) &&
                    change_watch(EPOLL_CTL_ADD, kernel_timer_, EPOLLIN, nullptr),
@@ -144,7 +145,27 @@ EventLoop::TimerId EpollEventLoop::start_timer(TimePoint deadline, Callback call
 }
 
 void EpollEventLoop::poll_descriptors() {
-  const bool sleeps = ready_callbacks_.empty() && background_callbacks_.empty() && prepare_to_sleep();
+  const bool is_idle = ready_callbacks_.empty() && background_callbacks_.empty();
+  if (is_idle && polling_policy_ && poll_until_event()) return;
+  collect_events(is_idle && prepare_to_sleep());
+}
+
+bool EpollEventLoop::poll_until_event() {
+  TimePoint now = read_system_clock();
+  const bool has_hint = std::exchange(is_event_expected, false);
+  if (polling_policy_->compute_deadline(now, has_hint) <= now) return false;
+  bool has_event = false;
+  do {
+    has_event = collect_events(/*sleeps=*/false) || has_remote_callbacks_.load(std::memory_order_relaxed);
+    const TimePoint previous_time = std::exchange(now, read_system_clock());
+    polling_policy_->record_step(now - previous_time, now);
+    if (!timers_.empty() && timers_.begin()->first.first <= now) return true;
+  } while (!has_event && now < polling_policy_->compute_deadline(now, false));
+  polling_policy_->record_outcome(has_event);
+  return has_event;
+}
+
+bool EpollEventLoop::collect_events(bool sleeps) {
   if (sleeps && monitor_ != nullptr) activity_.is_sleeping.store(true, std::memory_order_relaxed);
   std::array<epoll_event, kMaximumEventsPerPoll> events;
   const int event_count = epoll_wait(epoll_.get_number(), events.data(), events.size(), sleeps ? -1 : 0);
@@ -157,6 +178,7 @@ void EpollEventLoop::poll_descriptors() {
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     if (event.data.ptr != nullptr) static_cast<WatchedDescriptor*>(event.data.ptr)->record_events(event.events);
   }
+  return event_count > 0;
 }
 
 bool EpollEventLoop::prepare_to_sleep() {

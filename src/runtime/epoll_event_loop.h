@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "runtime/busy_polling.h"
 #include "runtime/disk_read_queue.h"
 #include "runtime/loop_monitor.h"
 
@@ -55,6 +56,10 @@ class EpollEventLoop final : public EventLoop {
   void run_taken_callbacks();
   void run_background_callback();
   void poll_descriptors();
+  // Polls without sleeping, as long as polling_policy_ allows. Returns true if there is work.
+  bool poll_until_event();
+  // Returns true if a descriptor had an event.
+  bool collect_events(bool sleeps);
   // Returns false if another thread has posted a callback. Otherwise the next such call wakes the loop.
   bool prepare_to_sleep();
   void take_remote_callbacks();
@@ -76,6 +81,7 @@ class EpollEventLoop final : public EventLoop {
   LoopThreads threads_;
   LoopActivity& activity_ = threads_.get_activity();
   const std::function<LoopMonitor&()> start_monitor_;
+  std::optional<PollingPolicy> polling_policy_;
   LoopMonitor* monitor_ = nullptr;  // null without time slices
   std::optional<DiskReadQueue> disk_read_queue_;
   std::list<Resolver> resolvers_;
