@@ -48,3 +48,10 @@ about 125,000 packets/s by calculation, where [117,000 was the limit](many-machi
 An overload would end the full night after its whole table has been loaded. Also open: whether one core suffices for a page server, which would save a quarter of that night's cost.
 
 The cluster has 100 page servers of one core, but only 120 million rows and 4 worker hosts: 110 machines with 138 cores.
+
+**Answer: no**, on 4a1acd90, for 25 core-hours. At 30,000/s the primary completed 18,000-24,000, with 2,048 and with 4,096 connections. Its machine lost 31% of its CPU
+time to other guests and dropped 4,000 packets/s, so the run does not separate the server count from that machine. Its polls of the page servers' progress, 20 a second
+for each, took 6,000 packets/s with their acknowledgements. At 20,000/s and 40 million rows the night passed, with a p99 of 111 ms idle and 105 ms loaded. Page servers of one core were 8-20% busy, and the final check
+took 30 s, or 1.3 million rows/s.
+
+So the full night runs its clients on the primary's machine, which takes their 60,000 packets/s off the network. Its latencies then lack the client's round trip.
