@@ -39,9 +39,9 @@ std::shared_ptr<const Table> Catalog::find_table(MapId id) const {
 
 std::shared_ptr<const Table> Catalog::find_table(ObjectId id) const {
   const auto* table = find_value(tables, MapId(id.value));
-  if (table == nullptr || (*table)->get_object_id() != id) {
-    table = find_value_if(tables, [&](const auto& candidate) { return candidate->object_id == id; });
-  }
+  if (table != nullptr && (*table)->get_object_id() == id) return *table;
+  if (id.value > last_object_id) return nullptr;  // so that creating a table takes no search through all others
+  table = find_value_if(tables, [&](const auto& candidate) { return candidate->object_id == id; });
   return table ? *table : nullptr;
 }
 

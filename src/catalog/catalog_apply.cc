@@ -92,6 +92,7 @@ class ChangeApplier {
     const Table& definition = change.table;
     const std::vector<MapId> map_ids = definition.list_maps();
     const uint32_t previous_last_id = definition.is_staging ? catalog_.last_staging_map.value : catalog_.last_object_id;
+    const std::shared_ptr<const Table> previous = catalog_.find_table(definition.get_object_id());
     std::set<MapId> replaced_tables;
     for (const MapId id : map_ids) {
       const ShardMap* existing = catalog_.find_map(id);
@@ -112,7 +113,7 @@ class ChangeApplier {
           Table{.id = index.id, .name = index.name, .schema_lsn = catalog_.lsn, .schema_name = "", .is_staging = true});
     }
     uint32_t replica_count = 0;
-    if (const auto previous = catalog_.find_table(definition.get_object_id())) {
+    if (previous) {
       replica_count = catalog_.find_map(previous->id)->replica_count;
       replaced_tables.insert(previous->id);
       if (previous->id != definition.id) {
@@ -123,8 +124,11 @@ class ChangeApplier {
     }
     replaced_tables.insert(definition.id);
     for (const MapId replaced_table : replaced_tables) {
-      catalog_.tables.erase(replaced_table);
-      retire_definition(replaced_table, map_ids);
+      if (catalog_.tables.erase(replaced_table) > 0) {
+        retire_definition(replaced_table, map_ids);
+      } else {
+        ++catalog_.schema_version;
+      }
     }
     if (!definition.is_staging) record_object_ids(definition);
     auto table = std::make_shared<Table>(definition);
