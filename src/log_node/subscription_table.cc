@@ -8,7 +8,10 @@ constexpr Duration kSubscriptionTimeout = 5s;
 constexpr size_t kMaximumSubscriptions = 4096;
 // A reader that has caught up gets at most one batch per interval. Transactions never wait for a page server to apply
 // the log, and each batch costs both sides several wake-ups.
-constexpr Duration kBatchInterval = 5ms;
+constexpr Duration kMinimumBatchInterval = 5ms;
+constexpr Duration kMaximumBatchInterval = 20ms;
+// Between those bounds, a log node sends 2,500 batches per second to all readers of rows together.
+constexpr Duration kBatchIntervalPerReader = 400us;
 // A repair changes many filters per second. A reader with a new one is served by itself until the next update.
 constexpr Duration kRouteUpdateInterval = 500ms;
 
@@ -83,6 +86,7 @@ void SubscriptionTable::update_routes(TimePoint now) {
   for (const auto& [reader_id, subscription] : subscriptions_) {
     if (subscription.filter) filters.push_back(subscription.filter);
   }
+  row_reader_count_ = std::ranges::count_if(filters, [](const FilterPointer& filter) { return !filter->empty(); });
   // A single reader shares nothing, and would only have its records copied once more.
   if (filters.size() == 1) filters.clear();
   tail_.set_filters(filters);
@@ -92,7 +96,9 @@ void SubscriptionTable::delay_next_batch(uint64_t reader_id) {
   const std::scoped_lock lock(mutex_);
   const auto subscription = subscriptions_.find(reader_id);
   if (subscription == subscriptions_.end()) return;
-  subscription->second.next_batch_time = get_monotonic_time() + kBatchInterval;
+  subscription->second.next_batch_time =
+      get_monotonic_time() +
+      std::clamp(row_reader_count_ * kBatchIntervalPerReader, kMinimumBatchInterval, kMaximumBatchInterval);
 }
 
 Task<Result<LogBatch>> SubscriptionTable::filter_records(const Filter& filter, Lsn from_lsn) {

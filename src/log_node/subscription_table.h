@@ -38,6 +38,7 @@ class SubscriptionTable {
   std::map<uint64_t, Subscription> subscriptions_;  // by reader id
   bool are_routes_outdated_ = false;
   TimePoint next_routing_time_ = TimePoint::min();
+  int64_t row_reader_count_ = 0;  // the subscriptions whose filter is not empty, at the last update of the routes
   TimePoint next_expiration_time_ = TimePoint::min();
 };
 

@@ -11,6 +11,9 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kProgressInterval = 50ms;
+// Each poll of a page server takes three packets, so a large cluster is polled less often.
+constexpr Duration kProgressIntervalPerServer = 1500us;
+constexpr Duration kMaximumProgressInterval = 150ms;
 constexpr Duration kProgressTimeout = 500ms;
 constexpr Duration kEvictionInterval = 500ms;
 constexpr Duration kDropInterval = 3ms;
@@ -125,12 +128,15 @@ Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& che
 
 Task<> Retention::watch_page_servers() {
   CatalogPointer counted_catalog = std::make_shared<Catalog>();
-  for (ReplicaCounts holders;; co_await sleep_for(kProgressInterval)) {
+  Duration interval = kProgressInterval;
+  for (ReplicaCounts holders;; co_await sleep_for(interval)) {
     co_await renew_read_lease();
     // Read first, so that a shard that the catalog does not have yet needs only the log after it.
     const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
     const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
     const PageServerStates servers = shared_.page_servers.get_states();
+    interval =
+        std::clamp(std::ssize(servers) * kProgressIntervalPerServer, kProgressInterval, kMaximumProgressInterval);
     // A later primary has probably written beyond this one's log. The read lease would then keep history for nothing.
     const auto is_ahead = [this](const auto& entry) {
       return entry.second.progress && entry.second.progress->applied_lsn > shared_.sequencer.get_visible_lsn();
