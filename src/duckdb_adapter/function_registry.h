@@ -37,6 +37,7 @@ void register_decimal_arithmetic_rule(duckdb::ExtensionLoader& loader);
 void register_partial_aggregation_rule(duckdb::ExtensionLoader& loader);
 void register_sorted_aggregation_rule(duckdb::ExtensionLoader& loader);
 void register_state_pool_rule(duckdb::ExtensionLoader& loader);
+void register_lookup_join_rule(duckdb::ExtensionLoader& loader);
 void register_ordered_partition_rule(duckdb::ExtensionLoader& loader);
 
 }  // namespace sidedb

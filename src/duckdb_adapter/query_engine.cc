@@ -58,6 +58,7 @@ void prepare_database(duckdb::DuckDB& database) {
   register_sorted_aggregation_rule(loader);
   register_state_pool_rule(loader);
   register_ordered_partition_rule(loader);
+  register_lookup_join_rule(loader);  // the other rules must see the original joins
   register_table_scan(loader);
   const auto result =
       duckdb::Connection(database).Query("SET enable_external_access = false; SET lock_configuration = true");

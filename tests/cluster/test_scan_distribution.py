@@ -62,6 +62,19 @@ QUERIES = {
     ],
     None: [
         "SELECT DISTINCT shop, tags, pause FROM sales",
+        # Lookup joins: repeated, NULL, sparse and extreme keys; no match; no build column; each kind of column.
+        """SELECT b.label, count(*), sum(a.price), sum(b.exact), max(b.day), max(b.pause), max(b.token::text)
+           FROM sales a JOIN (SELECT * FROM sales WHERE id < 300 LIMIT 999) b USING (shop) GROUP BY 1""",
+        """SELECT a.id, b.id, upper(b.label), b.weight FROM sales a JOIN (SELECT * FROM sales WHERE id < 99 LIMIT 999) b
+           ON a.buyer * 1000003 = b.buyer * 1000003""",
+        """SELECT count(*), min(region) FROM sales JOIN shops
+           ON (shop - 27) * 341606371735362066 = (least(shops.id, 54) - 27) * 341606371735362066""",
+        "SELECT count(*) FROM sales JOIN shops ON shops.id = shop AND region < 'a'",
+        "SELECT count(*) FROM sales JOIN shops ON shops.id = -shop",
+        "SELECT count(*), sum(price) FROM sales JOIN shops ON shops.id / 3 = shop",
+        """SELECT nullif(a.region, 'region 1'), b.region, count(*) FROM sales JOIN shops a ON a.id = shop
+           JOIN (SELECT id, nullif(region, 'region 2') AS region FROM shops LIMIT 99) b
+           ON b.id = buyer % 70 GROUP BY 1, 2""",
         """WITH t AS MATERIALIZED (SELECT shop, max(buyer) AS top FROM sales GROUP BY 1) SELECT count(*) FROM
            sales JOIN t ON buyer = top WHERE top > (SELECT avg(top) FROM t)""",
         "SELECT id FROM shops s WHERE EXISTS (SELECT FROM sales WHERE shop = s.id AND buyer < s.id * 9)",

@@ -45,7 +45,7 @@ Status ExchangeBuffer::add_segment(const ExchangeSegment& segment) {
     const uint64_t offset = file_bytes_.fetch_add(size_bytes);
     file_->file_system.Write(*file_, const_cast<char*>(segment.bytes->data()), static_cast<int64_t>(size_bytes),
                              offset);
-    add_entry({{segment.bucket, segment.row_count}, offset, size_bytes});
+    add_entry({{segment.bucket, segment.row_count, nullptr, segment.uncompressed_bytes}, offset, size_bytes});
     return Ok{};
   });
 }
@@ -55,6 +55,7 @@ void ExchangeBuffer::add_entry(Entry entry) {
   summary_.buckets |= BucketSet{1} << entry.segment.bucket;
   summary_.row_count += entry.segment.row_count;
   summary_.size_bytes += entry.size_bytes;
+  summary_.uncompressed_bytes += entry.segment.uncompressed_bytes;
   entries_.push_back(std::move(entry));
 }
 

@@ -24,6 +24,7 @@ struct ExchangeSegment {
   uint32_t bucket = 0;
   uint64_t row_count = 0;
   std::shared_ptr<const std::string> bytes;
+  uint64_t uncompressed_bytes = 0;
 };
 
 struct ExchangeSegments {
@@ -36,6 +37,7 @@ struct ExchangeSummary {
   BucketSet buckets = 0;  // those that have rows
   uint64_t row_count = 0;
   uint64_t size_bytes = 0;
+  uint64_t uncompressed_bytes = 0;
 };
 
 // Shared by the buffers of one worker, which it outlives.

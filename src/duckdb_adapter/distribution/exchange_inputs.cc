@@ -5,7 +5,8 @@
 
 namespace sidedb {
 
-void ExchangeInputs::add_reader(ReaderId reader, uint64_t expected_bytes) {
+void ExchangeInputs::add_reader(ReaderId reader, uint64_t expected_bytes, std::optional<InputBound> bound) {
+  queues_[reader].bound = bound;
   queues_[reader].expected_bytes = expected_bytes;
 }
 

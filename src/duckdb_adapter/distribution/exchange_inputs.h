@@ -12,12 +12,18 @@ namespace sidedb {
 using ReaderId = uint32_t;  // unique in a query
 using SegmentBytes = std::shared_ptr<const std::string>;
 
+// Upper bounds on all that a reader returns.
+struct InputBound {
+  uint64_t row_count = 0;
+  uint64_t uncompressed_bytes = 0;
+};
+
 // Thread-safe. Coroutines fill the queues, and DuckDB's tasks empty them. A task that finds its queue empty is
 // suspended instead of holding a thread, which fragments of the same worker may need to produce its rows.
 class ExchangeInputs {
  public:
   // Call it for each reader before any other function. expected_bytes decides how many threads read.
-  void add_reader(ReaderId reader, uint64_t expected_bytes);
+  void add_reader(ReaderId reader, uint64_t expected_bytes, std::optional<InputBound> bound = std::nullopt);
 
   // Waits while the reader's queue has no credit. Returns false once the queue is finished or closed.
   Task<bool> add_segment(ReaderId reader, SegmentBytes segment);
@@ -32,6 +38,7 @@ class ExchangeInputs {
   uint64_t count_queued_bytes() const;
 
   uint64_t get_expected_bytes(ReaderId reader) const { return queues_.at(reader).expected_bytes; }
+  std::optional<InputBound> get_bound(ReaderId reader) const { return queues_.at(reader).bound; }
   // The next segment, or null after the last. If there is none yet, it returns nullopt and keeps resume_task,
   // unless that is null.
   std::optional<Result<SegmentBytes>> take_segment(ReaderId reader, Callback resume_task);
@@ -48,6 +55,7 @@ class ExchangeInputs {
     bool can_resume_tasks() const { return !suspended_tasks.empty() && (!segments.empty() || outcome); }
 
     uint64_t expected_bytes = 0;
+    std::optional<InputBound> bound;
     Semaphore credits{kCreditBytes};
     std::deque<std::pair<SegmentBytes, Semaphore::Permit>> segments;
     std::optional<Status> outcome;

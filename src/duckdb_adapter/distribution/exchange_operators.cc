@@ -152,8 +152,8 @@ class BucketWriter final : public duckdb::LocalSinkState {
   void flush_bucket(uint32_t index) {
     Bucket& bucket = buckets_[index];
     if (bucket.row_count == 0) return;
-    get_or_throw(
-        output_.add_segment({index, std::exchange(bucket.row_count, 0), build_segment(bucket.blocks, column_types_)}));
+    get_or_throw(output_.add_segment({index, std::exchange(bucket.row_count, 0),
+                                      build_segment(bucket.blocks, column_types_), bucket.blocks.size()}));
     bucket.blocks.clear();
     if (bucket.blocks.capacity() > 4 * kTargetSegmentBytes && buckets_.size() > 1) bucket.blocks.shrink_to_fit();
   }

@@ -1,5 +1,7 @@
 #include "page_server/reports/metadata_service.h"
 
+#include <numeric>
+
 #include "common/error_reason.h"
 
 #include "storage/encoding/shared_symbols.h"
@@ -43,7 +45,10 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
     const bool is_complete = is_complete_copy(*view->catalog, *replica);
     if (request.needs_only_totals) {
       report.map_totals[replica->map].replica_count += is_complete;
-      report.map_totals[replica->map].row_count += is_complete ? size.row_count : 0;
+      // Versions would overstate a table of frequently updated rows many times, and scans would plan its joins by that.
+      uint64_t row_count = std::midpoint(estimates.row_bounds.first, estimates.row_bounds.second);
+      for (const MemtablePointer& memtable : replica->contents.memtables) row_count += memtable->get_key_count();
+      report.map_totals[replica->map].row_count += is_complete ? row_count : 0;
       continue;
     }
     const bool is_verified = is_complete && std::ranges::binary_search(request.shards_to_verify, replica->shard) &&

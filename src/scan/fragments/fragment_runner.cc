@@ -90,7 +90,7 @@ Task<Status> FragmentRunner::execute_plan(const RunFragment& request, SnapshotPo
   const Semaphore::Permit thread = co_await threads_.acquire();
   if (execution->early_result) co_return Ok{};
   const auto queues = std::make_shared<ExchangeInputs>();
-  for (const FragmentInput& input : request.inputs) queues->add_reader(input.reader, input.expected_bytes);
+  for (const FragmentInput& input : request.inputs) queues->add_reader(input.reader, input.expected_bytes, input.bound);
   execution->fragment = engine_.create_fragment({request.plan, std::move(snapshot), request.scan_ranges, queues,
                                                  outputs_.create_output(request.id), spills_early});
   for (const FragmentInput& input : request.inputs) spawn(feed_fragment(queues, input, execution));

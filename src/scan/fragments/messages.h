@@ -25,6 +25,7 @@ struct FragmentInput {
   uint64_t expected_bytes = 0;
   std::vector<SegmentBytes> segments;
   std::vector<OutputReference> outputs;
+  std::optional<InputBound> bound;
 };
 
 enum class FragmentOutcome : uint8_t {

@@ -11,6 +11,7 @@ constexpr uint64_t kMaximumInlineInputBytes = uint64_t{512} << 10;
 FragmentInput build_input(ReaderId reader, const StageProgress& producer, BucketSet buckets,
                           const QueryWorkers& workers, WorkerIndex target, const OutputStore& local_outputs) {
   FragmentInput input{reader, producer.stage.bucket_count > 0 ? buckets : kAllBuckets};
+  InputBound& bound = input.bound.emplace();
   uint64_t inline_bytes = 0;
   // Each consumer starts at another producer.
   for (const size_t index : std::views::iota(size_t{0}, producer.outputs.size()) | std::views::reverse) {
@@ -20,6 +21,8 @@ FragmentInput build_input(ReaderId reader, const StageProgress& producer, Bucket
     const uint64_t size_bytes =
         output.summary.size_bytes * std::popcount(needed_buckets) / std::popcount(output.summary.buckets);
     input.expected_bytes += size_bytes;
+    bound.row_count += output.summary.row_count;
+    bound.uncompressed_bytes += output.summary.uncompressed_bytes;
     const ExchangeBuffer* buffer = local_outputs.find_output(output.id);
     if (buffer != nullptr && !buffer->has_spilled() && inline_bytes + size_bytes <= kMaximumInlineInputBytes) {
       Result<ExchangeSegments> part = buffer->read_segments(input.buckets, 0, kMaximumInlineInputBytes);

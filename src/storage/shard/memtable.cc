@@ -42,7 +42,8 @@ const Memtable::HashIndex* Memtable::allocate_index(size_t slot_count) {
 
 void Memtable::index_node(Node* node, uint64_t hash) {
   const HashIndex* index = index_.load(std::memory_order_relaxed);
-  if (++node_count_ * 4 > index->slots.size() * 3) {
+  node_count_.store(get_key_count() + 1, std::memory_order_relaxed);
+  if (get_key_count() * 4 > index->slots.size() * 3) {
     const std::span<const HashIndex::Slot> old_slots = index->slots;
     index = allocate_index(2 * old_slots.size());
     for (const HashIndex::Slot& slot : old_slots) {

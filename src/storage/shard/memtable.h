@@ -48,6 +48,7 @@ class Memtable {
 
   uint64_t get_memory_bytes() const { return memory_bytes_.load(std::memory_order_relaxed); }
   uint64_t get_version_count() const { return version_count_.load(std::memory_order_relaxed); }
+  uint64_t get_key_count() const { return node_count_.load(std::memory_order_relaxed); }
   bool is_empty() const { return get_version_count() == 0; }
   // Zero if the memtable is empty.
   Lsn get_first_lsn() const { return first_lsn_.load(std::memory_order_relaxed); }
@@ -92,7 +93,7 @@ class Memtable {
   std::atomic<Lsn> last_lsn_;
   Node* head_;
   std::atomic<const HashIndex*> index_;
-  size_t node_count_ = 0;
+  std::atomic<uint64_t> node_count_{0};
 };
 
 using MemtablePointer = std::shared_ptr<const Memtable>;
