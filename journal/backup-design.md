@@ -1,21 +1,21 @@
-# Continuous backup and restore: the design
+# Continuous backup and restore
 
-**None of this is built or measured.** It comes from reading the code, and rests on the [object store](object-store.md) and
-on [retention holds](retention-holds.md).
+It rests on the [object store](object-store.md) and on [retention holds](retention-holds.md). `src/archive/archive_format.h`
+lists the objects, and [the manual](../docs/backup.md) the behaviour.
 
-## The archive
+## Rows instead of segments
 
-| Object | Contents |
+The first design archived the page servers' segment files, named by their hash, with a manifest of runs for each shard. It was
+never built.
+
+| Option | Verdict |
 | --- | --- |
-| `cluster` | The cluster id. A second cluster is refused, because its expiry would delete the first one's segments |
-| `segments/FOOTER_HASH` | A segment file. Loads and shared merges give all replicas the same file, so it is uploaded once |
-| `timelines/ID/log/BEGIN-END` | `LogBatch`es of 3 s or 16 MiB. Chunks may overlap after a takeover |
-| `timelines/ID/bases/LSN` | The catalog, the labels, and the runs of each key range of each map |
-| `timelines/ID/images/FIRST-LAST` | The runs of the maps that had a publish between those positions |
-| `timelines/ID/heads/LSN-TIME` | Empty. Without it, a deleted last chunk looks like one that was never written |
+| Segment files, uploaded by page servers | No decoding, so the cheapest base. But each merge uploads its output again, replicas differ in their flushed runs, and a restore has to resolve deferred runs. It would still need `RowCopier`, for the reason below |
+| **Sorted layers of rows, written by loaders** | Chosen. One format for bases, loads and the log. A load costs its own rows and nothing for merges. The archive has no index entries, and does not depend on the segment format |
 
-A timeline is one contiguous log. A start, a gap or an accepted loss begins another. The state of a map at position S is its
-image at X, read at X, plus the log's mutations after X. X is its last publish up to S, or the base.
+The hidden key of a table without a primary key contains an election number or a load's LSN. A restored cluster repeats both,
+so it would overwrite restored rows. `RowCopier` assigns new keys, and derives the index entries. A restore is therefore
+an ordinary load into staging tables, whose map tasks merge the layers of a key range. That also fits any cluster shape.
 
 ## Loaded rows
 
@@ -23,46 +23,39 @@ image at X, read at X, plus the log's mutations after X. X is its last publish u
 | --- | --- |
 | Upload the staged files before the publish | An unreachable archive would stop loads |
 | Upload the load's run after the publish | A merge may have replaced it, and a deferred run depends on the rows before it |
-| A hold at each publish, then an image of its maps | Chosen. It treats all modes, index builds and rewrites alike, and one image serves all pending holds. It also uploads the output of merges |
+| Read the rows later, at any position | Misses the keys that were written in between, so the positions in between are lost |
+| **A hold at each publish, then the versions that became visible there** | Chosen. It treats all modes alike |
 
-While a backup is on, `apply(PublishLoad)` creates the hold. The archiver asks one replica of each range to flush, pin and
-upload its files (`ReplicaExporter` does the first two), writes the image, and releases the holds. Any other release of such a
-hold, or too many of them, ends the timeline visibly. The head is the last chunk before the oldest pending hold.
+`Catalog::apply()` creates the hold and a pending image. A replay of the archived log runs the same function, so it learns the
+names of the layers that it needs without a manifest, and cannot miss one. The hold also keeps the position before the
+publish, because only the rows that a tombstone deletes oblige a merge to keep it.
 
-The active controller is the simplest archiver, because its epoch fences its records. But a default cluster has only one,
-so the log needs an uploader on the log nodes to stay within 10 s while it is down. The primary's truncation must wait for the
-archived position, up to a byte limit and only while the log disks have room.
+A staging table gets a full layer when a table takes it over, not at its publish. Index builds then cost nothing.
 
-## Restore
+## The log
 
-Load each map into a staging table, as `CREATE INDEX` does. One last record then installs the definitions, roles, sequences
-and labels, and takes over the maps. That is atomic, fits any cluster shape, and resumes by skipping the published maps.
-Object ids stay, and map ids change as in a rewrite.
+A split of a restore cannot read an unsorted log, so the command keeps the last entry of each key in memory and sends each
+split its part. Checkpoints bound that to 128 MiB of log. A checkpoint is the same replay, written out as layers, so it reads
+nothing from page servers. Entries carry their LSN, and layers can be merged in any order.
 
-## Traps found by reading
+The first version let a new full layer block checkpoints, which left the replay unbounded for hours on a large table. Adopting it
+later had a trap: a log layer that spans its position can hold a row that a dropped layer had deleted. So a merge ignores all
+entries before the table's full layer.
 
-- `LogBatch` has no record times, which `--time` needs.
-- A hidden key of a table without a primary key contains the election number (`Session::generate_hidden_key`). A restored
-  cluster would generate the same keys again, so it must first skip past the source's term.
-- `StartTerm` drops all staging tables, so a failover would restart a restore.
-- `Sequencer::add_new_maps` and the sequence allocator look only at `PutTable` and `PutSequence`, and `LabelStore` only at
-  `PublishLoad`. Each must learn of the last record.
-- Restored labels and extracts have the source's LSNs. Set `rewrite_lsn`, so that an earlier `--since` is refused.
-- Deleting unreferenced segments races with an image that has just found them present. They must not run together.
-- After an accepted loss the archive may be ahead of the log. `LogReader::confirm_follower` detects that.
-- The hidden key of a loaded row contains the load's id (`append_hidden_key`), which is an LSN. A restored cluster reuses
-  LSNs, so a later load could generate the key of a restored row, and skipping terms does not prevent that. `RowCopier`
-  assigns new hidden keys and derives the index entries. A restore through it would avoid both collisions, and the archive
-  would need no index maps.
-- `ProposeChange` refuses DDL and `ChangeAccess`, and only a session creates staging tables. Restore needs its own RPCs on the
-  primary, to create them and to append the last record.
-- If that record consists of ordinary changes, its `PutSequence`s must come first, in ascending order: a new sequence's id
-  must exceed `last_object_id`, which tables, views and schemas raise. That fails in a cluster whose earlier tables were
-  dropped.
-- A `CreateHold` without tables skips staging tables. Index builds and rewrites publish into those, so the hold of a base
-  must include them.
+Log batches had no times. A reserved filter now returns whole records with them, and leaves the path of page servers unchanged.
 
-## What the design needs from other components
+## The archiver
 
-- Changes of log membership must keep `LogReader::read_batch` contiguous, and `confirm_follower` able to detect a lost suffix.
-- Shard merges must keep the history of held positions, as splits do.
+A default cluster has one controller, so the first two loaders are candidates too. An epoch in the catalog fences the records.
+The store has no fence. Instead every object is a true statement about committed records, data objects have random names, and
+expiry deletes by position. A former archiver can therefore only write an older head, which the next one replaces.
+
+After an accepted loss another record can get the LSN, and so the layer name, of a lost publish. An image therefore starts only
+once the head covers its record: then `confirm_follower` fails after the loss, and a new timeline begins.
+
+## What went wrong
+
+- A damaged block took 60 s to be refused. The load driver treats `kDataCorrupted` as the failure of a loader, and tried others.
+- `backup verify` missed the deletion of the last checkpoint, since nothing named it. The head does now.
+- Types, functions, login options and temporary schemas reached the catalog while this was written. `RestoreCatalog` copies named
+  fields, so a new field of `Catalog` needs a decision there.

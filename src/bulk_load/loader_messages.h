@@ -5,6 +5,7 @@
 // and it may lose all of them.
 #pragma once
 
+#include "bulk_load/input/archive_split.h"
 #include "bulk_load/input/file_split.h"
 #include "bulk_load/input/input_errors.h"
 #include "bulk_load/input/table_split.h"
@@ -65,7 +66,7 @@ struct DigestImportFile {
 
 // The records of one map task. Each alternative has an InputSource in the driver, and overloads of sample_input() and
 // map_input() in the loader.
-using SplitInput = std::variant<FileSplit, TableSplit>;
+using SplitInput = std::variant<FileSplit, TableSplit, ArchiveSplit>;
 
 struct SampledKey {
   std::string key;

@@ -105,6 +105,13 @@ Catalog make_expression_catalog(const Table& table) {
   return catalog;
 }
 
+void add_recent_publish(Catalog& catalog, RecentPublish publish) {
+  constexpr size_t kMaximumRecentPublishes = 128;
+  std::vector<RecentPublish>& recent = catalog.recent_publishes;
+  if (recent.size() >= kMaximumRecentPublishes) recent.erase(recent.begin());
+  recent.push_back(publish);
+}
+
 CatalogPointer omit_labels(const CatalogPointer& catalog) {
   if (catalog->omits_labels) return catalog;
   const auto copy = std::make_shared<Catalog>(*catalog);

@@ -79,6 +79,7 @@ struct Catalog {
   CharacterRules character_rules = CharacterRules::kAscii;  // of the default collation; see StartTerm
   SharedMap<ObjectId, UserObjectPointer> user_objects;
   SettingOverrides settings;
+  std::shared_ptr<const BackupState> backup = std::make_shared<BackupState>();
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.
@@ -105,6 +106,7 @@ struct Catalog {
 
 // A catalog that suffices to bind the stored expressions of table.
 Catalog make_expression_catalog(const Table& table);
+void add_recent_publish(Catalog& catalog, RecentPublish publish);
 
 // A catalog with omits_labels, which otherwise equals catalog.
 CatalogPointer omit_labels(const CatalogPointer& catalog);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/access_change.h"
+#include "catalog/backup_changes.h"
 #include "catalog/default_positions.h"
 #include "catalog/extract_order.h"
 #include "catalog/hold_changes.h"
@@ -20,7 +21,6 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumOpenLoads = 128;
-constexpr size_t kMaximumRecentPublishes = 128;
 
 constexpr int64_t kTombstoneRetentionMicroseconds = std::chrono::microseconds(std::chrono::hours(48)).count();
 
@@ -441,6 +441,8 @@ class ChangeApplier {
     return Ok{};
   }
 
+  Status apply(const ChangeBackup& change) { return apply_backup_change(catalog_, change); }
+  Status apply(const RestoreCatalog& change) { return apply_backup_change(catalog_, change); }
   Status apply(const CreateHold& change) { return apply_hold_change(catalog_, change); }
   Status apply(const ReleaseHold& change) { return apply_hold_change(catalog_, change); }
 
@@ -497,9 +499,7 @@ class ChangeApplier {
 
   void record_publish(const OpenLoad& load) {
     const SealLoad& seal = load.seal;
-    std::vector<RecentPublish>& recent = catalog_.recent_publishes;
-    if (recent.size() >= kMaximumRecentPublishes) recent.erase(recent.begin());
-    recent.push_back({load.id, catalog_.lsn, seal.row_count});
+    add_recent_publish(catalog_, {load.id, catalog_.lsn, seal.row_count});
     if (orders_extract_by_position(load)) {
       record_published_extract(catalog_, load);
     } else {
@@ -605,6 +605,7 @@ Result<CatalogPointer> Catalog::apply(std::span<const CatalogChange> changes, Ls
         std::visit([&](const auto& alternative) { return applier.check_version_and_apply(alternative); }, change));
   }
   if (next->cluster_version >= kClusterVersion1) track_table_names(*this, changes, *next);
+  request_image_of_unlogged_rows(*this, changes, *next);
   return next;
 }
 

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "catalog/access_control.h"
+#include "catalog/backup_state.h"
 #include "catalog/retention_hold.h"
 #include "catalog/schema.h"
 #include "common/cluster_version.h"
@@ -224,10 +225,10 @@ struct ChangeReplicaCount {
   uint32_t replica_count = 0;
 };
 
-using CatalogChange =
-    std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
-                 SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
-                 DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess, RaiseClusterVersion,
-                 RecordDefaultPosition, CreateHold, ReleaseHold, OverrideSetting, ChangeReplicaCount>;
+using CatalogChange = std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues,
+                                   ClaimController, SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad,
+                                   PublishLoad, AbortLoad, PutSchema, DropSchema, PutView, DropView, PutMember,
+                                   ResumeLoad, ChangeAccess, RaiseClusterVersion, RecordDefaultPosition, CreateHold,
+                                   ReleaseHold, OverrideSetting, ChangeReplicaCount, ChangeBackup, RestoreCatalog>;
 
 }  // namespace sidedb

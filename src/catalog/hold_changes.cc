@@ -23,7 +23,12 @@ Status apply_hold_change(Catalog& catalog, const CreateHold& change) {
   if (catalog.holds.contains(change.name)) {
     return make_error(ErrorCode::kDuplicateObject, "hold \"{}\" already exists", change.name);
   }
-  if (catalog.holds.size() >= kMaximumHoldCount) {
+  if (change.name.starts_with(kSystemHoldPrefix)) {
+    return make_error(ErrorCode::kInvalidParameterValue, "the prefix \"{}\" of hold names is reserved",
+                      kSystemHoldPrefix);
+  }
+  const auto is_requested = [](const auto& entry) { return !entry.first.starts_with(kSystemHoldPrefix); };
+  if (std::cmp_greater_equal(std::ranges::count_if(catalog.holds, is_requested), kMaximumHoldCount)) {
     return make_error(ErrorCode::kProgramLimitExceeded, "{} holds exist, which is the maximum", kMaximumHoldCount);
   }
   for (const MapId table : change.tables) {

@@ -5,6 +5,8 @@
 
 namespace sidedb {
 
+// Starts the names of the holds that Catalog::apply() creates by itself. They do not count towards kMaximumHoldCount.
+constexpr std::string_view kSystemHoldPrefix = "sidedb:";
 constexpr size_t kMaximumHoldCount = 256;
 
 Status apply_hold_change(Catalog& catalog, const CreateHold& change);

@@ -6,6 +6,7 @@ target_link_libraries(sidedb PRIVATE
   sidedb_allocator
   sidedb_runtime
   sidedb_pgwire
+  sidedb_backup
   sidedb_bench
   sidedb_cluster_admin
   sidedb_controller

@@ -14,14 +14,6 @@ namespace {
 
 std::atomic<bool> is_interrupted = false;
 
-// A second signal ends the process, and the load then aborts when its lease expires.
-void cancel_on_signals() {
-  struct sigaction action{};
-  action.sa_handler = [](int) { is_interrupted = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
-  for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
-}
-
 void print_json_result(const std::string& label, const LoadResult& result) {
   const char* state = result.state == LoadState::kPublished ? "published" : "already_published";
   const bool is_dry_run = result.state == LoadState::kValidated;
@@ -97,6 +89,14 @@ Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments&
 }
 
 }  // namespace
+
+const std::atomic<bool>& cancel_on_signals() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
+  return is_interrupted;
+}
 
 LoadDriver& get_load_driver(const ClusterConfig& cluster) {
   std::error_code error;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "cli/backup_command.h"
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
 #include "cli/command.h"
@@ -14,6 +15,7 @@
 #include "cli/log_command.h"
 #include "cli/node_command.h"
 #include "cli/primary_command.h"
+#include "cli/restore_command.h"
 #include "cli/serve_command.h"
 #include "cli/settings_command.h"
 #include "cli/status_command.h"
@@ -66,6 +68,7 @@ int main(int argc, char** argv) {
   CLI::App application("SideDB: a transactional database with out-of-band loads and scans", "sidedb");
   application.set_version_flag("--version", "sidedb " SIDEDB_VERSION);
   application.require_subcommand(1);
+  sidedb::add_backup_command(application);
   sidedb::add_bench_command(application);
   sidedb::add_cluster_command(application);
   sidedb::add_credentials_command(application);
@@ -76,6 +79,7 @@ int main(int argc, char** argv) {
   sidedb::add_log_command(application);
   sidedb::add_node_command(application);
   sidedb::add_primary_command(application);
+  sidedb::add_restore_command(application);
   sidedb::add_serve_command(application);
   sidedb::add_settings_command(application);
   sidedb::add_status_command(application);

@@ -7,6 +7,7 @@
 
 #include "allocator/heap_trimming.h"
 #include "allocator/huge_page_heap.h"
+#include "backup/archiver_election.h"
 #include "bench/loader_tasks.h"
 #include "cli/node_process.h"
 #include "controller/controller.h"
@@ -137,6 +138,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
   SIDEDB_ASSIGN(const auto node,
                 run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config, cluster_path); }));
   spawn_on(get_main_loop(), [config] { return serve_metrics(*config); });
+  get_main_loop().post([&cluster, config] { start_archiver_election(cluster, *config); });
   SIDEDB_TRY(mark_node_listening(*config));
   spdlog::info("{} {} listens on {}", format_role(config->role), name, config->get_rpc_address());
   for (;;) pause();

@@ -4,6 +4,7 @@
 #include "bulk_load/driver/cluster_clients.h"
 #include "bulk_load/formats/file_digest.h"
 #include "bulk_load/input/file_listing.h"
+#include "loader/worker/archive_tasks.h"
 #include "loader/worker/file_tasks.h"
 #include "loader/worker/shuffle_store.h"
 #include "loader/worker/table_tasks.h"
@@ -65,6 +66,10 @@ class Loader : public Node {
         [this](auto request) { return shuffle_store_.read_blocks(std::move(request)); });
     bulk_server_.add_handler<BuildPartition>([this](auto request) { return build_partition(std::move(request)); });
     bulk_server_.add_handler<CheckConstraints>([this](auto request) { return check_constraints(std::move(request)); });
+    bulk_server_.add_handler<ArchiveRows>(
+        [this](auto request) { return archive_rows(resources_, get_held_position_reader(), std::move(request)); });
+    bulk_server_.add_handler<WriteCheckpoint>(
+        [this](auto request) { return write_checkpoint(resources_, std::move(request)); });
     bulk_server_.add_handler<ReleaseLoad>([this](ReleaseLoad request) -> Task<Status> {
       release_load(request.load);
       co_return Ok{};
@@ -147,6 +152,21 @@ class Loader : public Node {
                                     TableSplit& split) {
     SIDEDB_CO_ASSIGN(PageClient* const pages, co_await get_page_client(split.lsn));
     co_return co_await map_table_split(resources_, *pages, request, plan, split);
+  }
+
+  Task<Result<SplitSample>> sample_input(LoadState& /*load*/, const SampleSplit& request, const ArchiveSplit& split) {
+    return sample_archive_split(resources_, request, split);
+  }
+  Task<Result<MapOutput>> map_input(LoadState& /*load*/, const MapSplit& request, const TablePlan* plan,
+                                    ArchiveSplit& split) {
+    return map_archive_split(resources_, request, plan, split);
+  }
+
+  HeldPositionReader& get_held_position_reader() {
+    if (!clients_) clients_.emplace(resources_.cluster);
+    if (!held_positions_)
+      held_positions_.emplace(resources_.cluster, [this] { return clients_->read_latest_catalog(); });
+    return *held_positions_;
   }
 
   // One that knows the shard maps at lsn, which is that of a catalog change.
@@ -294,6 +314,7 @@ class Loader : public Node {
   uint64_t idle_period_count_ = 0;
   std::unique_ptr<LogReader> log_reader_;
   std::optional<ClusterClients> clients_;
+  std::optional<HeldPositionReader> held_positions_;
   std::atomic<uint64_t> mapped_row_count_ = 0;
   std::atomic<uint64_t> built_segment_count_ = 0;
   RpcServer bulk_server_;

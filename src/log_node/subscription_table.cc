@@ -15,6 +15,10 @@ constexpr Duration kBatchIntervalPerReader = 400us;
 // A repair changes many filters per second. A reader with a new one is served by itself until the next update.
 constexpr Duration kRouteUpdateInterval = 500ms;
 
+bool selects_all_maps(const std::vector<MapRange>& filter) {
+  return filter.size() == 1 && filter.front().map == kAllMapsWithTimes;
+}
+
 bool passes_filter(const std::vector<MapRange>& filter, const Mutation& mutation) {
   const auto next = std::ranges::upper_bound(filter, std::pair(mutation.map, mutation.key), {}, [](const auto& item) {
     return std::pair(item.map, std::string_view(item.range.begin));
@@ -84,7 +88,7 @@ void SubscriptionTable::update_routes(TimePoint now) {
   next_routing_time_ = now + kRouteUpdateInterval;
   std::vector<FilterPointer> filters;
   for (const auto& [reader_id, subscription] : subscriptions_) {
-    if (subscription.filter) filters.push_back(subscription.filter);
+    if (subscription.filter && !selects_all_maps(*subscription.filter)) filters.push_back(subscription.filter);
   }
   row_reader_count_ = std::ranges::count_if(filters, [](const FilterPointer& filter) { return !filter->empty(); });
   // A single reader shares nothing, and would only have its records copied once more.
@@ -105,13 +109,20 @@ Task<Result<LogBatch>> SubscriptionTable::filter_records(const Filter& filter, L
   LogBatch batch;
   std::optional<TransactionPart> final_part;
   Lsn final_record_start_lsn;
+  int64_t final_record_time = 0;
+  const bool selects_all = selects_all_maps(filter);
   const auto add_record = [&](Lsn lsn, const LogRecord& record) {
     batch.catalog_changes = record.catalog_changes;
     if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) {
       if (!part->is_final || part->offset == 0) return true;
       final_part = part;
+      final_record_time = record.unix_microseconds;
       final_record_start_lsn = Lsn(lsn.value - record.size);
       return false;
+    }
+    if (selects_all && !(record.mutations.empty() && record.catalog_changes.empty())) {
+      batch.records.push_back({lsn, std::string(record.mutations), record.unix_microseconds});
+      return record.catalog_changes.empty();
     }
     std::string mutations =
         record.catalog_changes.empty() ? filter_mutations(filter, record.mutations) : std::string(record.mutations);
@@ -126,12 +137,13 @@ Task<Result<LogBatch>> SubscriptionTable::filter_records(const Filter& filter, L
   } else if (final_part) {
     SIDEDB_CO_ASSIGN(const auto mutations, co_await assembler_.assemble_mutations(*final_part, batch.end_lsn));
     std::string selected;
-    if (batch.catalog_changes.empty()) {
+    if (batch.catalog_changes.empty() && !selects_all) {
       selected = co_await filter_mutations_in_steps(filter, *mutations);
     } else {
       selected = *mutations;
     }
-    if (!selected.empty()) batch.records.push_back({batch.end_lsn, std::move(selected)});
+    if (!selected.empty())
+      batch.records.push_back({batch.end_lsn, std::move(selected), selects_all ? final_record_time : 0});
   }
   co_return batch;
 }
@@ -147,7 +159,10 @@ Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
   if (!has_position) co_return LogBatch{.end_lsn = request.from_lsn};
 
   const Lsn commit_lsn = commit_watermark.get_lsn();
-  SIDEDB_CO_ASSIGN(LogBatch batch, co_await tail_.read_batch(subscription.filter, request.from_lsn, commit_lsn));
+  LogBatch batch{.end_lsn = request.from_lsn};
+  if (!selects_all_maps(*subscription.filter)) {
+    SIDEDB_CO_ASSIGN(batch, co_await tail_.read_batch(subscription.filter, request.from_lsn, commit_lsn));
+  }
   if (batch.end_lsn == request.from_lsn) {
     SIDEDB_CO_ASSIGN(batch, co_await filter_records(*subscription.filter, request.from_lsn));
   }

@@ -50,6 +50,7 @@ class Primary final : public PrimaryNode {
     });
     rpc_server_.add_handler<ProposePlacement>(
         [this](ProposePlacement request) { return propose_change(std::move(request)); });
+    rpc_server_.add_handler<ProposeRestoreStep>([this](auto request) { return propose_change(std::move(request)); });
     rpc_server_.add_handler<ListLaggingServers>([this](ListLaggingServers) { return list_lagging_servers(); });
     rpc_server_.add_handler<ReportBulkUsage>(
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });

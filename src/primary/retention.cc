@@ -63,6 +63,17 @@ Lsn compute_truncation_lsn(const ReplicaCounts& holders, const PageServerStates&
   return truncation_lsn;
 }
 
+// The log after the result is not archived yet. An archiver that lags too far, or fills the log's disks, loses it, and
+// then begins a new timeline.
+Lsn compute_unarchived_lsn(const Catalog& catalog, Lsn commit_lsn, const SharedState& shared) {
+  const Lsn archived_lsn = catalog.backup->archived_lsn;
+  if (!archived_lsn || archived_lsn >= commit_lsn) return commit_lsn;
+  constexpr uint64_t kMinimumFreeLogBytes = uint64_t{256} << 20;
+  const bool has_space =
+      shared.sequencer.has_log_space(std::min(8 * (commit_lsn.value - archived_lsn.value), kMinimumFreeLogBytes));
+  return has_space && !exceeds_retention_limit(archived_lsn, commit_lsn, shared.settings) ? archived_lsn : commit_lsn;
+}
+
 // The verified replicas that must remain after an eviction, so that the shard still survives the loss of a disk.
 ptrdiff_t get_required_copy_count(const ShardMap& map) { return std::min<ptrdiff_t>(map.replica_count, 2); }
 
@@ -152,17 +163,19 @@ Task<> Retention::watch_page_servers() {
     apply_progress_.record_states(servers, commit_lsn, get_monotonic_time());
     applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(holders, servers));
     const std::set<NodeName> dead_servers = list_dead_servers(servers);
+    const Lsn unarchived_lsn = compute_unarchived_lsn(*catalog, commit_lsn, shared_);
     if (!co_await shared_.log.get_commit_watermark().wait_until(catalog->lsn, kProgressTimeout)) {
       // The removal of a replica frees its log only once it is durable, so any server may still be a holder. The
       // truncation cannot wait for that: the record may need the space that it frees.
       ReplicaCounts possible_holders = holders;
       for (const auto& [server, state] : servers) possible_holders.try_emplace(server);
       shared_.log.set_truncation_lsn(
-          compute_truncation_lsn(possible_holders, servers, dead_servers, commit_lsn, shared_.settings));
+          std::min(unarchived_lsn,
+                   compute_truncation_lsn(possible_holders, servers, dead_servers, commit_lsn, shared_.settings)));
       continue;
     }
     const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, dead_servers, commit_lsn, shared_.settings);
-    shared_.log.set_truncation_lsn(truncation_lsn);
+    shared_.log.set_truncation_lsn(std::min(truncation_lsn, unarchived_lsn));
     if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
       co_await evict_lagging_servers(*catalog);
     }

@@ -2,6 +2,7 @@
 
 #include "common/election_number.h"
 #include "log_client/configuration_change.h"
+#include "primary/ddl/restore_steps.h"
 #include "primary/hot_keys.h"
 #include "primary/publish/publisher.h"
 #include "primary/retention.h"
@@ -16,7 +17,7 @@ constexpr bool kIsReservedChange =
     std::is_same_v<Change, StartTerm> || std::is_same_v<Change, PutTable> || std::is_same_v<Change, DropTable> ||
     std::is_same_v<Change, PutSequence> || std::is_same_v<Change, DropSequence> || std::is_same_v<Change, PutSchema> ||
     std::is_same_v<Change, DropSchema> || std::is_same_v<Change, PutView> || std::is_same_v<Change, DropView> ||
-    std::is_same_v<Change, ChangeAccess>;
+    std::is_same_v<Change, ChangeAccess> || std::is_same_v<Change, RestoreCatalog>;
 
 // Returns the newest catalog through a pointer with a reference count of its own, so that the cache misses of different
 // loops write to no shared memory.
@@ -163,6 +164,11 @@ Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposeChange req
 
 Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposePlacement request) {
   co_return co_await components_->wait_until_durable(components_->append_placement(request));
+}
+
+Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposeRestoreStep request) {
+  co_return co_await components_->wait_until_durable(
+      co_await append_restore_step(components_->shared, components_->maintenance_loop, std::move(request)));
 }
 
 std::set<NodeName> TransactionEngine::list_lagging_servers() const {

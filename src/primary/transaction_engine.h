@@ -8,6 +8,7 @@
 #include "page_client/page_client.h"
 #include "primary/metrics.h"
 #include "protocol/placement_messages.h"
+#include "protocol/restore_messages.h"
 #include "runtime/rpc.h"
 #include "sql/engine.h"
 
@@ -38,6 +39,7 @@ class TransactionEngine {
   Task<Result<ProposalResult>> propose_change(
       ProposeChange request, DisconnectCheck is_disconnected = [] { return false; });
   Task<Result<ProposalResult>> propose_change(ProposePlacement request);
+  Task<Result<ProposalResult>> propose_change(ProposeRestoreStep request);
   std::set<NodeName> list_lagging_servers() const;
   Task<> warm_cache(std::vector<HotKey> keys);
   // These two are thread-safe.

@@ -12,10 +12,15 @@ struct MapRange {
   bool operator==(const MapRange&) const = default;
 };
 
+// The filter of only this map passes all mutations. Its records have their times, and include those that have only
+// catalog changes.
+constexpr MapId kAllMapsWithTimes = MapId::get_maximum();
+
 // A committed record, reduced to the mutations that pass the reader's filter.
 struct FilteredRecord {
   Lsn lsn;
-  std::string mutations;  // for MutationReader
+  std::string mutations;          // for MutationReader
+  int64_t unix_microseconds = 0;  // see kAllMapsWithTimes
 };
 
 struct LogBatch {

@@ -16,6 +16,8 @@ struct ExportRows {
   Lsn lsn;
   uint64_t row_limit = UINT64_MAX;
   Direction direction = Direction::kForward;
+  // If set, the result has the winning rows and tombstones that became visible after it. Only forward.
+  std::optional<Lsn> since_lsn;
 };
 
 // It stands for about this many versions near its key.

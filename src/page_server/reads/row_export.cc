@@ -4,6 +4,7 @@
 
 #include "page_server/reports/row_distribution.h"
 #include "runtime/bulk_pacing.h"
+#include "storage/shard/changed_versions.h"
 #include "storage/shard/readahead_page_loader.h"
 #include "types/unique_prefix.h"
 
@@ -49,6 +50,10 @@ Result<RangeReadResult> answer_request(const ShardView& view, const ExportRows& 
   const RangeLimits limits{.row_count = std::max<uint64_t>(request.row_limit, 1),
                            .size_bytes = kResponseBytes,
                            .bypasses_cache = request.row_limit > kMaximumPageWiseRows};
+  if (request.since_lsn) {
+    SIDEDB_ASSIGN(RangeRows rows, read_changed_versions(view, request.range, *request.since_lsn, request.lsn, limits));
+    return RangeReadResult{std::move(rows.rows), std::move(rows.remaining)};
+  }
   const Direction direction = request.direction == Direction::kForward ? Direction::kForward : Direction::kBackward;
   SIDEDB_ASSIGN(RangeRows rows, read_range(view, request.range, request.lsn, direction, limits, ReadaheadPageLoader()));
   return RangeReadResult{std::move(rows.rows), std::move(rows.remaining)};

@@ -95,6 +95,7 @@ void LogApplier::apply_catalog_changes(Lsn record_lsn, std::string serialized_ch
   if (concerns_only_other_servers(server, *view, changes)) return store_.replace_replicas(view->replicas);
   std::vector<ReplicaPointer> replicas = reconcile_replicas(server, *view, transition);
   for (const CatalogChange& change : changes) {
+    if (std::holds_alternative<RestoreCatalog>(change)) labels_.record_publish(*view->catalog, changes, record_lsn);
     if (const auto* publish = std::get_if<PublishLoad>(&change)) {
       labels_.record_publish(*view->catalog, changes, record_lsn);
       adopt_load(replicas, prepared_loads_.publish_load(publish->load, publish->manifest_hash),

@@ -1,7 +1,7 @@
 #include "primary/ddl/bulk_ddl_client.h"
 
 #include "bulk_load/table_copy_source.h"
-#include "runtime/node.h"
+#include "runtime/node_probe.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {
@@ -13,11 +13,8 @@ constexpr Duration kHealthCheckInterval = 5s;
 // Waits as long as the worker answers status requests.
 Task<Result<FindFirstRow::Response>> run_query(const NodeConfig& worker, const FindFirstRow& request) {
   RpcChannel channel(worker.get_rpc_address());
-  const auto response = start_task(channel.call(request, kQueryTimeout));
-  while (true) {
-    if (auto result = co_await response.wait_for(kHealthCheckInterval)) co_return *std::move(result);
-    SIDEDB_CO_TRY(co_await channel.call(GetNodeStatus{}, kHealthCheckInterval));
-  }
+  co_return co_await wait_while_node_responds(worker, start_task(channel.call(request, kQueryTimeout)),
+                                              kHealthCheckInterval);
 }
 
 }  // namespace

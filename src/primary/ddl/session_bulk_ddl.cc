@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/staging_tables.h"
 #include "primary/ddl/bulk_ddl_client.h"
 #include "primary/session.h"
 #include "runtime/retry.h"
@@ -100,10 +101,7 @@ bool SessionBulkDdl::has_loaders() const { return shared_.bulk_ddl_client->has_l
 Result<StagingTablePointer> SessionBulkDdl::create_staging_table(ObjectId table, Table definition) {
   const auto removal_guard = shared_.sequencer.defer_server_removals();
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
-  uint32_t last_id = catalog->last_staging_map.value;
-  definition.is_staging = true;
-  definition.id = MapId(++last_id);
-  for (Index& index : definition.indexes) index.id = MapId(++last_id);
+  definition = assign_staging_maps(*catalog, std::move(definition));
   PutTable change{definition};
   shared_.page_servers.assign_replicas(*catalog, change, table);
   SIDEDB_TRY(shared_.sequencer.append_changes({std::move(change)}));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/staging_tables.h"
 #include "sql/bulk_ddl.h"
 #include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
@@ -174,32 +175,14 @@ Task<Result<MapId>> stage_index(DdlContext& context, std::shared_ptr<const Table
 Task<Status> stage_rewritten_table(DdlContext& context, Table definition, bool is_explicit_cast) {
   BulkDdlService& service = get_service(context);
   definition.object_id = definition.get_object_id();
-  Table layout{.name = definition.name,
-               .primary_key = definition.primary_key,
-               .primary_key_name = definition.primary_key_name,
-               .schema_name = "",
-               .environment = definition.environment};
-  for (const Column& column : definition.columns) {
-    layout.columns.push_back({column.id, column.name, column.get_collated_type(), column.is_not_null});
-    layout.columns.back().generation_expression = column.generation_expression;
-  }
-  for (const Index& index : definition.indexes) {
-    layout.indexes.push_back({.name = index.name,
-                              .columns = index.columns,
-                              .predicate = index.predicate,
-                              .expression_columns = index.expression_columns});
-  }
   TableCopy copy{.source = context.get_table(definition.object_id),
                  .is_explicit_cast = is_explicit_cast,
                  .time_zone_name = context.get_time_zone_name()};
-  SIDEDB_CO_ASSIGN(copy.target, service.create_staging_table(definition.object_id, std::move(layout)));
+  SIDEDB_CO_ASSIGN(copy.target, service.create_staging_table(definition.object_id, make_staging_layout(definition)));
   SIDEDB_CO_TRY(co_await service.copy_table(copy));
-  definition.id = copy.target->id;
+  definition = adopt_staging_maps(std::move(definition), *copy.target);
   const auto is_cast = [&](ColumnId id) { return definition.get_column(id).type != copy.source->get_column(id).type; };
-  for (size_t i = 0; i < definition.indexes.size(); ++i) {
-    Index& index = definition.indexes[i];
-    index.object_id = index.get_object_id();
-    index.id = copy.target->indexes[i].id;
+  for (const Index& index : definition.indexes) {
     if (index.is_unique && std::ranges::any_of(index.list_read_columns(), is_cast))
       SIDEDB_CO_TRY(co_await check_index_is_unique(context, definition, index));
   }

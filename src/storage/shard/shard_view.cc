@@ -239,7 +239,12 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
          (loaded_bytes < kMaximumLoadedBytes || examined_key_count == 0)) {
     SIDEDB_TRY(cursor->read_next_key());
     ++examined_key_count;
-    if (const VersionReference* winner = cursor->find_existing_row(lsn)) {
+    const VersionReference* winner = limits.since_lsn ? cursor->find_winner(lsn) : cursor->find_existing_row(lsn);
+    if (limits.since_lsn && (winner == nullptr || winner->header.stamp.visibility <= *limits.since_lsn)) continue;
+    if (winner != nullptr && winner->header.kind == VersionKind::kTombstone) {
+      size_bytes += cursor->get_key().size();
+      result.rows.push_back({cursor->get_key(), {VersionKind::kTombstone, winner->header.stamp}});
+    } else if (winner != nullptr) {
       const size_t expected_row_count = std::min<size_t>(result.rows.size(), limits.row_count - result.rows.size());
       SIDEDB_ASSIGN(RowVersion version, decoder.read_version(*winner, expected_row_count));
       size_bytes += cursor->get_key().size() + version.row.size();

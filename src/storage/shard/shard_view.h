@@ -83,6 +83,7 @@ struct RangeLimits {
   uint64_t size_bytes = 1 << 20;         // exceeded by at most one row
   uint64_t examined_key_count = 65'536;  // includes the keys that have no row at the LSN
   bool bypasses_cache = false;           // reads whole stripes; only forward
+  std::optional<Lsn> since_lsn;          // see read_changed_versions()
 };
 
 struct RangeRows {

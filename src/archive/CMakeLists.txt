@@ -1,0 +1,1 @@
+sidedb_add_library(archive sidedb_catalog sidedb_object_store absl::strings zstd)

@@ -1,0 +1,82 @@
+// The names and the encoding of an archive's objects.
+//
+// Every call blocks, and is thread-safe. An object that is missing or damaged is kDataCorrupted, with its name.
+#pragma once
+
+#include "archive/archive_format.h"
+#include "common/serialization.h"
+#include "object_store/object_store.h"
+#include "runtime/log_identity.h"
+
+namespace sidedb {
+
+struct CheckpointName {
+  ArchivePosition position;
+  Lsn previous_lsn;  // of the checkpoint from which it was computed; zero for a base
+};
+
+struct ChunkName {
+  Lsn begin_lsn;
+  Lsn end_lsn;
+};
+
+std::string compress_archive_bytes(std::string_view bytes);
+// nullopt unless stored is a compressed form of some bytes.
+std::optional<std::string> decompress_archive_bytes(std::string_view stored);
+
+class Archive {
+ public:
+  Archive(std::shared_ptr<ObjectStore> store, std::string url) : store_(std::move(store)), url_(std::move(url)) {}
+  static Result<Archive> open_archive(std::string url);
+
+  ObjectStore& get_store() const { return *store_; }
+  const std::string& get_url() const { return url_; }
+  Error make_damage_error(std::string_view name, std::string_view problem) const;
+
+  template <typename T>
+  Status write_value(const std::string& name, const T& value) const {
+    return write_payload(name, serialize(value));
+  }
+  template <typename T>
+  Result<T> read_value(const std::string& name) const {
+    SIDEDB_ASSIGN(const std::string payload, read_payload(name));
+    Result<T> value = deserialize<T>(payload);
+    if (value) return value;
+    return make_error(ErrorCode::kFeatureNotSupported, "{}/{} was written by a later release", url_, name);
+  }
+
+  Result<ClusterId> read_cluster_id() const;
+  // Marks a new archive as that of cluster. kObjectInUse if it is that of another.
+  Status claim_for_cluster(ClusterId cluster) const;
+  // Those with a head or a checkpoint, in ascending order.
+  Result<std::vector<TimelineId>> list_timelines() const;
+
+ private:
+  Status write_payload(const std::string& name, std::string_view payload) const;
+  Result<std::string> read_payload(const std::string& name) const;
+
+  std::shared_ptr<ObjectStore> store_;
+  std::string url_;
+};
+
+struct Timeline {
+  Archive archive;
+  TimelineId id;
+
+  std::string format_head_name() const;
+  // kind is "checkpoints", "log" or "layers".
+  std::string format_directory(std::string_view kind) const;
+  std::string format_name(const CheckpointName& checkpoint) const;
+  std::string format_name(const ChunkName& chunk) const;
+  std::string format_layer_directory(const LayerId& layer) const;
+  std::string format_index_name(const LayerId& layer) const { return format_layer_directory(layer) + "/index"; }
+
+  Result<TimelineHead> read_head() const { return archive.read_value<TimelineHead>(format_head_name()); }
+  // Both are in ascending order.
+  Result<std::vector<CheckpointName>> list_checkpoints() const;
+  Result<std::vector<ChunkName>> list_chunks() const;
+  // The names of the objects of each layer, including the layers that are not finished.
+  Result<std::map<LayerId, std::vector<std::string>>> list_layer_objects() const;
+};
+
+}  // namespace sidedb

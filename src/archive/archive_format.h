@@ -1,0 +1,92 @@
+// The objects of a backup archive. These types are stored there: see common/serialization.h before changing them.
+//
+//   cluster                                    the id of the only cluster that may write to the archive
+//   heads/TIMELINE                             the positions that can be restored
+//   checkpoints/TIMELINE/LSN-TIME-PREVIOUS     the catalog and the layers of each table at a position
+//   log/TIMELINE/BEGIN-END                     records; chunks may overlap after a change of the archiver
+//   layers/TIMELINE/LSN-MAP-KIND-SINCE/index   the blocks of a layer, which are in the other objects of its directory
+//
+// Times are in microseconds since 1970. See docs/backup.md.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "protocol/log_entry.h"
+
+namespace sidedb {
+
+struct ArchivePosition {
+  Lsn lsn;
+  int64_t unix_microseconds = 0;
+
+  bool operator==(const ArchivePosition&) const = default;
+};
+
+struct TimelineHead {
+  ArchivePosition first;  // that of a checkpoint; zero while nothing can be restored
+  ArchivePosition last;
+  LogPosition log_end;  // of the last chunk, which is after last while an image is pending
+  Lsn checkpoint_lsn;   // of the last checkpoint
+
+  bool is_restorable() const { return first.lsn != Lsn(); }
+};
+
+// A layer is a set of rows and tombstones of one table, sorted by key. Its id determines its entries.
+struct LayerId {
+  Lsn lsn;
+  MapId map;
+  LayerKind kind = LayerKind::kFull;
+  Lsn since_lsn;  // kLog: the checkpoint from which it was computed
+
+  auto operator<=>(const LayerId&) const = default;
+};
+
+// A compressed sequence of entries; see layer_blocks.h.
+struct LayerBlock {
+  uint64_t object = 0;  // its name in the layer's directory
+  uint64_t offset = 0;
+  uint64_t stored_bytes = 0;
+  uint64_t checksum = 0;
+  uint64_t entry_bytes = 0;  // uncompressed
+  uint64_t entry_count = 0;
+  std::string first_key;
+  std::string last_key;
+};
+
+struct LayerIndex {
+  std::vector<LayerBlock> blocks;  // in key order
+};
+
+struct LayerReference {
+  LayerId id;
+  std::optional<uint64_t> entry_bytes;  // unknown until a checkpoint has read the layer's index
+};
+
+// A table's rows are the newest entries of their keys in its layers, among those at or after its full layer.
+struct ArchiveState {
+  ArchivePosition position;
+  CatalogPointer catalog = std::make_shared<Catalog>();  // with labels
+  std::map<MapId, std::vector<LayerReference>> layers;   // only the first of a table can be kFull
+
+  // Zero if table has no full layer.
+  Lsn get_full_layer_lsn(MapId table) const {
+    if (!layers.contains(table) || layers.at(table).empty()) return {};
+    const LayerId& first = layers.at(table).front().id;
+    return first.kind == LayerKind::kFull ? first.lsn : Lsn();
+  }
+};
+
+struct ArchivedRecord {
+  Lsn lsn;
+  int64_t unix_microseconds = 0;
+  std::string mutations;
+  std::string catalog_changes;
+};
+
+// The records after begin_lsn and up to end_lsn, without those that have no effect.
+struct LogChunk {
+  Lsn begin_lsn;
+  Lsn end_lsn;
+  std::vector<ArchivedRecord> records;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,90 @@
+#include "archive/log_replay.h"
+
+#include <algorithm>
+
+#include "catalog/log_record.h"
+
+namespace sidedb {
+
+void LoggedEntries::add_entry(const LayerEntry& entry) {
+  Version& version = versions_[entry.key];
+  if (entry.lsn < version.lsn) return;
+  version.lsn = entry.lsn;
+  version.kind = entry.kind;
+  version.row = entry.row;
+}
+
+Result<LayerSlice> LoggedEntries::write_slice(LayerWriter writer) const {
+  std::vector<LayerEntry> entries;
+  entries.reserve(versions_.size());
+  for (const auto& [key, version] : versions_) entries.push_back({version.lsn, version.kind, key, version.row});
+  std::ranges::sort(entries, {}, &LayerEntry::key);
+  for (const LayerEntry& entry : entries) SIDEDB_TRY(writer.add_entry(entry));
+  return writer.finish_slice();
+}
+
+Status LogReplay::advance_to(ArchivePosition target) {
+  while (state.position.lsn < target.lsn) {
+    SIDEDB_ASSIGN(const LogChunk chunk, read_next_chunk());
+    for (const ArchivedRecord& record : chunk.records) {
+      if (record.lsn <= state.position.lsn) continue;
+      if (record.lsn > target.lsn) break;
+      if (record.unix_microseconds > target.unix_microseconds) return Ok{};
+      SIDEDB_TRY(apply_record(record));
+    }
+    state.position.lsn = std::min(chunk.end_lsn, target.lsn);
+  }
+  return Ok{};
+}
+
+Result<LogChunk> LogReplay::read_next_chunk() const {
+  const Lsn lsn = state.position.lsn;
+  const auto next = std::ranges::upper_bound(chunks, lsn, {}, &ChunkName::begin_lsn);
+  for (auto chunk = std::reverse_iterator(next); chunk != chunks.rend(); ++chunk) {
+    if (chunk->end_lsn > lsn) return timeline.archive.read_value<LogChunk>(timeline.format_name(*chunk));
+  }
+  return timeline.archive.make_damage_error(fmt::format("{}/{:020}-*", timeline.format_directory("log"), lsn.value),
+                                            "is missing");
+}
+
+Status LogReplay::apply_record(const ArchivedRecord& record) {
+  if (!record.catalog_changes.empty()) SIDEDB_TRY(apply_catalog_changes(record));
+  state.position = {record.lsn, std::max(state.position.unix_microseconds, record.unix_microseconds)};
+  if (check_state && !record.catalog_changes.empty()) SIDEDB_TRY(check_state());
+  if (!collects_entries) return Ok{};
+  MutationReader reader(record.mutations);
+  for (Mutation mutation; reader.read_next(mutation);) {
+    // A restore derives index entries from the rows, and a staging table gets a full layer when it is taken over.
+    const auto table = state.catalog->tables.find(mutation.map);
+    if (table == state.catalog->tables.end() || table->second->is_staging) continue;
+    // The layer of a record includes its mutations.
+    const auto layers = state.layers.find(mutation.map);
+    if (layers != state.layers.end() && !layers->second.empty() && layers->second.back().id.lsn == record.lsn) continue;
+    entries[mutation.map].add_entry({record.lsn, mutation.kind, mutation.key, mutation.row});
+  }
+  if (!reader.has_failed()) return Ok{};
+  return make_error(ErrorCode::kDataCorrupted, "the archived record at LSN {} is malformed", record.lsn);
+}
+
+Status LogReplay::apply_catalog_changes(const ArchivedRecord& record) {
+  SIDEDB_ASSIGN(const std::vector<CatalogChange> changes, parse_catalog_changes(record.catalog_changes));
+  const uint64_t schema_version = state.catalog->schema_version;
+  SIDEDB_ASSIGN(state.catalog, state.catalog->apply(changes, record.lsn));
+  if (state.catalog->schema_version != schema_version) {
+    const auto is_dropped = [&](const auto& entry) { return !state.catalog->tables.contains(entry.first); };
+    std::erase_if(state.layers, is_dropped);
+    std::erase_if(entries, is_dropped);
+  }
+  const std::vector<PendingImage>& images = state.catalog->backup->pending_images;
+  if (images.empty() || images.back().lsn != record.lsn || images.back().is_optional) return Ok{};
+  for (const auto& [table, kind] : images.back().tables) {
+    if (kind == LayerKind::kFull) {
+      state.layers.erase(table);
+      entries.erase(table);
+    }
+    state.layers[table].push_back({{record.lsn, table, kind}});
+  }
+  return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,1 @@
+sidedb_add_library(backup sidedb_archive sidedb_bulk_load)

@@ -1,0 +1,235 @@
+#include "backup/restore.h"
+
+#include "archive/verification.h"
+#include "backup/archive_source.h"
+#include "backup/restored_definitions.h"
+#include "catalog/backup_changes.h"
+#include "catalog/staging_tables.h"
+#include "runtime/failover_channel.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kConcurrentTableCount = 4;
+constexpr int kMaximumRestoreAttempts = 5;
+constexpr Duration kRestoreStepTimeout = 10s;
+constexpr Duration kRestoreRetryDelay = 1s;
+
+// Blocks. The verification reads the whole timeline.
+Error add_latest_intact_position(Error error, const Timeline& timeline, Lsn lsn) {
+  const Result<TimelineVerdict> verdict = verify_timeline(timeline);
+  if (!verdict || verdict->problems.empty()) return error;
+  error.detail = "No position of this timeline can be restored.";
+  error.hint = "`sidedb backup verify` lists all damaged objects and intact positions.";
+  for (const LsnInterval& interval : verdict->restorable_intervals) {
+    if (interval.first > lsn && &interval != &verdict->restorable_intervals.front()) break;
+    error.detail =
+        interval.first > lsn
+            ? fmt::format("The next position that can be restored is LSN {}.", interval.first)
+            : fmt::format("The latest position that can be restored is LSN {}.", std::min(interval.last, lsn));
+  }
+  return error;
+}
+
+class Restorer {
+ public:
+  Restorer(const ClusterConfig& cluster, LoadDriver& driver, RestoreOptions options)
+      : driver_(driver), options_(std::move(options)), primary_(cluster.list_primary_candidates()) {}
+
+  Task<Result<RestoreResult>> restore_archive() {
+    SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_archive(options_.url));
+    if (options_.table.empty()) {
+      SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
+      SIDEDB_CO_TRY(check_catalog_is_empty(*catalog));
+    }
+    SIDEDB_CO_ASSIGN(const auto found,
+                     co_await run_blocking(pool_, [&] { return find_timeline(archive, options_.target); }));
+    const Result<RestoreResult> result = co_await restore_position(found.first, found.second);
+    if (!result.has_error(ErrorCode::kDataCorrupted) && !result.has_error(kDamagedArchiveCode)) co_return result;
+    const Lsn lsn = point_ ? point_->state.position.lsn : found.second;
+    co_return co_await run_blocking(pool_,
+                                    [&] { return add_latest_intact_position(result.get_error(), found.first, lsn); });
+  }
+
+ private:
+  using TablePointer = std::shared_ptr<const Table>;
+
+  const Catalog& get_source() const { return *point_->state.catalog; }
+  bool is_canceled() const { return options_.is_canceled != nullptr && *options_.is_canceled; }
+  void report_notice(std::string_view notice) const {
+    if (options_.report_notice) options_.report_notice(notice);
+  }
+
+  Task<Result<RestoreResult>> restore_position(const Timeline& timeline, Lsn lsn) {
+    SIDEDB_CO_ASSIGN(RestorePoint point,
+                     co_await run_blocking(pool_, [&] { return read_restore_point(timeline, lsn, options_.target); }));
+    // As after a failover, the objects of sessions are gone: temporary ones, staging tables and pending indexes.
+    const std::vector<CatalogChange> restart{StartTerm{}};
+    SIDEDB_CO_ASSIGN(point.state.catalog, point.state.catalog->apply(restart, point.state.position.lsn));
+    point_.emplace(std::move(point));
+    for (int attempt = 1;; ++attempt, co_await sleep_for(kRestoreRetryDelay)) {
+      result_ = {timeline.id, point_->state.position.lsn};
+      first_error_.reset();
+      const Status status = co_await (options_.table.empty() ? restore_all_tables() : restore_one_table());
+      if (status) co_return result_;
+      const bool may_succeed = is_retryable(status.get_error().code) || status.has_error(ErrorCode::kLoadAborted);
+      if (!may_succeed && !is_canceled()) std::ignore = co_await drop_staging_tables(std::nullopt);
+      if (!may_succeed || is_canceled() || attempt == kMaximumRestoreAttempts) co_return status.get_error();
+      report_notice(fmt::format("the restore continues after an error: {}", status.get_error().message));
+    }
+  }
+
+  Task<Result<ProposalResult>> propose_step(ProposeRestoreStep step) {
+    return primary_.call(std::move(step), kRestoreStepTimeout, 3 * kRestoreStepTimeout);
+  }
+
+  // All restores into the same tables share it.
+  std::string format_staging_prefix() const {
+    const std::string& name = options_.new_name.empty() ? options_.table : options_.new_name;
+    return fmt::format("{}{:016x}:", kRestoreTablePrefix, compute_checksum(name));
+  }
+
+  std::string format_position_prefix() const {
+    return fmt::format("{}{}:{}:", format_staging_prefix(), result_.timeline, result_.source_lsn);
+  }
+
+  Task<Status> drop_staging_tables(std::optional<std::string> kept_prefix) {
+    const std::string prefix = format_staging_prefix();
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
+    const auto is_dropped = [&](const TablePointer& table) {
+      return table->is_staging && table->name.starts_with(prefix) &&
+             !(kept_prefix && table->name.starts_with(*kept_prefix));
+    };
+    SIDEDB_CO_TRY(co_await propose_step({DropRestoreTables{catalog->tables.list_keys_if(is_dropped)}}));
+    co_return Ok{};
+  }
+
+  Task<Result<LoadResult>> load_rows(TableCopy copy, std::vector<LayerSlice> slices, std::string label, LoadMode mode) {
+    LoadOptions load;
+    load.source = create_archive_source(std::move(copy), options_.url, std::move(slices));
+    load.label = std::move(label);
+    load.mode = mode;
+    load.policy = ConflictPolicy::kReplace;
+    load.allows_empty_input = true;
+    load.report_progress = options_.report_progress;
+    load.is_canceled = options_.is_canceled;
+    SIDEDB_CO_ASSIGN(const LoadResult result, co_await driver_.run_load(std::move(load)));
+    result_.row_count += result.row_count;
+    co_return result;
+  }
+
+  Task<Result<std::vector<LayerSlice>>> list_slices(MapId table) {
+    co_return co_await run_blocking(pool_, [&] { return point_->list_slices(table); });
+  }
+
+  // Returns a staging table with the rows of source.
+  Task<Result<TablePointer>> stage_table(TablePointer source) {
+    SIDEDB_CO_ASSIGN(std::vector<LayerSlice> slices, co_await list_slices(source->id));
+    Table layout = make_staging_layout(*source);
+    layout.name = fmt::format("{}{}", format_position_prefix(), source->id);
+    SIDEDB_CO_TRY(co_await propose_step({CreateRestoreTable{layout}}));
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
+    const std::vector<MapId> ids = catalog->tables.list_keys_if(
+        [&](const TablePointer& table) { return table->is_staging && table->name == layout.name; });
+    if (ids.empty()) co_return make_error(ErrorCode::kLoadAborted, "a failover has discarded the restored tables");
+    const TablePointer staging = catalog->find_table(ids.front());
+    ++result_.table_count;
+    if (slices.empty()) co_return staging;
+    // A label applies once, so a second run skips the table, or waits for the run that is loading it.
+    const std::string label = fmt::format("restore-{}-{}", result_.timeline, staging->schema_lsn);
+    SIDEDB_CO_TRY(co_await load_rows({source, staging}, std::move(slices), label, LoadMode::kUpsert));
+    co_return staging;
+  }
+
+  Task<Ok> stage_table_in_turn(TablePointer source, std::map<MapId, TablePointer>& staging_tables) {
+    const Semaphore::Permit slot = co_await table_slots_.acquire();
+    if (first_error_) co_return Ok{};
+    const Result<TablePointer> staging = co_await stage_table(source);
+    if (staging) staging_tables[source->id] = *staging;
+    if (!staging && !first_error_) first_error_ = staging.get_error();
+    co_return Ok{};
+  }
+
+  // staging is one of the tables of step, or zero if it has none.
+  Task<Status> finish_restore(ProposeRestoreStep step, MapId staging) {
+    if (is_canceled()) co_return make_error(ErrorCode::kLoadAborted, "the restore was canceled");
+    const Result<ProposalResult> proposal = co_await propose_step(std::move(step));
+    if (proposal) {
+      result_.lsn = proposal->lsn;
+      co_return Ok{};
+    }
+    // A repeated request fails if the first one has committed.
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
+    const TablePointer table = catalog->find_table(staging);
+    if (!table || table->is_staging) co_return proposal.get_error();
+    result_.lsn = table->schema_lsn;
+    co_return Ok{};
+  }
+
+  Task<Status> restore_all_tables() {
+    SIDEDB_CO_TRY(co_await drop_staging_tables(format_position_prefix()));
+    std::map<MapId, TablePointer> staging_tables;
+    std::vector<Task<Ok>> tasks;
+    for (const auto& [id, table] : get_source().tables) tasks.push_back(stage_table_in_turn(table, staging_tables));
+    co_await wait_for_all(std::move(tasks));
+    if (first_error_) co_return *first_error_;
+    co_return co_await finish_restore({plan_full_restore(get_source(), staging_tables)},
+                                      staging_tables.empty() ? MapId() : staging_tables.begin()->second->id);
+  }
+
+  Task<Status> restore_one_table() {
+    SIDEDB_CO_ASSIGN(QualifiedName name, parse_qualified_name(options_.table));
+    const Result<TablePointer> source = resolve_table(get_source(), name);
+    if (!source) {
+      co_return make_error(source.get_error().code, "at LSN {} of the archive, {}", result_.source_lsn,
+                           source.get_error().message);
+    }
+    if (!options_.new_name.empty()) {
+      SIDEDB_CO_ASSIGN(name, parse_qualified_name(options_.new_name));
+    }
+    if (name.schema_name.empty()) name.schema_name = (*source)->schema_name;
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
+    if (const TablePointer current = find_relation(*catalog, name).table;
+        options_.new_name.empty() && current && current->name == name.name) {
+      co_return co_await replace_rows(*source, current);
+    }
+    FinishTableRestore step = plan_table_restore(get_source(), **source, *catalog, name);
+    SIDEDB_CO_TRY(check_table_can_be_added(*catalog, step.table, step.sequences));
+    SIDEDB_CO_TRY(co_await drop_staging_tables(format_position_prefix()));
+    SIDEDB_CO_ASSIGN(const TablePointer staging, co_await stage_table(*source));
+    step.table = adopt_staging_maps(std::move(step.table), *staging);
+    SIDEDB_CO_TRY(co_await finish_restore({std::move(step)}, staging->id));
+    report_notice(fmt::format("table \"{}\" was created without foreign keys, triggers and grants", name));
+    co_return Ok{};
+  }
+
+  Task<Status> replace_rows(TablePointer source, TablePointer current) {
+    SIDEDB_CO_TRY(check_columns_match(*source, *current));
+    SIDEDB_CO_ASSIGN(std::vector<LayerSlice> slices, co_await list_slices(source->id));
+    SIDEDB_CO_ASSIGN(const LoadResult load,
+                     co_await load_rows({source, current}, std::move(slices), table_label_, LoadMode::kReplaceTable));
+    result_.lsn = load.publish_lsn;
+    result_.table_count = 1;
+    co_return Ok{};
+  }
+
+  LoadDriver& driver_;
+  const RestoreOptions options_;
+  FailoverChannel primary_;
+  Executor& pool_ = get_environment().create_thread_pool("restore", kConcurrentTableCount, Priority::kForeground);
+  Semaphore table_slots_{kConcurrentTableCount};
+  const std::string table_label_ = fmt::format("restore-{:016x}", get_environment().draw_random());
+  std::optional<RestorePoint> point_;
+  RestoreResult result_;
+  std::optional<Error> first_error_;
+};
+
+}  // namespace
+
+Task<Result<RestoreResult>> restore_archive(const ClusterConfig& cluster, LoadDriver& driver, RestoreOptions options) {
+  Restorer restorer(cluster, driver, std::move(options));
+  co_return co_await restorer.restore_archive();
+}
+
+}  // namespace sidedb

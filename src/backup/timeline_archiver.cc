@@ -1,0 +1,370 @@
+#include "backup/timeline_archiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <set>
+
+#include "runtime/wall_clock.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kChunkInterval = 2s;
+constexpr uint64_t kChunkBytes = uint64_t{16} << 20;
+// Each batch costs a log node several wake-ups, so a smaller one is followed by a pause.
+constexpr uint64_t kFullBatchBytes = uint64_t{128} << 10;
+constexpr Duration kBatchPause = 50ms;
+constexpr Duration kWatchInterval = 250ms;
+constexpr Duration kArchiverRetryDelay = 1s;
+constexpr Duration kLogReadTimeout = 10s;
+// An idle cluster then gets no records of progress.
+constexpr uint64_t kProgressBytes = uint64_t{1} << 20;
+// A restore and a checkpoint keep the rows of this much log in memory.
+constexpr uint64_t kCheckpointLogBytes = uint64_t{128} << 20;
+constexpr int64_t kCheckpointsPerRetention = 8;
+constexpr int64_t kMaximumCheckpointIntervalMicroseconds = 1h / 1us;
+
+// One timeline under one epoch. Its tasks share its ownership, and end soon after is_stopped_ is set.
+class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
+ public:
+  TimelineArchiver(ArchiverResources& resources, Timeline timeline, std::shared_ptr<const BackupState> state)
+      : resources_(resources), timeline_(std::move(timeline)), state_(std::move(state)), epoch_(state_->epoch) {}
+
+  // Returns why the timeline cannot be continued, or an empty string if this archiver was replaced.
+  Task<Result<std::string>> run_tasks() {
+    const Status status = co_await read_archive();
+    if (status.has_error(ErrorCode::kDataCorrupted) || status.has_error(ErrorCode::kObjectNotInPrerequisiteState))
+      co_return status.get_error().message;
+    SIDEDB_CO_TRY(status);
+    const Future<Ok> log_end = start_task(repeat_step(shared_from_this(), "log", &TimelineArchiver::archive_chunk));
+    start_task(repeat_step(shared_from_this(), "checkpoints", &TimelineArchiver::maintain_archive));
+    for (; !is_stopped_; co_await sleep_for(kWatchInterval)) {
+      if (!co_await refresh_state()) continue;
+      start_images();
+      std::ignore = co_await record_progress();
+    }
+    co_await log_end;  // the log reader serves one timeline at a time
+    co_return end_reason_;
+  }
+
+ private:
+  using Self = std::shared_ptr<TimelineArchiver>;
+
+  static Task<Ok> repeat_step(Self self, std::string activity, Task<Status> (TimelineArchiver::*run_step)()) {
+    while (!self->is_stopped_) co_await self->record_outcome(activity, co_await (*self.*run_step)());
+    co_return Ok{};
+  }
+
+  Task<> record_outcome(std::string activity, Status status) {
+    if (status) errors_.erase(activity);
+    if (status || is_stopped_) co_return;
+    if (!errors_.contains(activity))
+      spdlog::warn("backup of the {} will be repeated: {}", activity, status.get_error());
+    errors_.try_emplace(activity, status.get_error().message);
+    co_await sleep_for(kArchiverRetryDelay);
+  }
+
+  void end_timeline(std::string reason) {
+    if (!std::exchange(is_stopped_, true)) end_reason_ = std::move(reason);
+  }
+
+  Task<Status> read_archive() {
+    SIDEDB_CO_ASSIGN(head_, co_await run_blocking(resources_.pool, [&] { return timeline_.read_head(); }));
+    SIDEDB_CO_TRY(co_await read_checkpoint_names());
+    first_position_ = head_.first;
+    log_end_ = head_.log_end;
+    // A former archiver may have written an older head. The catalog is of the present log, so it needs no confirmation.
+    log_end_.lsn = std::max(log_end_.lsn, state_->archived_lsn);
+    chunk_ = {log_end_.lsn, log_end_.lsn};
+    SIDEDB_CO_TRY(co_await resources_.log_reader->confirm_follower(
+        {get_environment().log_identity.get_identity().cluster_id, head_.log_end}, kLogReadTimeout));
+    co_return Ok{};
+  }
+
+  Task<Status> read_checkpoint_names() {
+    SIDEDB_CO_ASSIGN(checkpoints_,
+                     co_await run_blocking(resources_.pool, [&] { return timeline_.list_checkpoints(); }));
+    co_return Ok{};
+  }
+
+  // Afterwards state_ includes every record that was committed before the call.
+  Task<Status> refresh_state() {
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await resources_.clients.read_latest_catalog());
+    if (catalog->backup->epoch != epoch_ || catalog->backup->timeline != timeline_.id) is_stopped_ = true;
+    if (is_stopped_) co_return make_error(ErrorCode::kQueryCanceled, "the archiver has stopped");
+    state_ = catalog->backup;
+    const auto is_released = [&](Lsn lsn) {
+      return std::ranges::count(state_->pending_images, lsn, &PendingImage::lsn) == 0;
+    };
+    std::erase_if(started_images_, is_released);
+    std::erase_if(finished_images_, is_released);
+    co_return Ok{};
+  }
+
+  Task<Status> record_progress() {
+    RecordBackupProgress progress{head_.log_end.lsn, {finished_images_.begin(), finished_images_.end()}};
+    if (!errors_.empty()) progress.error = errors_.begin()->second;
+    if (progress.finished_images.empty() && progress.error == state_->error &&
+        progress.archived_lsn.value < state_->archived_lsn.value + kProgressBytes)
+      co_return Ok{};
+    SIDEDB_CO_TRY(co_await resources_.clients.propose_change(ChangeBackup{std::move(progress), epoch_}));
+    co_return Ok{};
+  }
+
+  // ---- The log ----
+
+  Task<Status> read_batch() {
+    Result<LogBatch> batch = co_await resources_.log_reader->read_batch(chunk_.end_lsn);
+    if (batch.has_error(ErrorCode::kLogTruncated) || batch.has_error(ErrorCode::kObjectNotInPrerequisiteState))
+      end_timeline(batch.get_error().message);
+    SIDEDB_CO_TRY(batch);
+    if (batch->end_lsn <= chunk_.end_lsn) co_return Ok{};
+    for (FilteredRecord& record : batch->records) {
+      chunk_.records.push_back({record.lsn, record.unix_microseconds, std::move(record.mutations)});
+      chunk_bytes_ += chunk_.records.back().mutations.size();
+      last_record_time_ = std::max(last_record_time_, record.unix_microseconds);
+    }
+    if (!batch->catalog_changes.empty()) {
+      if (chunk_.records.empty() || chunk_.records.back().lsn != batch->end_lsn)
+        co_return make_error(ErrorCode::kProtocolViolation, "a log node omitted the record at LSN {}", batch->end_lsn);
+      chunk_.records.back().catalog_changes = std::move(batch->catalog_changes);
+    }
+    chunk_.end_lsn = batch->end_lsn;
+    chunk_term_ = batch->end_term;
+    co_return Ok{};
+  }
+
+  bool is_chunk_full() const {
+    return std::max(chunk_bytes_, chunk_.end_lsn.value - chunk_.begin_lsn.value) >= kChunkBytes;
+  }
+
+  // Returns the end of the chunk, and a time before which every acknowledged record is in it.
+  Task<Result<ArchivePosition>> fill_chunk() {
+    const TimePoint deadline = get_monotonic_time() + kChunkInterval;
+    while (!is_stopped_ && !is_chunk_full() && !needs_early_head_ && get_monotonic_time() < deadline) {
+      const Lsn previous_lsn = chunk_.end_lsn;
+      SIDEDB_CO_TRY(co_await read_batch());
+      if (chunk_.end_lsn.value - previous_lsn.value < kFullBatchBytes) co_await sleep_for(kBatchPause);
+    }
+    needs_early_head_ = false;
+    const int64_t now = get_unix_microseconds();
+    SIDEDB_CO_ASSIGN(const Lsn latest_lsn, co_await resources_.clients.read_latest_lsn());
+    while (!is_stopped_ && !is_chunk_full() && chunk_.end_lsn < latest_lsn) SIDEDB_CO_TRY(co_await read_batch());
+    co_return ArchivePosition{chunk_.end_lsn, chunk_.end_lsn >= latest_lsn ? now : last_record_time_ - 1};
+  }
+
+  Task<Status> archive_chunk() {
+    SIDEDB_CO_ASSIGN(const ArchivePosition end, co_await fill_chunk());
+    if (chunk_.end_lsn > chunk_.begin_lsn) {
+      const std::string name = timeline_.format_name(ChunkName{chunk_.begin_lsn, chunk_.end_lsn});
+      SIDEDB_CO_TRY(
+          co_await run_blocking(resources_.log_pool, [&] { return timeline_.archive.write_value(name, chunk_); }));
+      log_end_ = {chunk_term_, chunk_.end_lsn};
+      chunk_ = {log_end_.lsn, log_end_.lsn};
+      chunk_bytes_ = 0;
+    }
+    if (!chunk_ends_.empty() && chunk_ends_.back().lsn == end.lsn) chunk_ends_.pop_back();
+    chunk_ends_.push_back(end);
+    // Also shows that these records belong to the timeline, and so have requested their images.
+    SIDEDB_CO_TRY(co_await refresh_state());
+    co_return co_await write_head();
+  }
+
+  // The first record whose rows the archive lacks.
+  Lsn find_incomplete_lsn() const {
+    for (const PendingImage& image : state_->pending_images) {
+      if (!image.is_optional && !finished_images_.contains(image.lsn)) return image.lsn;
+    }
+    return state_->gap_lsn ? state_->gap_lsn : Lsn::get_maximum();
+  }
+
+  Task<Status> write_head() {
+    const Lsn incomplete_lsn = find_incomplete_lsn();
+    if (!first_position_.lsn && incomplete_lsn > state_->base_lsn) {
+      SIDEDB_CO_TRY(co_await read_checkpoint_names());
+      if (checkpoints_.empty()) end_timeline("its first checkpoint is missing");
+      if (!checkpoints_.empty()) first_position_ = checkpoints_.front().position;
+    }
+    TimelineHead head{head_.first, head_.last, log_end_.term ? log_end_ : head_.log_end};
+    if (!checkpoints_.empty()) head.checkpoint_lsn = checkpoints_.back().position.lsn;
+    for (; !chunk_ends_.empty() && chunk_ends_.front().lsn < incomplete_lsn; chunk_ends_.pop_front())
+      complete_position_ = chunk_ends_.front();
+    head.last = {std::max(head.last.lsn, complete_position_.lsn),
+                 std::max(head.last.unix_microseconds, complete_position_.unix_microseconds)};
+    if (head.last.lsn >= first_position_.lsn && head.last.unix_microseconds >= first_position_.unix_microseconds)
+      head.first = first_position_;
+    SIDEDB_CO_TRY(co_await run_blocking(
+        resources_.log_pool, [&] { return timeline_.archive.write_value(timeline_.format_head_name(), head); }));
+    head_ = head;
+    if (incomplete_lsn == state_->gap_lsn && log_end_.lsn >= incomplete_lsn)
+      end_timeline("too many loads were waiting for their images");
+    co_return Ok{};
+  }
+
+  // ---- Images ----
+
+  void start_images() {
+    for (const PendingImage& image : state_->pending_images) {
+      // If the log loses a record that the head does not cover, another record can get its LSN and so its layer's name.
+      if (image.lsn > std::max(head_.log_end.lsn, state_->base_lsn)) {
+        needs_early_head_ = true;
+      } else if (started_images_.insert(image.lsn).second) {
+        spawn(archive_image(shared_from_this(), image));
+      }
+    }
+  }
+
+  static Task<> archive_image(Self self, PendingImage image) {
+    const std::string activity = fmt::format("rows at LSN {}", image.lsn);
+    while (!self->is_stopped_) {
+      const Status status =
+          co_await write_image(self->resources_, self->timeline_, image, self->state_->base_lsn, self->is_stopped_);
+      const bool is_lost = status.has_error(ErrorCode::kSnapshotTooOld);
+      if (is_lost && !image.is_optional) self->end_timeline(status.get_error().message);
+      co_await self->record_outcome(activity, is_lost ? Ok{} : status);
+      if (status && image.is_optional) {
+        self->written_optional_image_ = image;
+      } else if (status || (is_lost && image.is_optional)) {
+        self->finished_images_.insert(image.lsn);
+        self->needs_early_head_ = true;
+      }
+      if (status || is_lost) co_return;
+    }
+  }
+
+  // ---- Checkpoints and expiry ----
+
+  int64_t get_retention_microseconds() const { return static_cast<int64_t>(state_->retention_seconds) * (1s / 1us); }
+
+  Task<Status> maintain_archive() {
+    co_await sleep_for(kWatchInterval);
+    if (!head_.is_restorable() || checkpoints_.empty() || is_stopped_) co_return Ok{};
+    const int64_t now = get_unix_microseconds();
+    const int64_t interval =
+        std::min(get_retention_microseconds() / kCheckpointsPerRetention, kMaximumCheckpointIntervalMicroseconds);
+    const bool is_due = std::abs(now - maintenance_time_) >= interval;
+    const bool is_outdated = is_due && std::abs(now - checkpoints_.back().position.unix_microseconds) >= interval;
+    const Lsn previous_lsn = checkpoints_.back().position.lsn;
+    const Lsn lsn = std::min(head_.last.lsn, Lsn(previous_lsn.value + kCheckpointLogBytes));
+    const bool has_full_layers = written_optional_image_ && written_optional_image_->lsn <= lsn;
+    if (lsn > previous_lsn && (is_outdated || has_full_layers || lsn < head_.last.lsn))
+      SIDEDB_CO_TRY(co_await add_checkpoint(lsn, has_full_layers));
+    if (!is_due) co_return Ok{};
+    SIDEDB_CO_TRY(co_await expire_objects(now - get_retention_microseconds()));
+    maintenance_time_ = now;
+    co_return Ok{};
+  }
+
+  Task<Status> add_checkpoint(Lsn lsn, bool has_full_layers) {
+    WriteCheckpoint request{timeline_.archive.get_url(), timeline_.id, checkpoints_.back(), lsn};
+    if (has_full_layers) {
+      for (const auto& [table, kind] : written_optional_image_->tables)
+        request.full_layers.push_back({written_optional_image_->lsn, table, kind});
+    }
+    Result<CheckpointResult> result = co_await request_checkpoint(resources_, std::move(request));
+    // No later position of the timeline could be restored.
+    if (result.has_error(ErrorCode::kDataCorrupted)) end_timeline(result.get_error().message);
+    SIDEDB_CO_TRY(result);
+    checkpoints_.push_back(result->name);
+    if (has_full_layers) finished_images_.insert(std::exchange(written_optional_image_, std::nullopt)->lsn);
+    if (result->fragmented_tables.empty() || std::ranges::any_of(state_->pending_images, &PendingImage::is_optional))
+      co_return Ok{};
+    // After a failure, the next checkpoint finds the same tables.
+    std::ignore = co_await resources_.clients.propose_change(
+        ChangeBackup{RequestFullLayers{std::move(result->fragmented_tables)}, epoch_});
+    co_return Ok{};
+  }
+
+  Task<Status> expire_objects(int64_t oldest_time) {
+    for (const CheckpointName& checkpoint : checkpoints_) {
+      const ArchivePosition& position = checkpoint.position;
+      if (position.unix_microseconds <= oldest_time && position.lsn > first_position_.lsn) first_position_ = position;
+    }
+    while (head_.first != first_position_ && !is_stopped_) co_await sleep_for(kWatchInterval);
+    if (is_stopped_) co_return Ok{};
+    const Lsn first_lsn = head_.first.lsn;
+    SIDEDB_CO_TRY(co_await run_blocking(resources_.pool, [&]() -> Status {
+      SIDEDB_TRY(delete_expired_timelines(timeline_, oldest_time));
+      return delete_objects_before(timeline_, first_lsn);
+    }));
+    std::erase_if(checkpoints_, [&](const CheckpointName& name) { return name.position.lsn < first_lsn; });
+    co_return Ok{};
+  }
+
+  ArchiverResources& resources_;
+  const Timeline timeline_;
+  std::shared_ptr<const BackupState> state_;
+  const Lsn epoch_;
+  bool is_stopped_ = false;
+  std::string end_reason_;
+  std::map<std::string, std::string> errors_;  // by activity
+
+  TimelineHead head_;  // as it was last written
+  LogPosition log_end_;
+  LogChunk chunk_;  // the records after log_end_
+  uint64_t chunk_bytes_ = 0;
+  Term chunk_term_;
+  int64_t last_record_time_ = 0;
+  std::deque<ArchivePosition> chunk_ends_;  // those after complete_position_
+  ArchivePosition complete_position_;
+  ArchivePosition first_position_;  // for the next head
+  bool needs_early_head_ = false;
+
+  std::set<Lsn> started_images_;
+  std::set<Lsn> finished_images_;
+  std::optional<PendingImage> written_optional_image_;  // finished once a checkpoint has its layers
+
+  std::vector<CheckpointName> checkpoints_;
+  int64_t maintenance_time_ = 0;
+};
+
+Task<Status> begin_timeline(ArchiverResources& resources, const Archive& archive, const BackupState& state) {
+  const ClusterId cluster_id = get_environment().log_identity.get_identity().cluster_id;
+  SIDEDB_CO_ASSIGN(const TimelineId id, co_await run_blocking(resources.pool, [&]() -> Result<TimelineId> {
+                     SIDEDB_TRY(archive.claim_for_cluster(cluster_id));
+                     SIDEDB_ASSIGN(const std::vector<TimelineId> earlier, archive.list_timelines());
+                     const TimelineId last = std::max(state.timeline, earlier.empty() ? TimelineId() : earlier.back());
+                     const Timeline timeline{archive,
+                                             TimelineId(std::max<uint64_t>(get_unix_microseconds(), last.value + 1))};
+                     SIDEDB_TRY(archive.write_value(timeline.format_head_name(), TimelineHead()));
+                     return timeline.id;
+                   }));
+  SIDEDB_CO_TRY(co_await resources.clients.propose_change(ChangeBackup{BeginTimeline{id}, state.epoch}));
+  co_return Ok{};
+}
+
+// ended_timeline is the last one that cannot be continued.
+Task<Status> continue_backup(ArchiverResources& resources, std::shared_ptr<const BackupState> state,
+                             TimelineId& ended_timeline) {
+  SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_archive(state->url));
+  if (state->timeline <= ended_timeline) co_return co_await begin_timeline(resources, archive, *state);
+  const auto archiver = std::make_shared<TimelineArchiver>(resources, Timeline{archive, state->timeline}, state);
+  SIDEDB_CO_ASSIGN(const std::string reason, co_await archiver->run_tasks());
+  if (reason.empty()) co_return Ok{};
+  spdlog::warn("timeline {} of the backup ends, and a new base follows: {}", state->timeline, reason);
+  ended_timeline = state->timeline;
+  co_return Ok{};
+}
+
+}  // namespace
+
+Task<Ok> archive_until_replaced(ArchiverResources& resources, Lsn epoch) {
+  for (TimelineId ended_timeline;;) {
+    const Result<CatalogPointer> catalog = co_await resources.clients.read_latest_catalog();
+    if (catalog) {
+      const std::shared_ptr<const BackupState> state = (*catalog)->backup;
+      if (state->epoch != epoch) co_return Ok{};
+      const Status status = co_await continue_backup(resources, state, ended_timeline);
+      if (status) continue;
+      if (const std::string& message = status.get_error().message; state->error.empty()) {
+        spdlog::warn("the backup cannot continue: {}", message);
+        std::ignore =
+            co_await resources.clients.propose_change(ChangeBackup{RecordBackupProgress{.error = message}, epoch});
+      }
+    }
+    co_await sleep_for(kArchiverRetryDelay);
+  }
+}
+
+}  // namespace sidedb
