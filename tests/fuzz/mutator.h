@@ -6,6 +6,7 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <random>
 #include <span>
 
@@ -43,6 +44,8 @@ class Mutator {
       value = !value;
     } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
       value = static_cast<T>(mutate_integer(static_cast<uint64_t>(value)));
+    } else if constexpr (std::is_same_v<T, double>) {
+      value = std::bit_cast<double>(mutate_integer(std::bit_cast<uint64_t>(value)));
     } else if constexpr (requires { typename T::StrongValue; }) {
       mutate_field(value.value);
     } else if constexpr (std::is_same_v<T, std::string>) {
