@@ -9,6 +9,9 @@ namespace sidedb {
 namespace {
 
 constexpr uint64_t kMaximumCopyReadBytes = 2 << 20;
+// A disk request delays transactions by about the same time whatever its size, so one read skips up to this many bytes
+// between two copies. See journal/night-scan-reads.md.
+constexpr uint64_t kMaximumSkippedBytes = 128 << 10;
 constexpr uint64_t kNarrowColumnBytesPerRow = 5;
 
 CacheKey make_column_key(const Segment& segment, size_t stripe, ColumnId column) {
@@ -139,19 +142,29 @@ void StripeReader::keep_column(const Segment& segment, size_t stripe, ColumnId c
   read_columns_[make_column_key(segment, stripe, column)] = std::move(chunks);
 }
 
-Status StripeReader::read_copies(const Segment& segment, size_t first_stripe, size_t readahead_end, ColumnId column) {
-  const ColumnCopy& first = *find_copy(segment, first_stripe, column);
-  uint64_t end_offset = first.file_offset + first.size_bytes;
-  size_t end_stripe = first_stripe + 1;
-  for (; end_stripe < readahead_end && end_offset - first.file_offset < kMaximumCopyReadBytes; ++end_stripe) {
-    const ColumnCopy* copy = find_copy(segment, end_stripe, column);
-    if (copy == nullptr || copy->file_offset != end_offset || !needs_disk_read(segment, end_stripe, column)) break;
-    end_offset += copy->size_bytes;
+Status StripeReader::read_copies(const Segment& segment, size_t first_stripe, size_t readahead_end,
+                                 std::span<const ColumnId> columns) {
+  const ColumnCopy* const first = find_copy(segment, first_stripe, columns.front());
+  std::vector<std::pair<const ColumnCopy*, size_t>> copies{{first, first_stripe}};  // and their stripes
+  for (size_t stripe = first_stripe; stripe < readahead_end; ++stripe) {
+    for (const ColumnId column : columns) {
+      const ColumnCopy* copy = find_copy(segment, stripe, column);
+      if (copy != nullptr && copy->file_offset > first->file_offset &&
+          copy->file_offset < first->file_offset + kMaximumCopyReadBytes &&
+          !is_column_known(request_, segment, stripe, column) &&
+          !read_columns_.contains(make_column_key(segment, stripe, column)) && needs_disk_read(segment, stripe, column))
+        copies.emplace_back(copy, stripe);
+    }
   }
-  SIDEDB_ASSIGN(const FileBytes bytes, read_scan_bytes(segment, first.file_offset, end_offset));
-  for (size_t stripe = first_stripe; stripe < end_stripe; ++stripe) {
-    SIDEDB_ASSIGN(StripeColumnPointer chunks, segment.parse_copy(bytes, stripe, *find_copy(segment, stripe, column)));
-    keep_column(segment, stripe, column, std::move(chunks));
+  std::ranges::sort(copies, {}, [](const auto& entry) { return entry.first->file_offset; });
+  uint64_t end_offset = first->file_offset;
+  size_t count = 0;
+  for (; count < copies.size() && copies[count].first->file_offset <= end_offset + kMaximumSkippedBytes; ++count)
+    end_offset = copies[count].first->file_offset + copies[count].first->size_bytes;
+  SIDEDB_ASSIGN(const FileBytes bytes, read_scan_bytes(segment, first->file_offset, end_offset));
+  for (const auto& [copy, stripe] : std::span(copies).first(count)) {
+    SIDEDB_ASSIGN(StripeColumnPointer chunks, segment.parse_copy(bytes, stripe, *copy));
+    keep_column(segment, stripe, copy->column, std::move(chunks));
   }
   return Ok{};
 }
@@ -213,8 +226,9 @@ Status StripeReader::read_columns(const Segment& segment, size_t stripe, size_t 
       if (output[i] == nullptr) missing_columns.push_back(columns[i]);
     }
     const auto has_copy = [&](ColumnId column) { return find_copy(segment, stripe, column) != nullptr; };
+    std::ranges::sort(missing_columns);  // the order of their copies
     SIDEDB_TRY(std::ranges::all_of(missing_columns, has_copy)
-                   ? read_copies(segment, stripe, readahead_end, missing_columns.front())
+                   ? read_copies(segment, stripe, readahead_end, missing_columns)
                    : read_rows(segment, stripe, missing_columns));
   }
   return Ok{};

@@ -34,14 +34,16 @@ class StripeReader {
   // null element is left.
   bool find_columns(const Segment& segment, size_t stripe, std::span<const ColumnId> columns,
                     std::span<StripeColumnPointer> output) const;
-  // Fills all null elements, and caches what it reads. Concurrent readers of a stripe share one read. A read of a
-  // column copy continues up to the stripe readahead_end. A read of whole rows also yields the request's other columns
-  // and the prefetched ones.
+  // Fills all null elements, and caches what it reads. Concurrent readers of a stripe share one read. A read of
+  // column copies continues up to the stripe readahead_end. A read of whole rows also yields the request's other
+  // columns and the prefetched ones.
   Status read_columns(const Segment& segment, size_t stripe, size_t readahead_end, std::span<const ColumnId> columns,
                       std::span<StripeColumnPointer> output);
 
  private:
-  Status read_copies(const Segment& segment, size_t first_stripe, size_t readahead_end, ColumnId column);
+  // Reads at least the first of columns in first_stripe, and the copies of columns that closely follow it.
+  Status read_copies(const Segment& segment, size_t first_stripe, size_t readahead_end,
+                     std::span<const ColumnId> columns);
   // The columns that a read of the stripe's rows should yield, ascending.
   std::vector<ColumnId> choose_extracted_columns(const Segment& segment, size_t stripe,
                                                  std::span<const ColumnId> required_columns) const;
