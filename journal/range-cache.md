@@ -32,3 +32,15 @@ One run each on a machine at load 35-55, in which CPU times are about twice thos
 | sysbench: range requests | 4.03 | 0.03, after 25,000 transactions |
 | sysbench: µs of the page servers' range pool | 690-890 | 30 or less |
 | Booking mix, 1 million rows: range requests | 0.09 | 0.02, after 70,000 transactions |
+
+## Absent keys
+
+An insert must know that its key is free. Above a table's greatest key the primary knows that, but keys such as `(district, order_id)` ascend
+in many places at once, and each insert waited for a page server. Now a cached range also proves that a key is absent. When a page server has not had
+a key, the primary reads on to the next four rows in the background. Random keys would gain nothing from that, so the reads spend a credit, which
+each proven absence renews; without any, one miss in 64 starts a read.
+
+In the order-entry mix, misses fell from 6.2 to 4.4 a transaction in the first 6 s, and from 5.0 to 3.0 in the next 5 s, although the second
+cluster ran at a third of the rate. The rest are first reads of rows.
+
+An empty result is not stored for a transaction that holds row locks. Otherwise the check of each new unique value would add a block.

@@ -52,16 +52,16 @@ struct LoopState {
   LoopState(SharedState& shared, std::unique_ptr<PageClient> client)
       : page_client(std::move(client)),
         durability(shared.log),
-        fetcher(shared.sequencer, shared.cache, *page_client),
-        rows(shared.sequencer, shared.cache, shared.wait_graph, fetcher, metrics),
-        ranges(*page_client, shared.range_cache, metrics) {}
+        ranges(*page_client, shared.range_cache, metrics),
+        fetcher(shared.sequencer, shared.cache, ranges, *page_client),
+        rows(shared.sequencer, shared.cache, shared.wait_graph, fetcher, metrics) {}
 
   const std::unique_ptr<PageClient> page_client;
   LoopMetrics metrics;
   DurabilityQueue durability;
+  RangeAccess ranges;
   RowFetcher fetcher;
   RowAccess rows;
-  RangeAccess ranges;
   StatisticsCache statistics{*page_client};
   TailSelector tail;
   TimePoint next_slow_message_time;

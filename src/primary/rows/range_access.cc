@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMinimumVisitLimit = 16;
 constexpr size_t kMaximumVisitLimit = 256;
 constexpr size_t kMaximumStoredRows = 65536;
+constexpr size_t kGapReadRows = 4;
 
 // The part of range that a read in direction reaches after covered, which is a prefix of it.
 std::optional<KeyRange> get_remaining_range(const KeyRange& range, const KeyRange& covered, Direction direction) {
@@ -178,13 +179,31 @@ std::optional<Task<Result<RangeReadResult>>> RangeAccess::begin_read(Transaction
 RowBatch RangeAccess::finish_read(TransactionState& transaction, MapState& map, PendingRange& read, Lsn snapshot) {
   RecentVersions& recent_versions = map.get_recent_versions();
   RowBatch batch = read.build_batch(transaction, recent_versions, snapshot);
-  if (read.cached_ranges != nullptr && !cache_.is_full() &&
+  // The check of each new unique value is an empty read that never repeats. Those follow a lock.
+  const bool is_useful = !batch.rows.empty() || transaction.row_locks.empty();
+  if (read.cached_ranges != nullptr && is_useful && !cache_.is_full() &&
       recent_versions.get_base_lsn(Lsn::get_maximum()) <= snapshot) {
     // Keys that were skipped as deleted stay out, because readers must observe the LSN of their deletion.
     const KeyRange keys = intersect_ranges(read.covered, *read.unknown_keys);
     if (!keys.is_empty()) read.cached_ranges->add_range(keys, read.direction, batch.rows, snapshot);
   }
   return batch;
+}
+
+void RangeAccess::prefetch_following_keys(MapState& map, std::string_view key, Lsn snapshot) {
+  if (cache_.is_full() || !map.get_recent_versions().get_cached_ranges(cache_).try_spend_gap_read()) return;
+  spawn(read_following_keys(map.shared_from_this(), {std::string(key), ""}, snapshot));
+}
+
+Task<> RangeAccess::read_following_keys(MapStatePointer map, KeyRange range, Lsn snapshot) {
+  TransactionState transaction;
+  PendingRange read{range, Direction::kForward, kGapReadRows};
+  auto page_read = begin_read(transaction, *map, read, snapshot);
+  if (!page_read) co_return;
+  Result<RangeReadResult> stored = co_await *page_read;
+  if (!stored) co_return;
+  read.set_stored_rows(*std::move(stored));
+  finish_read(transaction, *map, read, snapshot);
 }
 
 Task<Result<RowBatch>> RangeAccess::read_range(TransactionState& transaction, MapState& map, KeyRange range,

@@ -21,9 +21,14 @@ class RangeAccess {
   Task<Result<std::vector<RowBatch>>> read_ranges(TransactionState& transaction, MapState& map,
                                                   std::span<const KeyRange> ranges, Direction direction,
                                                   size_t row_limit, Lsn snapshot);
+  // For a key that a page server has not had. It may start caching the keys from there to the next rows, so that
+  // inserts among them need no page server.
+  void prefetch_following_keys(MapState& map, std::string_view key, Lsn snapshot);
 
  private:
   struct PendingRange;
+
+  Task<> read_following_keys(MapStatePointer map, KeyRange range, Lsn snapshot);
 
   // Collects the versions in memory. Returns the read of the stored rows, unless they are cached or the map has none.
   std::optional<Task<Result<RangeReadResult>>> begin_read(TransactionState& transaction, MapState& map,

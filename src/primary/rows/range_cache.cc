@@ -121,6 +121,25 @@ std::optional<RowBatch> CachedRanges::read_range(const KeyRange& range, Directio
   return batch;
 }
 
+std::optional<Lsn> CachedRanges::find_absence(std::string_view key, Lsn snapshot) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = find_block(key);
+  if (found == blocks_.end()) return std::nullopt;
+  Block& block = *found->second;
+  const std::scoped_lock block_lock(block.mutex);
+  const auto row = block.find_lower_bound(key);
+  if (block.valid_lsn > snapshot || (row != block.rows.end() && row->key == key)) return std::nullopt;
+  block.is_read.store(true, std::memory_order_relaxed);
+  if (gap_read_credit_ < kMaximumGapReadCredit) gap_read_credit_ += kGapReadCost;
+  return block.valid_lsn;
+}
+
+bool CachedRanges::try_spend_gap_read() {
+  if (++gap_read_credit_ < kGapReadCost) return false;
+  gap_read_credit_ -= kGapReadCost;
+  return true;
+}
+
 void CachedRanges::add_range(const KeyRange& range, Direction direction, std::span<const KeyedRow> rows, Lsn snapshot) {
   const auto get_row = [&](size_t index) -> const KeyedRow& {
     return rows[direction == Direction::kForward ? index : rows.size() - 1 - index];

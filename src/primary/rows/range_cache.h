@@ -25,6 +25,11 @@ class CachedRanges {
   std::optional<RowBatch> read_range(const KeyRange& range, Direction direction, size_t row_limit, Lsn snapshot);
   // rows, in direction, are all that range has at snapshot. Ignored if a later version has been applied.
   void add_range(const KeyRange& range, Direction direction, std::span<const KeyedRow> rows, Lsn snapshot);
+  // If a cached range shows that key has no row at snapshot: an upper bound of the LSN of its deletion.
+  std::optional<Lsn> find_absence(std::string_view key, Lsn snapshot);
+  // For a key that a page server has not had. Whether reading the keys after it will probably spare further requests,
+  // as it does if inserts ascend within each of many key prefixes.
+  bool try_spend_gap_read();
   // For each dropped version, in commit order. row is null for a tombstone.
   void apply_version(std::string_view key, const RowPointer& row, Lsn commit_lsn);
   // Forgets all ranges, in constant time. free_obsolete_ranges() frees their memory.
@@ -38,6 +43,10 @@ class CachedRanges {
   size_t get_block_count() const;
 
  private:
+  static constexpr int64_t kGapReadCost = 64;
+  static constexpr int64_t kInitialGapReadCredit = 16 * kGapReadCost;
+  static constexpr int64_t kMaximumGapReadCredit = 4096 * kGapReadCost;
+
   struct Block;
   using BlocksByBegin = absl::btree_map<std::string, std::shared_ptr<Block>>;
 
@@ -54,6 +63,8 @@ class CachedRanges {
   std::string clock_hand_;
   Lsn applied_lsn_;  // of the last version or publish
   Lsn publish_lsn_;
+  // Gap reads spend it. A found absence earns one read, and an absent key that was fetched a fraction of one.
+  std::atomic<int64_t> gap_read_credit_ = kInitialGapReadCredit;
 };
 
 // The memory budget of all CachedRanges. Thread-safe.

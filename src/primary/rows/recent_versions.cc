@@ -117,6 +117,10 @@ RecentLookup RecentVersions::find_version(std::string_view key, Lsn snapshot) co
   } else if (snapshot >= partition.greatest_key_lsn && key > partition.greatest_key) {
     lookup.version = VisibleVersion{nullptr, {Lsn(), partition.greatest_key_lsn}};
     lookup.is_inferred = true;
+  } else if (CachedRanges* ranges = cached_ranges_) {
+    const std::optional<Lsn> deletion_lsn = ranges->find_absence(key, snapshot);
+    if (deletion_lsn) lookup.version = VisibleVersion{nullptr, {Lsn(), *deletion_lsn}};
+    lookup.is_inferred = deletion_lsn.has_value();
   }
   return lookup;
 }

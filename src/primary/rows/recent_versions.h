@@ -35,8 +35,8 @@ struct RecentVersion {
 struct RecentLookup {
   // Unset if only a page server knows the version.
   std::optional<VisibleVersion> version;
-  // version is an absence that follows from the greatest key. Its visibility is an upper bound and its precedence is
-  // unknown.
+  // version is an absence that follows from the greatest key or a cached range. Its visibility is an upper bound and
+  // its precedence is unknown.
   bool is_inferred = false;
   bool is_greatest_key_unknown = false;
   // Unless version is a recent one, the key has no version after this position and up to the snapshot.

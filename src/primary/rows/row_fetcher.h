@@ -2,6 +2,7 @@
 #pragma once
 
 #include "page_client/page_client.h"
+#include "primary/rows/range_access.h"
 #include "primary/rows/row_cache.h"
 #include "primary/sequencer.h"
 
@@ -10,8 +11,8 @@ namespace sidedb {
 // Belongs to one event loop and lives as long as its node.
 class RowFetcher {
  public:
-  RowFetcher(Sequencer& sequencer, RowCache& cache, PageClient& page_client)
-      : sequencer_(sequencer), cache_(cache), page_client_(page_client) {}
+  RowFetcher(Sequencer& sequencer, RowCache& cache, RangeAccess& ranges, PageClient& page_client)
+      : sequencer_(sequencer), cache_(cache), ranges_(ranges), page_client_(page_client) {}
 
   // The next three are called with the entry's guard.
 
@@ -37,6 +38,7 @@ class RowFetcher {
 
   Sequencer& sequencer_;
   RowCache& cache_;
+  RangeAccess& ranges_;
   PageClient& page_client_;
   size_t pending_fetch_count_ = 0;
 };

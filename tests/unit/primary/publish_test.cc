@@ -103,8 +103,13 @@ TEST(PublishTest, UncheckedEntriesAreRestoredAfterThePublish) {
           co_await fixture.commit_row(std::to_string(i), "old");
           if (i % 10 == 9) rows[std::to_string(i)] = "loaded";
         }
-        EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)));
+        const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, rows);
+        const uint64_t end_lsn = fixture.get_metric("end_lsn");
+        const auto result = start_task(fixture.propose_change(publish));
+        // The restoration starts when the record is buffered, which is before the result.
+        while (fixture.get_metric("end_lsn") == end_lsn && !result.is_ready()) co_await sleep_for(1us);
         EXPECT_EQ(fixture.get_metric("publish_probes"), 0);
+        EXPECT_TRUE(co_await result);
         co_await fixture.commit_row("0", "new");
         co_await sleep_for(1s);
         const uint64_t read_count = fixture.get_cluster().row_read_count;

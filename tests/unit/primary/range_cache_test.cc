@@ -118,6 +118,35 @@ TEST(RangeCacheTest, LoadSupersedesCachedRowsAndEarlierVersions) {
   });
 }
 
+TEST(RangeCacheTest, AscendingInsertsInAGapNeedNoPageReadAndStillFindDuplicates) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    co_await fixture.commit_row("z", "last");
+    co_await fixture.wait_until_versions_dropped();
+    fixture.start_new_term();
+    co_await fixture.commit_row("a00000", "first");
+    co_await sleep_for(1s);
+    const uint64_t miss_count = fixture.get_metric("cache_misses");
+    for (uint64_t number = 1; number < 100; ++number)
+      co_await fixture.commit_row("a" + format_range_key(number), "new");
+    EXPECT_EQ(fixture.get_metric("cache_misses"), miss_count);
+    co_await fixture.wait_until_versions_dropped();
+    EXPECT_EQ(co_await fixture.read_newest("a00050"), "new");
+    EXPECT_EQ(co_await fixture.read_newest("z"), "last");
+
+    const std::map<std::string, std::string> rows = {{"b", "loaded"}};
+    const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kKeepNewer, rows);
+    EXPECT_TRUE(co_await fixture.propose_change(publish));
+    EXPECT_EQ(co_await fixture.read_newest("b"), "loaded");
+  });
+}
+
+TEST(CachedRangesTest, UselessGapReadsBecomeRare) {
+  CachedRanges ranges(std::make_shared<std::atomic<uint64_t>>());
+  int read_count = 0;
+  for (int i = 0; i < 6400; ++i) read_count += ranges.try_spend_gap_read() ? 1 : 0;
+  EXPECT_EQ(read_count, 116);
+}
+
 TEST(RangeCacheTest, EvictsWithinItsBudget) {
   Settings settings;
   settings.cache_bytes = 400'000;
