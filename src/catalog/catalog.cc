@@ -21,8 +21,10 @@ const typename Map::mapped_type* find_value_if(const Map& map, Predicate matches
 
 VersionStamp OpenLoad::get_stamp(MapId map, Lsn publish_lsn) const {
   // Index entries always take the publish LSN: an entry may be surplus, but must never lose to an older tombstone.
-  const bool keeps_newer = begin.policy == ConflictPolicy::kKeepNewer && std::ranges::count(begin.tables, map) > 0;
-  return {keeps_newer ? begin.since_lsn : publish_lsn, publish_lsn};
+  if (std::ranges::count(begin.tables, map) == 0) return {publish_lsn, publish_lsn};
+  if (begin.policy == ConflictPolicy::kKeepNewer) return {begin.since_lsn, publish_lsn};
+  // No record ends one byte before another, so this loses only to the mutations of the publish record.
+  return {begin.is_corrected ? Lsn(publish_lsn.value - 1) : publish_lsn, publish_lsn};
 }
 
 std::shared_ptr<const Table> Catalog::find_table(std::string_view name) const {

@@ -173,6 +173,8 @@ struct BeginLoad {
   // If set, the rows were computed from the table at this position. The load then fails with kSerializationFailure if a
   // later commit writes one of its keys, or if a later load of its tables is published first.
   Lsn snapshot_lsn;
+  // With snapshot_lsn: such commits are no failure. The publish record has mutations that override the load's rows.
+  bool is_corrected = false;
 };
 
 // Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.

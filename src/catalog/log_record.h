@@ -6,7 +6,8 @@
 //   length-prefixed serialized catalog changes (empty if there are none)
 //   mutations to the end: varint(map id << 2 | kind), length-prefixed key, length-prefixed row
 //
-// A record is atomic. Its catalog changes apply before its mutations, and it has at most one mutation per key.
+// A record is atomic. Its catalog changes apply before its mutations. Of several mutations of one key, which only a
+// publish has, the last one counts.
 // A large transaction has several records; see transaction_part.h.
 #pragma once
 

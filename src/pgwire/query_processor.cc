@@ -485,7 +485,9 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   if (bound.portal.statement->returns_rows) bound.completed_command = result->command;
   if (ends_implicit_transaction && !channel_.is_closed()) SIDEDB_CO_TRY(co_await end_implicit_transaction());
   if (reporter_ != nullptr) reporter_->report_changes();
-  append_command_complete(channel_.get_output(), result->command, result->row_count);
+  append_command_complete(
+      channel_.get_output(), result->command,
+      result->excluded_row_count ? *result->row_count - *result->excluded_row_count : result->row_count);
   if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle)
     portals_.close_transaction_portals();
   co_return Ok{};

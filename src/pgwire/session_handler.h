@@ -108,6 +108,8 @@ struct ExecutionResult {
   std::optional<uint64_t> row_count;
   // The row limit was reached. The next Execute calls execute_portal() again, with the same portal.
   bool is_suspended = false;
+  // If it is set, the commit may find that this many of row_count are not written after all.
+  std::shared_ptr<const std::atomic<uint64_t>> excluded_row_count;
 };
 
 class PortalStore;

@@ -5,6 +5,7 @@
 #include "primary/durability_queue.h"
 #include "primary/locks/table_locks.h"
 #include "primary/page_server_health.h"
+#include "primary/publish/load_correctors.h"
 #include "primary/rows/range_access.h"
 #include "primary/rows/row_access.h"
 #include "primary/rows/row_relocations.h"
@@ -36,6 +37,7 @@ struct SharedState {
   RowCache cache;
   RangeCache range_cache{settings.cache_bytes / RangeCache::kCapacityDivisor};
   RowRelocations relocations;
+  LoadCorrectors load_correctors;
   MemoryQuota transaction_memory{settings.memory_bytes};  // the writes and row locks of large open transactions
   Semaphore part_permits{1};                              // for PartWriter
   SequenceAllocator sequences{sequencer};

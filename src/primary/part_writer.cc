@@ -54,13 +54,18 @@ Task<Status> PartWriter::write_part(std::string_view bytes) {
   SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, queued_bytes + bytes.size()));
   // Several large transactions take turns, so that together they delay others no more than one does.
   const Semaphore::Permit permit = co_await shared_.part_permits.acquire();
-  std::string record = build_part_record({.start_lsn = start_lsn_, .offset = size_bytes_, .bytes = bytes});
-  SIDEDB_CO_ASSIGN(const Lsn lsn, shared_.sequencer.append_record({.record = record}));
-  if (!start_lsn_) start_lsn_ = Lsn(lsn.value - record.size());
-  size_bytes_ += bytes.size();
+  SIDEDB_CO_ASSIGN(const Lsn lsn, append_part(bytes));
   const Status status = co_await loop_.durability.wait_until_durable(lsn);
   if (status) co_return Ok{};
   co_return make_error(ErrorCode::kUnavailable, "the transaction was rolled back: {}", status.get_error().message);
+}
+
+Result<Lsn> PartWriter::append_part(std::string_view bytes) {
+  std::string record = build_part_record({.start_lsn = start_lsn_, .offset = size_bytes_, .bytes = bytes});
+  SIDEDB_ASSIGN(const Lsn lsn, shared_.sequencer.append_record({.record = record}));
+  if (!start_lsn_) start_lsn_ = Lsn(lsn.value - record.size());
+  size_bytes_ += bytes.size();
+  return lsn;
 }
 
 void PartWriter::append_final_part(std::string& record) const {

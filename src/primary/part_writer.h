@@ -16,14 +16,17 @@ class PartWriter {
 
   // Returns once all parts are durable. They have no effect yet.
   Task<Status> write_parts(const WriteSet& writes);
+  // For mutations that are not in a WriteSet. bytes is not empty, and has at most compute_part_bytes().
+  Task<Status> write_part(std::string_view bytes);
+  // The same without any wait.
+  Result<Lsn> append_part(std::string_view bytes);
+  bool has_parts() const { return bool(start_lsn_); }
   // Adds what commits the parts to record, in place of its mutations.
   void append_final_part(std::string& record) const;
   // If the commit fails. It lets the log nodes truncate the parts.
   void discard_parts();
 
  private:
-  Task<Status> write_part(std::string_view bytes);
-
   SharedState& shared_;
   LoopState& loop_;
   LockOwner& owner_;

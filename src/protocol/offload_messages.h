@@ -79,6 +79,7 @@ struct PrepareQueryLoad {
   std::vector<std::string> column_names;
   LoadMode mode = LoadMode::kUpsert;  // which only inserts; the others fail if a row changes after the snapshot
   std::string label;
+  bool is_corrected = false;  // see BeginLoad
 };
 
 struct PublishQueryLoad {

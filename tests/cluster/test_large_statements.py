@@ -288,7 +288,6 @@ def test_large_write_fails_after_a_concurrent_load(cluster, primary):
 
 
 def test_concurrent_increments_are_never_lost(primary, other):
-    """The short transactions pause at times, so that some of the large ones succeed."""
     initial_total = fetch_value(primary, "SELECT sum(price) FROM bookings")
     # It rewrites the odd rows with their old values.
     large_write = "UPDATE bookings SET price = price + (id + 1) % 2"
@@ -299,8 +298,8 @@ def test_concurrent_increments_are_never_lost(primary, other):
             increment_count += (
                 other.execute("UPDATE bookings SET price = price + 1 WHERE id IN (2999, 3000)").rowcount // 2
             )
-    assert set(sqlstates.result()) <= {None, "40001"}
-    expected_increase = 2 * increment_count + sqlstates.result().count(None) * ROW_COUNT // 2
+    assert set(sqlstates.result()) == {None}
+    expected_increase = 2 * increment_count + 20 * ROW_COUNT // 2
     assert fetch_value(primary, "SELECT sum(price) FROM bookings") == initial_total + expected_increase
 
 

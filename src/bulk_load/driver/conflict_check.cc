@@ -95,7 +95,9 @@ Task<Result<std::optional<ExtractConflict>>> find_legacy_conflict(ClusterClients
 
 Task<Status> check_for_conflicts(LoadContext& context, const Catalog& prepared_catalog, const LoadManifest& manifest,
                                  Lsn seal_lsn) {
-  if (context.options.policy == ConflictPolicy::kReplace && !context.options.snapshot_lsn) co_return Ok{};
+  if (context.options.policy == ConflictPolicy::kReplace &&
+      (!context.options.snapshot_lsn || context.options.is_corrected))
+    co_return Ok{};
   ClusterClients& clients = context.resources.clients;
   CatalogPointer sealed_catalog;
   if (context.options.policy == ConflictPolicy::kKeepNewer) {

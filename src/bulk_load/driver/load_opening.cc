@@ -61,6 +61,7 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, const LabelPage
                   .label_check_term = labels.term,
                   .time_zone = options.read_options.value_format.time_zone};
   begin.snapshot_lsn = options.snapshot_lsn;
+  begin.is_corrected = options.is_corrected;
   SIDEDB_CO_TRY(co_await describe_extract(context, labels, begin));
   const Result<ProposalResult> result = co_await context.resources.clients.propose_change(begin);
   if (!result) co_return explain_refused_begin(context, begin, result.get_error());

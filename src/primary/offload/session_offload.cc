@@ -2,6 +2,7 @@
 
 #include "bulk_load/load_driver.h"
 #include "primary/ddl/bulk_ddl_client.h"
+#include "primary/publish/load_corrector.h"
 #include "primary/session.h"
 #include "runtime/detachable_section.h"
 #include "runtime/watched_call.h"
@@ -24,6 +25,8 @@ Error make_prepared_load_error() {
 Task<Result<TransactionView>> SessionOffload::export_view(std::vector<MapId> tables) {
   const Lsn latest_lsn = session_.owner_.retain_history_from(session_.shared_.sequencer.get_visible_lsn());
   TransactionView view{session_.snapshot_, latest_lsn, session_.catalog_.list_changes()};
+  // READ COMMITTED allows a later snapshot, and the commits after the first one may have been dropped.
+  if (corrector_ && !load_) view.snapshot_lsn = corrector_->get_snapshot_lsn();
   uint64_t write_bytes = 0;
   for (const MapId table : tables) {
     const auto [entry, is_new] = view.writes.try_emplace(table);
@@ -73,11 +76,23 @@ Status SessionOffload::check_may_prepare_load() const {
                "a large write needs a transaction without other writes, DDL, LOCK or row locks, below SERIALIZABLE"};
 }
 
+Status SessionOffload::begin_row_rechecks(const Plan& plan, const TableReference& target,
+                                          const ExecutionContext& context) {
+  SIDEDB_ASSIGN(std::unique_ptr<RowRecheck> recheck, RowRecheck::create(plan, target, context));
+  if (recheck) corrector_ = session_.shared_.load_correctors.create_corrector(session_.shared_, std::move(recheck));
+  return Ok{};
+}
+
 Task<Result<uint64_t>> SessionOffload::prepare_load(PrepareQueryLoad request) {
+  request.is_corrected = corrector_ != nullptr;
   load_.emplace("", request.table.id);
   const Result<uint64_t> row_count = co_await call_any_worker(request, load_->connection);
   if (!row_count) discard_prepared_load();
   co_return row_count;
+}
+
+std::shared_ptr<const std::atomic<uint64_t>> SessionOffload::get_excluded_row_count() const {
+  return corrector_ ? corrector_->get_excluded_row_count() : nullptr;
 }
 
 Status SessionOffload::check_may_lock_table(MapId table, TableLockMode mode) const {
@@ -108,6 +123,7 @@ Task<Status> SessionOffload::publish_load() {
 
 // The worker's response may be lost, but this node appends both the publish and the abort, which exclude each other.
 bool SessionOffload::close_load() {
+  corrector_ = nullptr;
   if (!load_) return false;
   const std::string label = std::move(load_->label);
   load_.reset();
@@ -139,7 +155,10 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
     connection.worker = &worker;
     connection.channel.emplace(worker.get_bulk_address());
     // A failed worker may still have its label open. Without a PublishQueryLoad, that load can only abort.
-    if constexpr (std::is_same_v<Request, PrepareQueryLoad>) load_->label = request.label = generate_load_label();
+    if constexpr (std::is_same_v<Request, PrepareQueryLoad>) {
+      load_->label = request.label = generate_load_label();
+      if (corrector_) session_.shared_.load_correctors.set_label(corrector_, request.label);
+    }
     auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kWatchedCallTimeout)));
     if (result || !is_node_failure(result.get_error())) co_return result;
     failure = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);

@@ -20,13 +20,15 @@ class SessionOffload final : public OffloadService {
   Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) override;
   Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) override;
   Status check_may_prepare_load() const override;
+  Status begin_row_rechecks(const Plan& plan, const TableReference& target, const ExecutionContext& context) override;
+  std::shared_ptr<const std::atomic<uint64_t>> get_excluded_row_count() const override;
 
   bool has_prepared_load() const { return load_.has_value(); }
   // kFeatureNotSupported if a statement with this lock could miss the prepared load, or not commit together with it.
   Status check_may_lock_table(MapId table, TableLockMode mode) const;
   // After an error, the load is not published and never will be.
   Task<Status> commit_prepared_load();
-  void discard_prepared_load() { std::ignore = close_load(); }
+  void discard_prepared_load() override { std::ignore = close_load(); }
 
  private:
   struct WorkerConnection {
@@ -54,6 +56,7 @@ class SessionOffload final : public OffloadService {
 
   Session& session_;
   std::optional<QueryLoad> load_;
+  std::shared_ptr<LoadCorrector> corrector_;  // of load_, or of the next one
 };
 
 }  // namespace sidedb

@@ -2,6 +2,7 @@
 
 #include "bulk_load/constraints/constraint_checker.h"
 #include "bulk_load/driver/conflict_check.h"
+#include "primary/publish/load_corrector.h"
 
 namespace sidedb {
 namespace {
@@ -102,7 +103,18 @@ Task<Status> ConflictChecker::check_commits_until(Lsn lsn) {
   co_return final_status_;
 }
 
+// The statement changes no column of a constraint across rows, and the corrector checks the others.
+Task<Status> ConflictChecker::probe_corrected_rows(Lsn lsn) {
+  const std::shared_ptr<LoadCorrector> corrector = shared_.load_correctors.find_corrector(load_.begin.label);
+  if (!corrector) co_return make_missing_corrector_error(load_);
+  SIDEDB_CO_TRY(co_await corrector->probe_changed_keys(loop_, load_));
+  checked_lsn_ = lsn;
+  publishes_.clear();  // after one of the same table, the catalog refuses this load
+  co_return Ok{};
+}
+
 Task<Status> ConflictChecker::check_next_writes(const LoadConstraints& constraints, Lsn lsn) {
+  if (load_.begin.is_corrected) co_return co_await probe_corrected_rows(lsn);
   // One publish at a time bounds the size of a batch.
   if (!publishes_.empty()) lsn = std::min(lsn, publishes_.front().lsn);
   std::vector<WriteSetPointer> commits = shared_.sequencer.list_commits_after(checked_lsn_, kCommitsPerBatch);
@@ -227,7 +239,7 @@ Lsn ConflictCheckers::advance_checkers() {
     }
   }
   checkers_ = std::move(active_checkers);
-  return get_checked_lsn();
+  return std::min(get_checked_lsn(), shared_.load_correctors.collect_commits());
 }
 
 Lsn ConflictCheckers::get_checked_lsn() const {

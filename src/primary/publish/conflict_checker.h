@@ -39,6 +39,7 @@ class ConflictChecker {
 
  private:
   Task<Status> check_commits_until(Lsn lsn);
+  Task<Status> probe_corrected_rows(Lsn lsn);
   // Checks the next batch of the writes up to lsn.
   Task<Status> check_next_writes(const LoadConstraints& constraints, Lsn lsn);
   Status add_published_rows(WriteBatch& batch, const PublishedRows& publish);
@@ -67,7 +68,7 @@ class ConflictCheckers {
   std::shared_ptr<ConflictChecker> get_checker(const OpenLoad& load);
   // Passes publish to the checkers of the loads that are still sealed.
   void add_publish(const PublishedRows& publish);
-  // Lets each checker catch up in the background, and returns get_checked_lsn().
+  // Lets each checker catch up and each LoadCorrector catch up. The commits after the result are still needed.
   Lsn advance_checkers();
   // The lowest ConflictChecker::get_checked_lsn().
   Lsn get_checked_lsn() const;

@@ -17,8 +17,8 @@ Cell find_cell(std::string_view row, ColumnId column) {
 }  // namespace
 
 LoadFootprint::LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadConstraints& constraints,
-                             LoadKeyFiltersPointer key_filters)
-    : load_(std::move(load)), key_filters_(std::move(key_filters)) {
+                             LoadKeyFiltersPointer key_filters, std::shared_ptr<const CorrectedRows> corrected_rows)
+    : load_(std::move(load)), key_filters_(std::move(key_filters)), corrected_rows_(std::move(corrected_rows)) {
   for (const MapId id : load_.begin.tables) {
     LoadedTable& table = tables_[id];
     table.has_checked_merges = load_.begin.mode == LoadMode::kUpdate && constraints.get_tables().contains(id);

@@ -11,6 +11,7 @@ namespace sidedb {
 class LoadConstraints;
 class LoadKeyFilters;
 struct CacheEntry;
+struct CorrectedRows;
 
 // Why a transaction must end before a publish. All but the last are provisional: the publisher dismisses them if it
 // can.
@@ -24,12 +25,15 @@ enum class ClaimKind : uint8_t {
 // Immutable.
 class LoadFootprint {
  public:
-  // key_filters may be null.
+  // key_filters and corrected_rows may be null.
   LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadConstraints& constraints,
-                std::shared_ptr<const LoadKeyFilters> key_filters);
+                std::shared_ptr<const LoadKeyFilters> key_filters,
+                std::shared_ptr<const CorrectedRows> corrected_rows = nullptr);
 
   const OpenLoad& get_load() const { return load_; }
   const std::shared_ptr<const LoadKeyFilters>& get_key_filters() const { return key_filters_; }
+  // They are complete only at the publish.
+  const std::shared_ptr<const CorrectedRows>& get_corrected_rows() const { return corrected_rows_; }
   // False if the load is known not to have key.
   bool may_contain(MapId table, std::string_view key) const;
   // The loaded tables and the guarded maps.
@@ -55,6 +59,7 @@ class LoadFootprint {
 
   const OpenLoad load_;
   const std::shared_ptr<const LoadKeyFilters> key_filters_;
+  const std::shared_ptr<const CorrectedRows> corrected_rows_;
   std::map<MapId, LoadedTable> tables_;
   std::map<MapId, ClaimKind> guards_;
   std::set<MapId> index_parents_;  // the tables with a unique index to which the load adds references

@@ -6,6 +6,7 @@
 #include "bulk_load/constraints/constraint_messages.h"
 #include "pgwire/scoped_timer.h"
 #include "primary/publish/cache_prober.h"
+#include "primary/publish/correction_writer.h"
 #include "primary/publish/holder_drain.h"
 #include "primary/publish/load_confirmer.h"
 
@@ -32,6 +33,9 @@ std::optional<Lsn> find_publish_lsn(const Catalog& catalog, LoadId load) {
   const RecentPublish* publish = catalog.find_recent_publish(load);
   return publish ? std::optional(publish->publish_lsn) : std::nullopt;
 }
+
+// A cached row that is first read later has to be fetched again.
+Task<> retain_corrected_rows(std::shared_ptr<const CorrectedRows> /*rows*/) { co_await sleep_for(30s); }
 
 }  // namespace
 
@@ -62,7 +66,9 @@ Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& 
                   *constraints,
                   {load.begin.tables.begin(), load.begin.tables.end()}};
   for (const auto& [id, table] : constraints->get_tables()) attempt.tables.insert(id);
-  SIDEDB_CO_ASSIGN(attempt.rows, co_await read_rows_for_other_loads(*loop_.page_client, catalog, load));
+  if (!load.begin.is_corrected) {
+    SIDEDB_CO_ASSIGN(attempt.rows, co_await read_rows_for_other_loads(*loop_.page_client, catalog, load));
+  }
   attempt.request.keeps_seals = attempt.rows != nullptr;
 
   // A turn that transactions block may end early, for the sake of other loads.
@@ -107,25 +113,34 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
       kCacheBytesPerFilterByte;
   const LoadKeyFiltersPointer key_filters = co_await LoadKeyFilters::fetch(*loop_.page_client, attempt.catalog, load,
                                                                            maximum_filter_bytes, warmup_timeout / 2);
-  const auto publish =
-      std::make_shared<StagedPublish>(LoadFootprint(attempt.catalog, load, attempt.constraints, key_filters),
-                                      shared_.settings.publish_long_hold_ms * 1ms);
+  const LockOwnerPointer owner = shared_.owners.create_owner();
+  std::optional<CorrectionWriter> corrections;
+  if (load.begin.is_corrected) {
+    std::shared_ptr<LoadCorrector> corrector = shared_.load_correctors.find_corrector(load.begin.label);
+    if (!corrector) co_return make_missing_corrector_error(load);
+    corrections.emplace(shared_, loop_, *owner, std::move(corrector));
+  }
+  const std::shared_ptr<const CorrectedRows> corrected_rows = corrections ? corrections->get_corrected_rows() : nullptr;
+  const auto publish = std::make_shared<StagedPublish>(
+      LoadFootprint(attempt.catalog, load, attempt.constraints, key_filters, corrected_rows),
+      shared_.settings.publish_long_hold_ms * 1ms);
   std::vector<MapStatePointer> maps;
   for (const MapId id : publish->get_footprint().list_maps()) {
     maps.push_back(shared_.sequencer.find_map(id));
     if (!maps.back()) co_return make_error(ErrorCode::kLoadAborted, "table {} was dropped", id);
   }
-  const LockOwnerPointer owner = shared_.owners.create_owner();
   for (const MapStatePointer& map : maps) map->set_staged_publish(publish);
 
   CacheProber prober(shared_, loop_, *publish, maps, owner);
   co_await prober.probe_cached_keys(start_time + warmup_timeout - get_monotonic_time());
   const Duration warmup_time = get_monotonic_time() - start_time;
-  Result<Lsn> result = co_await run_phases(attempt, *publish, prober, *owner, warmup_time);
+  Result<Lsn> result =
+      co_await run_phases(attempt, *publish, prober, *owner, warmup_time, corrections ? &*corrections : nullptr);
   shared_.table_locks.release_weak_locks(*owner);
   if (result && !prober.has_checked_all_keys())
     spawn(restore_unchecked_entries(shared_, loop_, publish, *result, maps));
   if (result && key_filters) retain_key_filters(key_filters);
+  if (result && corrected_rows) spawn(retain_corrected_rows(corrected_rows));
   // The primary's read lease has expired during a probe. The driver repeats the publish, which probes at a newer LSN.
   if (result.has_error(ErrorCode::kSnapshotTooOld))
     result = Error{ErrorCode::kLoadNotSealed, result.get_error().message};
@@ -142,7 +157,7 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
 }
 
 Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober,
-                                        LockOwner& owner, Duration warmup_time) {
+                                        LockOwner& owner, Duration warmup_time, CorrectionWriter* corrections) {
   const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);
   // A long hold must first see a transaction of each session end. The next attempt repeats the warmup.
   const Duration long_hold = shared_.settings.publish_long_hold_ms * 1ms;
@@ -164,7 +179,11 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
     co_await confirmer.wait_for_confirmation(TimePoint::min(), [&] { return attempt.is_disconnected(); });
     SIDEDB_CO_TRY(confirmer.get_status());
     // Leaves little for the check within the hold.
-    SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
+    for (bool has_written = true; has_written;) {
+      SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
+      if (corrections == nullptr || should_stop()) break;
+      SIDEDB_CO_ASSIGN(has_written, co_await corrections->write_parts());
+    }
     // A hold would delay transactions in vain while a table is locked.
     std::optional<LockConflict> conflict = co_await lock_tables(attempt, owner, should_stop);
     bool is_closed = false;
@@ -180,7 +199,7 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
     }
     if (is_closed) conflict = co_await lock_tables(attempt, owner, stop_at_once);
     if (is_closed && !conflict && !attempt.is_disconnected() && confirmer.is_confirmed()) {
-      SIDEDB_CO_ASSIGN(const std::optional<Lsn> lsn, append_publish(attempt, publish));
+      SIDEDB_CO_ASSIGN(const std::optional<Lsn> lsn, append_publish(attempt, publish, corrections));
       if (lsn) co_return *lsn;
     }
     release_table_locks();
@@ -242,12 +261,20 @@ Task<std::optional<Publisher::LockConflict>> Publisher::lock_tables(const Attemp
   co_return std::nullopt;
 }
 
-Result<std::optional<Lsn>> Publisher::append_publish(const Attempt& attempt, StagedPublish& publish) {
+Result<std::optional<Lsn>> Publisher::append_publish(const Attempt& attempt, StagedPublish& publish,
+                                                     CorrectionWriter* corrections) {
   SIDEDB_TRY(check_definitions(attempt));
+  if (corrections != nullptr) {
+    SIDEDB_ASSIGN(const bool is_complete, corrections->collect_last_mutations());
+    if (!is_complete) return std::nullopt;
+  }
   const CatalogPointer previous_catalog = shared_.sequencer.get_catalog().catalog;
   Result<Lsn> lsn = Lsn();
-  if (!publish.finish_if_closed([&] { lsn = shared_.sequencer.append_changes({attempt.request}); }))
-    return std::nullopt;
+  const auto append_record = [&] {
+    lsn = corrections != nullptr ? corrections->append_publish(attempt.request)
+                                 : shared_.sequencer.append_changes({attempt.request});
+  };
+  if (!publish.finish_if_closed(append_record)) return std::nullopt;
   SIDEDB_TRY(lsn);
   record_publish(attempt, *previous_catalog, *lsn);
   return std::optional(*lsn);

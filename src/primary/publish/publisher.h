@@ -12,6 +12,7 @@
 namespace sidedb {
 
 class CacheProber;
+class CorrectionWriter;
 class HolderDrain;
 
 // Belongs to the maintenance loop. Publishes that write or check a common table run one at a time.
@@ -45,14 +46,15 @@ class Publisher {
   Task<Result<Lsn>> stage_and_publish(const Attempt& attempt);
   // Those after kWarming.
   Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober, LockOwner& owner,
-                               Duration warmup_time);
+                               Duration warmup_time, CorrectionWriter* corrections);
   // Takes all table locks of attempt, or none. Until should_stop(), it waits for one of them while it holds no other.
   Task<std::optional<LockConflict>> lock_tables(const Attempt& attempt, LockOwner& owner,
                                                 absl::FunctionRef<bool()> should_stop);
   Error make_blocked_error(const Attempt& attempt, const StagedPublish& publish, const HolderDrain& drain,
                            const std::optional<LockConflict>& conflict);
   // Returns nullopt if publish has left kClosed. The caller holds the table locks.
-  Result<std::optional<Lsn>> append_publish(const Attempt& attempt, StagedPublish& publish);
+  Result<std::optional<Lsn>> append_publish(const Attempt& attempt, StagedPublish& publish,
+                                            CorrectionWriter* corrections);
   Status check_preconditions(const PublishLoad& request) const;
   Status check_definitions(const Attempt& attempt) const;
   void retain_key_filters(LoadKeyFiltersPointer filters);

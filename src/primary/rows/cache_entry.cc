@@ -1,6 +1,7 @@
 #include "primary/rows/cache_entry.h"
 
 #include "common/row_update.h"
+#include "primary/publish/corrected_rows.h"
 #include "primary/publish/load_key_filters.h"
 
 namespace sidedb {
@@ -12,7 +13,7 @@ void apply_loaded_row(const AppliedPublish& publish, RowPointer loaded_row, Visi
     if (version.row) version = {RowPointer(update_row_columns(*version.row, *loaded_row)), publish.stamp};
   } else if (publish.mode == LoadMode::kReplaceTable && !loaded_row) {
     if (version.row) version = {nullptr, make_replacement_stamp(publish.stamp.visibility)};
-  } else if (loaded_row || version.row || publish.stamp.precedence < publish.stamp.visibility) {
+  } else if (loaded_row || version.row || publish.is_keep_newer) {
     // Only under keep-newer does a delete load leave a tombstone for a key without a row.
     version = {std::move(loaded_row), publish.stamp};
   }
@@ -36,6 +37,15 @@ bool CacheEntry::revalidate(const MapState& map_state) {
       advance_version(std::move(published));
     };
     if (checked_seal_lsn == publish.seal_lsn) {
+      if (is_in_load && publish.corrected_after_lsn) {
+        const std::shared_ptr<const CorrectedRows> corrected = publish.corrected_rows.lock();
+        const bool is_unchanged = version.row && version.stamp.visibility <= publish.corrected_after_lsn;
+        if (!corrected && !is_unchanged) return false;
+        if (const RowPointer* row = is_unchanged ? nullptr : corrected->find_row(key)) {
+          advance_version({*row, {publish.stamp.visibility, publish.stamp.visibility}});
+          is_in_load = false;
+        }
+      }
       if (is_in_load) apply_row(std::move(staged_row));
       clear_load_check();
     } else {
@@ -75,7 +85,10 @@ void CacheEntry::set_load_check(const OpenLoad& load, std::optional<RowPointer> 
 
 RowPointer CacheEntry::compute_published_row(const OpenLoad& load) const {
   VisibleVersion published = version;
-  apply_loaded_row({.stamp = load.get_stamp(map, Lsn::get_maximum()), .mode = load.begin.mode}, staged_row, published);
+  apply_loaded_row({.stamp = load.get_stamp(map, Lsn::get_maximum()),
+                    .mode = load.begin.mode,
+                    .is_keep_newer = load.begin.policy == ConflictPolicy::kKeepNewer},
+                   staged_row, published);
   return std::move(published.row);
 }
 

@@ -13,8 +13,11 @@ void MapState::apply_publish(const OpenLoad& load, Lsn publish_lsn) {
   const std::scoped_lock lock(mutex_);
   if (publishes_.size() == kMaximumPublishCount) publishes_.erase(publishes_.begin());
   publishes_.push_back({load.seal_lsn, load.get_stamp(id_, publish_lsn), get_publish_lsn(), load.begin.mode});
+  publishes_.back().is_keep_newer = load.begin.policy == ConflictPolicy::kKeepNewer;
+  if (load.begin.is_corrected) publishes_.back().corrected_after_lsn = load.begin.snapshot_lsn;
   if (staged_publish_ && staged_publish_->get_load().seal_lsn == load.seal_lsn && !is_index()) {
     publishes_.back().key_filters = staged_publish_->get_footprint().get_key_filters();
+    publishes_.back().corrected_rows = staged_publish_->get_footprint().get_corrected_rows();
   }
   publish_lsn_.store(publish_lsn, std::memory_order_release);
 }

@@ -7,12 +7,18 @@
 namespace sidedb {
 
 // A load that was published into a map in this term.
+struct CorrectedRows;
+
 struct AppliedPublish {
   Lsn seal_lsn;
   VersionStamp stamp;        // of the load's versions; its visibility is the publish LSN
   Lsn previous_publish_lsn;  // zero if there was none
   LoadMode mode = LoadMode::kUpsert;
   std::weak_ptr<const LoadKeyFilters> key_filters;  // the Publisher bounds their memory
+  bool is_keep_newer = false;
+  // If it is set, the record has mutations for some of the load's keys that were written after this position.
+  Lsn corrected_after_lsn;
+  std::weak_ptr<const CorrectedRows> corrected_rows;  // the Publisher keeps them for a while
 };
 
 // Thread-safe.

@@ -38,18 +38,34 @@ void RowRelocations::add_commit(const TransactionRelocations& relocations, Lsn c
     new_keys_.emplace(insertion_order_.emplace_back(origin.first, origin.second, commit_lsn), new_key);
     size_bytes_ += measure_relocation(origin.second, new_key);
     last_commit_lsn_ = std::max(last_commit_lsn_.load(), commit_lsn);
+    if (new_key) last_key_change_lsn_ = std::max(last_key_change_lsn_.load(), commit_lsn);
   }
+}
+
+Status RowRelocations::check_is_retained(Lsn lsn) const {
+  if (lsn >= dropped_lsn_) return Ok{};
+  return Error{ErrorCode::kSerializationFailure,
+               "could not serialize access: the deletions and key updates since the statement began exceed a quarter "
+               "of the primary's memory_bytes"};
+}
+
+Result<std::vector<std::string>> RowRelocations::list_changed_keys(MapId map, Lsn lsn) const {
+  std::vector<std::string> keys;
+  if (last_key_change_lsn_.load() <= lsn) return keys;
+  const std::scoped_lock lock(mutex_);
+  SIDEDB_TRY(check_is_retained(lsn));
+  for (auto entry = new_keys_.lower_bound({map, "", Lsn()});
+       entry != new_keys_.end() && std::get<MapId>(entry->first) == map; ++entry) {
+    if (entry->second && std::get<Lsn>(entry->first) > lsn) keys.push_back(std::get<std::string>(entry->first));
+  }
+  return keys;
 }
 
 Result<std::optional<RowRelocation>> RowRelocations::find_relocation(MapId map, std::string_view key, Lsn lsn) const {
   if (last_commit_lsn_.load() <= lsn) return std::nullopt;
   const Origin origin(map, key, lsn);
   const std::scoped_lock lock(mutex_);
-  if (lsn < dropped_lsn_) {
-    return Error{ErrorCode::kSerializationFailure,
-                 "could not serialize access: the deletions and key updates since the statement began exceed a quarter "
-                 "of the primary's memory_bytes"};
-  }
+  SIDEDB_TRY(check_is_retained(lsn));
   const auto found = new_keys_.upper_bound(origin);
   if (found == new_keys_.end()) return std::nullopt;
   const auto& [found_map, found_key, commit_lsn] = found->first;

@@ -37,6 +37,8 @@ class RowRelocations {
   void add_commit(const TransactionRelocations& relocations, Lsn commit_lsn);
   // The first commit after lsn that removed a row from key. kSerializationFailure if it may have been dropped.
   Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) const;
+  // The keys from which commits after lsn moved a row to another one. It fails as find_relocation() does.
+  Result<std::vector<std::string>> list_changed_keys(MapId map, Lsn lsn) const;
   // Drops a batch of the relocations that are at or before oldest_snapshot, or that exceed limit_bytes. Returns false
   // if there was none.
   bool drop_relocations(Lsn oldest_snapshot, uint64_t limit_bytes);
@@ -44,7 +46,11 @@ class RowRelocations {
  private:
   using Origin = std::tuple<MapId, std::string, Lsn>;
 
+  // Needs mutex_.
+  Status check_is_retained(Lsn lsn) const;
+
   std::atomic<Lsn> last_commit_lsn_;
+  std::atomic<Lsn> last_key_change_lsn_;
   mutable SpinningMutex mutex_;
   absl::btree_map<Origin, std::optional<std::string>> new_keys_;
   std::deque<Origin> insertion_order_;

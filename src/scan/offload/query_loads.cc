@@ -137,6 +137,7 @@ Task<Status> QueryLoads::run_load(PrepareQueryLoad request, std::shared_ptr<Runn
   if (request.mode != LoadMode::kUpsert) {
     options.policy = ConflictPolicy::kReplace;
     options.snapshot_lsn = snapshot_lsn;
+    options.is_corrected = request.is_corrected;
     options.keeps_last_duplicate = true;  // a join may match a row several times
   }
   options.read_options.format = FileFormat::kText;

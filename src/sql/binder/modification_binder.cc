@@ -67,6 +67,7 @@ class ModificationBinder {
     }
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
     require_privileges(kUpdatePrivilege);
+    context_.get_plan().target_write = {predicate_, assignments.column_values, statement.n_from_clause > 0};
     SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kNoKeyUpdate));
     if (is_selected_by_key && returned_targets_.empty() && is_target_only_table() &&
         context_.get_plan().key_prefetches.size() == 1 && !may_reveal_old_values(*target_->table, assignments)) {
@@ -81,6 +82,7 @@ class ModificationBinder {
     SIDEDB_TRY(bind_input(SIDEDB_NODE_LIST(statement, using_clause), statement.where_clause));
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
     require_privileges(kDeletePrivilege);
+    context_.get_plan().target_write = {predicate_, {}, statement.n_using_clause > 0};
     SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kUpdate));
     return finish_statement(make_delete_node(std::move(input), *target_), "Delete");
   }

@@ -19,6 +19,13 @@ struct RelationLock {
   size_t view_depth = 0;                      // the number of views through which the statement reads the relation
 };
 
+// What an UPDATE or DELETE does with a row of its target.
+struct TargetWrite {
+  ExpressionPointer predicate;   // may be null
+  ExpressionList column_values;  // as in RowAssignments; empty for DELETE
+  bool has_join = false;
+};
+
 class PlanDescription;
 struct PlanVariant;
 
@@ -32,6 +39,7 @@ struct Plan {
   std::vector<PrivilegeRequirement> privilege_requirements;  // sessions share a plan, so each execution checks them
 
   PlanNodePointer root;
+  TargetWrite target_write;
   std::vector<std::shared_ptr<const Function>> subqueries;  // those that its expressions call
   std::shared_ptr<PlanDescription> description;             // only for EXPLAIN
   size_t slot_count = 0;

@@ -128,9 +128,16 @@ Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan
   SIDEDB_CO_TRY(check_has_no_referential_action(*context.get_engine().get_catalog(), *target.table, columns));
   SIDEDB_CO_TRY(offloader.check_can_load(columns.names.size()));
   PrepareQueryLoad request{.table = *target.table, .column_names = std::move(columns.names), .mode = columns.mode};
-  SIDEDB_CO_ASSIGN(request.query,
-                   co_await offloader.describe_query(std::move(columns.select_list), std::move(columns.types)));
-  co_return co_await offloader.get_service().prepare_load(std::move(request));
+  OffloadService& service = offloader.get_service();
+  const IsolationLevel level = context.session->transaction.isolation_level;
+  if (columns.mode != LoadMode::kUpsert &&
+      (level == IsolationLevel::kReadCommitted || level == IsolationLevel::kReadUncommitted))
+    SIDEDB_CO_TRY(service.begin_row_rechecks(plan, target, context));
+  Result<OffloadedQuery> query =
+      co_await offloader.describe_query(std::move(columns.select_list), std::move(columns.types));
+  if (!query) service.discard_prepared_load();
+  SIDEDB_CO_ASSIGN(request.query, std::move(query));
+  co_return co_await service.prepare_load(std::move(request));
 }
 
 }  // namespace
@@ -142,7 +149,8 @@ Task<Result<ExecutionResult>> retry_as_load(const ParseNode& statement, const Pl
   if (!is_too_large_for_primary(error) || std::ranges::count(kLoadableTypes, statement.node_case) == 0) co_return error;
   const Result<uint64_t> row_count = co_await prepare_load(statement, plan, context);
   if (!row_count) co_return combine_offload_errors(std::move(error), row_count.get_error());
-  co_return ExecutionResult{plan.command_tag, *row_count};
+  co_return ExecutionResult{plan.command_tag, *row_count, /*is_suspended=*/false,
+                            context.get_engine().get_offload_service()->get_excluded_row_count()};
 }
 
 }  // namespace sidedb

@@ -6,6 +6,10 @@
 
 namespace sidedb {
 
+struct ExecutionContext;
+struct Plan;
+struct TableReference;
+
 // The session's interrupts end its calls. Workers may be throttled, so a call also fails, with kSerializationFailure,
 // when another transaction waits for a row lock of this one.
 class OffloadService {
@@ -23,6 +27,14 @@ class OffloadService {
   virtual Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) = 0;
   // kFeatureNotSupported with the obstacle, unless one publish can be the whole commit of the transaction.
   virtual Status check_may_prepare_load() const = 0;
+  // Precedes the export_view() of an UPDATE or DELETE under READ COMMITTED, and may advance its snapshot. If the
+  // statement allows it, its load then takes account of concurrent writes instead of failing.
+  virtual Status begin_row_rechecks(const Plan& plan, const TableReference& target,
+                                    const ExecutionContext& context) = 0;
+  // For ExecutionResult, after prepare_load().
+  virtual std::shared_ptr<const std::atomic<uint64_t>> get_excluded_row_count() const = 0;
+  // Also undoes begin_row_rechecks().
+  virtual void discard_prepared_load() = 0;
 };
 
 }  // namespace sidedb
