@@ -38,6 +38,8 @@ A large `UPDATE` has `BeginLoad::snapshot_lsn`. The driver's check at the seal a
 `--on-conflict fail`, now also find a key that was written after the snapshot. One trap: a publish does not wait for a lock on a row that the load leaves
 as it is. For these loads it must, or a commit between the last check and the publish would be overwritten by the old value.
 
+Under `READ COMMITTED` such keys are now [corrected](large-writes-beside-transactions.md) instead.
+
 ## Materialized views
 
 A materialized view is a table with a view's definition, so indexes, grants and both executors needed no change. The alternative, a view with a
@@ -45,9 +47,6 @@ hidden table, would have needed a mapping in each of them. A refresh creates an 
 
 ## Not done
 
-- **A large `UPDATE` of rows that are being booked fails with `40001`.** The plan: publish with the snapshot as precedence, so that changed rows keep their
-  version; evaluate those keys again on the primary in shrinking rounds; and append the results as mutations of the publish record, inside its hold. The open
-  problem is that the row cache learns of writes through row locks, which these writes must not take.
 - One worker encodes and spools the whole result as text. Loaders should read the typed outputs of the fragments instead.
 - `MERGE`, `ON CONFLICT` and a second write in the transaction do not run as loads. The scan endpoint still refuses DDL and writes.
 - A `CREATE TABLE AS` or `INSERT` with a large result runs its query twice: the first attempt stops when the result exceeds the budget.
