@@ -41,4 +41,5 @@ index or foreign key, or deletes from a referenced table, whose checks need lock
 **The row count** is known only at the commit. An implicit transaction commits before its `CommandComplete`, which is then exact. In a block it is
 that of the snapshot, less the rows that were already found to be deselected.
 
-**Wrong guess.** A cached tombstone told `keep-newer` from other loads by a precedence below the visibility, which P − 1 also has. It has a flag now.
+**Wrong guesses.** The check of later commits began at the seal, as for other loads. With no record after the seal it did not run, so the changes between S and
+the seal were overwritten; the existing test of concurrent increments found that before the change was merged. A cached tombstone told `keep-newer` from other loads by a precedence below the visibility, which P − 1 also has. It has a flag now.

@@ -1,7 +1,9 @@
 """Under READ COMMITTED, a large UPDATE or DELETE applies to the rows that transactions change while it runs."""
 
 import contextlib
+import os
 import random
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -130,6 +132,24 @@ def test_parameters_and_settings_are_those_of_the_statement(cluster, other):
         other.execute("UPDATE bookings SET price = 0 WHERE id = 7")
         large.execute("COMMIT")
     assert other.execute("SELECT note FROM bookings WHERE id = 7").fetchone() == ("1970-01-01 09:01:00+09",)
+
+
+def test_a_change_before_the_seal_is_found_without_a_later_commit(cluster, other):
+    loader_pids = [node["pid"] for node in cluster.list_nodes("loader")]
+    with cluster.connect_primary() as large, ThreadPoolExecutor() as pool:
+        for pid in loader_pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            update = pool.submit(large.execute, UPDATE)
+            wait_until(
+                lambda: '"open"' in cluster.run_command("loads list", "--json").stdout, "the load is open", timeout=20
+            )
+            other.execute("UPDATE bookings SET price = 1 WHERE id = 7")
+        finally:
+            for pid in loader_pids:
+                os.kill(pid, signal.SIGCONT)
+        update.result()
+    assert other.execute("SELECT price FROM bookings WHERE id = 7").fetchone() == (2,)
 
 
 def test_a_new_row_with_a_deleted_key_is_kept(cluster, other):

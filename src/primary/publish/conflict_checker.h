@@ -14,7 +14,10 @@ namespace sidedb {
 class ConflictChecker {
  public:
   ConflictChecker(SharedState& shared, LoopState& loop, OpenLoad load)
-      : shared_(shared), loop_(loop), load_(std::move(load)), checked_lsn_(load_.seal_lsn) {}
+      : shared_(shared),
+        loop_(loop),
+        load_(std::move(load)),
+        checked_lsn_(load_.begin.is_corrected ? load_.begin.snapshot_lsn : load_.seal_lsn) {}
 
   // The result lives as long as the checker.
   Task<Result<const LoadConstraints*>> read_constraints();
