@@ -41,6 +41,7 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [Joins, subqueries and views on the primary](query-planning.md)
 - [Choosing an index while a scan runs](index-selection.md)
 - [Statistics for the order of joins](join-statistics.md)
+- [LISTEN and NOTIFY](notifications.md)
 - [Labels of loads](load-labels.md)
 - [Large commits](large-commits.md)
 - [The load pipeline](load-pipeline.md)

@@ -24,6 +24,11 @@ void append_field(std::string& output, const DataRowEncoder& encoder, size_t col
 
 }  // namespace
 
+void append_notification_message(std::string& output, uint32_t process_id, std::string_view channel,
+                                 std::string_view payload) {
+  MessageBuilder(output, 'A').add_integer(process_id).add_string(channel).add_string(payload);
+}
+
 void append_error_message(std::string& output, Severity severity, const Error& error) {
   constexpr std::string_view kSeverityNames[] = {"NOTICE", "WARNING", "ERROR", "FATAL"};
   MessageBuilder message(output, severity >= Severity::kError ? 'E' : 'N');

@@ -22,6 +22,8 @@ struct ResultColumn {
 };
 
 // Appends an ErrorResponse or, below kError, a NoticeResponse.
+void append_notification_message(std::string& output, uint32_t process_id, std::string_view channel,
+                                 std::string_view payload);
 void append_error_message(std::string& output, Severity severity, const Error& error);
 
 struct CopyFormat;

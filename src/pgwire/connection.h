@@ -42,6 +42,7 @@ class Connection final : public SessionContext {
   Task<Result<std::optional<std::string_view>>> read_copy_data() override { return processor_->read_copy_data(); }
   Task<Result<bool>> has_pipelined_request() override { return processor_->has_pipelined_request(); }
   void disable_statement_timeout() override { processor_->get_monitor().disable_timeout(); }
+  void wake_for_notifications() override { channel_.request_wakeup(); }
 
  private:
   Task<Status> start_session(Result<CancelKey> key, SessionStart start);

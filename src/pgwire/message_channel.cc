@@ -55,6 +55,21 @@ Task<Status> MessageChannel::read_input() {
   co_return Ok{};
 }
 
+Task<bool> MessageChannel::wait_for_input() {
+  if (background_input_.empty() && !is_closed_ && !is_wakeup_requested_) {
+    input_event_.emplace();
+    start_background_read();
+    co_await *input_event_;
+    input_event_.reset();
+  }
+  co_return !std::exchange(is_wakeup_requested_, false);
+}
+
+void MessageChannel::request_wakeup() {
+  is_wakeup_requested_ = true;
+  if (input_event_) input_event_->set_value({});
+}
+
 Result<std::span<char>> MessageChannel::prepare_input_space(size_t minimum_size) {
   const size_t unread_size = unread_input_.size();
   const DetachableSection section(input_buffer_.size() > kInputBufferBytes ? input_buffer_.size() : 0);
@@ -144,6 +159,7 @@ Task<Ok> MessageChannel::read_in_background() {
     } else {
       close();
     }
+    if (input_event_) input_event_->set_value({});
   }
   co_return Ok{};
 }

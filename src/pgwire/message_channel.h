@@ -18,6 +18,10 @@ class MessageChannel {
   // Call it when take_message() returns nullopt. kProtocolViolation for an invalid message length, and
   // kOutOfMemory if the memory account cannot hold the message.
   Task<Status> read_input();
+  // Returns true once read_input() would not wait, or false after request_wakeup().
+  Task<bool> wait_for_input();
+  // Ends the pending or next wait_for_input().
+  void request_wakeup();
 
   // Holds only whole messages whenever the connection is suspended.
   std::string& get_output() { return output_; }
@@ -36,7 +40,7 @@ class MessageChannel {
   // After it, reads and writes fail. fatal_error is sent instead of the buffered output, unless a write is pending.
   // A second call gives up on sending it, unless the client is still sending a refused message.
   void close(std::optional<Error> fatal_error = std::nullopt);
-  bool is_waiting_for_client() const { return is_reading_ || is_writing_; }
+  bool is_waiting_for_client() const { return is_reading_ || is_writing_ || input_event_; }
   bool is_closed() const { return is_closed_; }
   // Await it after close() and before destruction.
   Task<> wait_for_background_tasks();
@@ -73,11 +77,13 @@ class MessageChannel {
   std::optional<Task<Status>> background_output_wait_;
   std::optional<Future<>> background_write_;
   std::optional<Future<>> background_read_;
+  std::optional<Future<>> input_event_;  // set during wait_for_input()
   std::optional<Future<>> probe_write_;
   std::optional<Future<>> fatal_error_write_;
   size_t refused_message_bytes_ = 0;
   TimePoint discard_deadline_;  // for the next part of the refused message
   bool is_reading_ = false;
+  bool is_wakeup_requested_ = false;
   bool is_writing_ = false;
   bool is_closed_ = false;
   bool is_receiving_copy_data_ = false;

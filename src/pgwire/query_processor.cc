@@ -135,12 +135,22 @@ Task<> QueryProcessor::serve_messages() {
   if (loss_ == TransactionLoss::kNone && !is_skipping_until_sync_) permit_.reset();
   while (status && !channel_.is_closed()) {
     is_waiting_for_input_ = true;
-    status = co_await channel_.read_input();
+    if (is_between_transactions() && handler_.is_listening()) status = co_await deliver_notifications();
+    if (status) status = co_await channel_.read_input();
     is_waiting_for_input_ = false;
     ++progress_count_;
     if (status) status = co_await process_buffered_messages();
   }
   close_channel(status);
+}
+
+Task<Status> QueryProcessor::deliver_notifications() {
+  while (true) {
+    const bool has_input = co_await channel_.wait_for_input();
+    if (has_input) co_return Ok{};
+    handler_.append_notifications(channel_.get_output());
+    SIDEDB_CO_TRY(co_await flush_output());
+  }
 }
 
 void QueryProcessor::close_channel(const Status& status) {
@@ -549,7 +559,10 @@ void QueryProcessor::append_ready_for_query() {
   // A lost block counts as failed only once the client has had an error, or the next server would not report the loss.
   const TransactionStatus status =
       loss_ == TransactionLoss::kUnreported ? TransactionStatus::kInTransaction : handler_.get_transaction_status();
-  if (status == TransactionStatus::kIdle) portals_.close_transaction_portals();
+  if (status == TransactionStatus::kIdle) {
+    portals_.close_transaction_portals();
+    handler_.append_notifications(channel_.get_output());
+  }
   for (const SessionSettings::Setting& setting : settings_.take_unreported_settings()) {
     MessageBuilder(channel_.get_output(), kParameterStatus).add_string(setting.name).add_string(setting.value);
     if (setting.name == "application_name") activity_.application_name = truncate_shown_text(setting.value);

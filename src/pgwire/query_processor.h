@@ -62,6 +62,8 @@ class QueryProcessor {
   Task<Status> flush_output();
   // At the end of a request. If the next one is buffered, it need not wait for the log or the socket.
   bool try_flush_in_background();
+  // Returns once input has arrived.
+  Task<Status> deliver_notifications();
 
   // An error of these is reported to the client.
   Task<Status> process_query(std::string_view body);

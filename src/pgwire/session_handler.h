@@ -133,6 +133,8 @@ class SessionContext {
   virtual Task<Result<bool>> has_pipelined_request() = 0;
   // For the rest of the current statement. A cancel request still interrupts it.
   virtual void disable_statement_timeout() {}
+  // Makes an idle connection call SessionHandler::append_notifications().
+  virtual void wake_for_notifications() {}
 };
 
 // At most one call is pending, except for interrupt() and, within ResultWriter::flush(), wait_before_write(). All text
@@ -160,6 +162,9 @@ class SessionHandler {
   virtual TransactionStatus get_transaction_status() const = 0;
   // The start of the open transaction as a timestamptz, or nullopt if there is none.
   virtual std::optional<int64_t> get_transaction_start() const { return std::nullopt; }
+  virtual bool is_listening() const { return false; }
+  // Appends a NotificationResponse for each that has arrived. It is called only between transactions.
+  virtual void append_notifications(std::string& /*output*/) {}
   // Called periodically, also while a call is pending. An error terminates the connection.
   virtual Status check_may_continue() const { return Ok{}; }
 

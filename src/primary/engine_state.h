@@ -4,6 +4,7 @@
 #include "common/settings.h"
 #include "primary/durability_queue.h"
 #include "primary/locks/table_locks.h"
+#include "primary/notifications/notification_hub.h"
 #include "primary/page_server_health.h"
 #include "primary/publish/load_correctors.h"
 #include "primary/rows/range_access.h"
@@ -42,6 +43,7 @@ struct SharedState {
   Semaphore part_permits{1};                              // for PartWriter
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
+  NotificationHub notifications;
   WriteThrottle write_throttle{settings.memory_bytes};
   BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all
   std::atomic<uint64_t> hidden_key_count = 0;

@@ -143,6 +143,8 @@ Task<Status> Session::commit() {
       unconfirmed_commit_times_.push_back(start_time);
     }
   }
+  // The locks are still held, so the notifications of conflicting transactions are in the order of their commits.
+  if (status && notifications_) notifications_->commit_actions();
   end_transaction();
   co_return status;
 }
@@ -153,13 +155,15 @@ void Session::create_savepoint() {
   if (!savepoints_) savepoints_ = std::make_unique<Savepoints>();
   savepoints_->stack.push_back({savepoints_->undo_log.get_entry_count(),
                                 relocations_ ? relocations_->get_relocation_count() : 0, transaction_.row_locks.size(),
-                                locks_.get_mark(), catalog_.get_mark(), offload_ && offload_->has_prepared_load()});
+                                locks_.get_mark(), catalog_.get_mark(), offload_ && offload_->has_prepared_load(),
+                                notifications_ ? notifications_->get_action_count() : 0});
 }
 
 void Session::undo_writes(const Savepoint& savepoint) {
   if (transaction_.writes) savepoints_->undo_log.undo_writes(*transaction_.writes, savepoint.undo_entry_count);
   if (transaction_.writes && transaction_.writes->get_maps().empty()) transaction_.writes = nullptr;
   if (relocations_) relocations_->undo_relocations(savepoint.relocation_count);
+  if (notifications_) notifications_->undo_actions(savepoint.notification_action_count);
 }
 
 // reads_ stays as it is, because the client has seen what was read.
@@ -373,6 +377,7 @@ void Session::end_transaction() {
   // It starts tasks, which a DetachableSection must not. Those who get the locks see which indexes it has abandoned.
   offload_ = nullptr;
   bulk_ddl_ = nullptr;
+  if (notifications_) notifications_->undo_actions(0);
   release_transaction_resources();
   transaction_.observe_lsn(hidden_lsn_);
   if (!std::exchange(is_in_transaction_, false)) return;
@@ -515,6 +520,11 @@ std::string Session::generate_hidden_key() {
     append_big_endian(key, count);
   }
   return key;
+}
+
+NotificationAccess* Session::open_notifications() {
+  if (!notifications_) notifications_ = std::make_unique<SessionNotifications>(shared_.notifications, *this);
+  return notifications_.get();
 }
 
 void Session::observe_latest_commit() { transaction_.observe_lsn(shared_.sequencer.get_visible_lsn()); }

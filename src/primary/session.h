@@ -3,6 +3,7 @@
 
 #include "primary/engine_state.h"
 #include "primary/locks/session_locks.h"
+#include "primary/notifications/session_notifications.h"
 #include "primary/rows/statement_views.h"
 #include "primary/rows/undo_log.h"
 #include "primary/serializable/read_validator.h"
@@ -62,6 +63,8 @@ class Session final : public EngineSession {
   Task<TableStatisticsPointer> get_statistics(std::shared_ptr<const Table> table) override;
   BulkDdlService* get_bulk_ddl_service() override;
   OffloadService* get_offload_service() override;
+  NotificationAccess* open_notifications() override;
+  NotificationAccess* find_notifications() override { return notifications_.get(); }
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
@@ -113,6 +116,7 @@ class Session final : public EngineSession {
     SessionLocks::Mark locks;
     SessionCatalog::Mark catalog;
     bool has_prepared_load = false;
+    size_t notification_action_count = 0;
   };
   struct CatalogCommit {
     std::vector<CatalogChange> changes;
@@ -171,6 +175,7 @@ class Session final : public EngineSession {
   std::unique_ptr<BulkDdlService> bulk_ddl_;             // null before the transaction needs it
   std::unique_ptr<SessionOffload> offload_;              // too
   std::unique_ptr<StatementViews> views_;                // null before the transaction's first
+  std::unique_ptr<SessionNotifications> notifications_;  // null before the session needs it
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
   WriteDebt write_debt_{shared_.write_throttle};

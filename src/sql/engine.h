@@ -17,6 +17,7 @@
 namespace sidedb {
 
 class BulkDdlService;
+class NotificationAccess;
 class OffloadService;
 struct TableStatistics;
 
@@ -264,6 +265,11 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   // Valid until the transaction ends. Null if the engine is not part of a cluster.
   virtual BulkDdlService* get_bulk_ddl_service() { return nullptr; }
   virtual OffloadService* get_offload_service() { return nullptr; }
+
+  // Null if the engine has no notifications.
+  virtual NotificationAccess* open_notifications() { return nullptr; }
+  // Also null before the first open_notifications().
+  virtual NotificationAccess* find_notifications() { return nullptr; }
 
   // ---- Not transactional ----
 

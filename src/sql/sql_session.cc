@@ -5,7 +5,9 @@
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/copy/copy_from.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/notifications.h"
 #include "sql/session/lock_statement.h"
+#include "sql/session/notification_statements.h"
 #include "sql/session/plan_execution.h"
 #include "sql/session/transaction_effects.h"
 
@@ -68,12 +70,27 @@ class SqlSession final : public BaseSession, public RestorableSession {
     return revalidate_plan(state_, static_cast<SqlStatement&>(*portal.statement));
   }
 
+  bool is_listening() const override {
+    const NotificationAccess* access = engine_->find_notifications();
+    return access != nullptr && access->is_listening();
+  }
+
+  void append_notifications(std::string& output) override {
+    NotificationAccess* access = engine_->find_notifications();
+    if (access == nullptr) return;
+    access->take_notifications([&](const Notification& notification) {
+      append_notification_message(output, notification.process_id, notification.channel, notification.payload);
+    });
+  }
+
   Status check_may_continue() const override {
+    if (const NotificationAccess* access = engine_->find_notifications()) SIDEDB_TRY(access->check_backlog());
     if (!get_transaction_start()) return Ok{};
     return engine_->check_may_keep_schema_lock(get_connection().get_settings().get_authorization().get_login_role());
   }
 
   std::string_view find_unrestorable_state() const override {
+    if (is_listening()) return "a LISTEN";  // its client must learn that it may have missed notifications
     return engine_->has_session_locks() ? "an advisory lock" : "";
   }
 
@@ -231,6 +248,8 @@ class SqlSession final : public BaseSession, public RestorableSession {
     if (portal.state) return static_cast<PendingResult&>(*portal.state).write_rows(writer);
     if (statement.plan) return execute_plan(state_, portal, writer);
     const ParseNode& node = statement.get_node();
+    if (node.node_case == PG_QUERY__NODE__NODE_LISTEN_STMT || node.node_case == PG_QUERY__NODE__NODE_NOTIFY_STMT)
+      return execute_notification_statement(state_, node);
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock_statement(state_, *node.lock_stmt);
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return copy_from_client(state_, *node.copy_stmt, writer);
     return execute_ddl_statement(state_, *statement.tree, is_in_block());
@@ -267,6 +286,10 @@ class SqlSession final : public BaseSession, public RestorableSession {
   }
   void release_savepoint(size_t index) override { engine_->release_savepoint(index); }
   void release_advisory_locks() override { engine_->release_advisory_locks(); }
+  Status unlisten(std::string_view channel) override {
+    NotificationAccess* access = engine_->find_notifications();
+    return access == nullptr ? Ok{} : access->unlisten(std::string(channel));
+  }
   void discard_sequence_values() override { state_.current_sequence_values.clear(); }
 
   std::unique_ptr<EngineSession> engine_;

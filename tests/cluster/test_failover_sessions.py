@@ -169,6 +169,19 @@ def test_a_session_whose_state_cannot_be_restored_is_closed(cluster, connect):
     assert read_value(unlocked, "SELECT 1") == 1
 
 
+def test_a_listening_session_is_closed_so_that_it_misses_nothing_silently(cluster, connect):
+    listener, former_listener = connect(), connect()
+    listener.execute("LISTEN changes")
+    former_listener.execute("LISTEN changes")
+    connect().execute("NOTIFY changes")
+    assert len(list(listener.notifies(timeout=30, stop_after=1))) == 1
+    former_listener.execute("UNLISTEN *")
+    replace_primary(cluster, "switchover")
+    with pytest.raises(psycopg.OperationalError):
+        list(listener.notifies(timeout=30))
+    assert read_value(former_listener, "SELECT 1") == 1
+
+
 def test_a_statement_with_other_result_columns_is_not_restored(cluster, connect):
     session = connect()
     session.execute("PREPARE all_columns AS SELECT * FROM items")

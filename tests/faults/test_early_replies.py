@@ -95,3 +95,18 @@ def test_reply_to_a_lock_request_waits_for_the_commit_of_the_previous_holder(
         assert scan.execute("SELECT count(*) FROM t").fetchone() == (2,)
         while result := writer.pgconn.get_result():
             assert result.status == psycopg.pq.ExecStatus.COMMAND_OK, result.error_message
+
+
+def test_notification_waits_for_its_commit(cluster_with_stall_file):
+    cluster, stall_file = cluster_with_stall_file
+    with cluster.connect_primary() as writer, cluster.connect_primary() as listener:
+        listener.execute("LISTEN changes")
+        writer.execute("BEGIN; INSERT INTO t VALUES (2); NOTIFY changes")
+        stall_file.touch()
+        writer.pgconn.send_query(b"COMMIT")
+        early_notifications = list(listener.notifies(timeout=1))
+        stall_file.unlink()
+        while result := writer.pgconn.get_result():
+            assert result.status == psycopg.pq.ExecStatus.COMMAND_OK, result.error_message
+        assert early_notifications == []
+        assert len(list(listener.notifies(timeout=30, stop_after=1))) == 1

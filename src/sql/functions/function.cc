@@ -31,6 +31,7 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
     FunctionRegistry registry;
     register_activity_functions(registry);
     register_advisory_lock_functions(registry);
+    register_notification_functions(registry);
     register_aggregate_functions(registry);
     register_client_functions(registry);
     register_collecting_aggregates(registry);

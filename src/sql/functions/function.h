@@ -143,6 +143,7 @@ TypeId get_call_result_type(const Function& function, const ExpressionList& argu
 void register_scalar_functions(FunctionRegistry& registry);
 
 void register_advisory_lock_functions(FunctionRegistry& registry);
+void register_notification_functions(FunctionRegistry& registry);
 void register_aggregate_functions(FunctionRegistry& registry);
 void register_arithmetic_functions(FunctionRegistry& registry);
 void register_array_functions(FunctionRegistry& registry);

@@ -224,7 +224,8 @@ Result<std::string_view> BaseSession::execute_command(const ParseNode& node) {
     case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
       return close_cursor(connection_.get_portals(), node.close_portal_stmt->portalname);
     default:
-      return "UNLISTEN";  // LISTEN is refused, so there is no channel to leave
+      SIDEDB_TRY(unlisten(node.unlisten_stmt->conditionname));
+      return "UNLISTEN";
   }
 }
 
@@ -264,6 +265,7 @@ Result<std::string_view> BaseSession::execute_discard(PgQuery__DiscardMode targe
   connection_.get_portals().close_all_statements();
   connection_.get_portals().close_portals_after(0);
   release_advisory_locks();
+  SIDEDB_TRY(unlisten(""));
   connection_.get_settings().reset_all_values();
   SIDEDB_TRY(connection_.get_settings().reset_value(kSessionUserSetting));
   return "DISCARD ALL";

@@ -51,6 +51,8 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   virtual Task<Status> refresh_authorization() = 0;
   virtual void discard_sequence_values() {}
   virtual void release_advisory_locks() {}
+  // An empty channel stands for all.
+  virtual Status unlisten(std::string_view /*channel*/) { return Ok{}; }
 
   Task<Result<ExecutionResult>> execute_session_statement(Portal& portal, ResultWriter& writer);
   Result<ShowResult> read_settings(const PgQuery__VariableShowStmt& statement) const;

@@ -1,0 +1,97 @@
+#include "primary/notifications/session_notifications.h"
+
+#include "runtime/detachable_section.h"
+
+namespace sidedb {
+namespace {
+
+// A listener without a backlog can take any one transaction.
+constexpr uint64_t kMaximumActionBytes = NotificationHub::kMaximumBacklogBytes / 2;
+constexpr size_t kMaximumChannelCount = 100'000;
+
+}  // namespace
+
+SessionNotifications::~SessionNotifications() {
+  if (!listener_) return;
+  leave_channels("");
+  listener_->wake_session = nullptr;
+  hub_.take_backlog(*listener_);
+}
+
+Status SessionNotifications::add_action(ActionKind kind, Notification notification) {
+  const uint64_t size_bytes = estimate_notification_bytes(notification);
+  if (action_bytes_ + size_bytes > kMaximumActionBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "the notifications of one transaction exceed {} bytes",
+                      kMaximumActionBytes);
+  }
+  action_bytes_ += size_bytes;
+  actions_.push_back({kind, std::make_shared<const Notification>(std::move(notification))});
+  return Ok{};
+}
+
+Status SessionNotifications::send_notification(Notification notification) {
+  if (sent_notifications_.contains({notification.channel, notification.payload})) return Ok{};
+  SIDEDB_TRY(add_action(ActionKind::kNotify, std::move(notification)));
+  const Notification& stored = *actions_.back().notification;
+  sent_notifications_.emplace(stored.channel, stored.payload);
+  return Ok{};
+}
+
+Status SessionNotifications::listen(std::string channel, std::function<void()> wake_session) {
+  if (channels_.size() >= kMaximumChannelCount && !channels_.contains(channel))
+    return make_error(ErrorCode::kProgramLimitExceeded, "the session listens on {} channels", channels_.size());
+  if (!listener_) listener_ = std::make_shared<NotificationListener>(get_current_loop(), std::move(wake_session));
+  return add_action(ActionKind::kListen, {.channel = std::move(channel)});
+}
+
+Status SessionNotifications::unlisten(std::string channel) {
+  return add_action(ActionKind::kUnlisten, {.channel = std::move(channel)});
+}
+
+void SessionNotifications::leave_channels(const std::string& channel) {
+  if (channels_.erase(channel) > 0) hub_.remove_listener(channel, listener_);
+  if (!channel.empty()) return;
+  for (const std::string& each : std::exchange(channels_, {})) hub_.remove_listener(each, listener_);
+}
+
+void SessionNotifications::undo_actions(size_t kept_count) {
+  const DetachableSection section(action_bytes_);
+  for (; actions_.size() > kept_count; actions_.pop_back()) {
+    const auto& [kind, notification] = actions_.back();
+    action_bytes_ -= estimate_notification_bytes(*notification);
+    if (kind == ActionKind::kNotify) sent_notifications_.erase({notification->channel, notification->payload});
+  }
+  if (kept_count > 0) return;
+  actions_.shrink_to_fit();
+  sent_notifications_.rehash(0);
+}
+
+// As in PostgreSQL, the session's own notifications meet the channels that it has after the commit.
+void SessionNotifications::commit_actions() {
+  std::vector<NotificationPointer> notifications;
+  for (const auto& [kind, notification] : actions_) {
+    const std::string& channel = notification->channel;
+    if (kind == ActionKind::kNotify) notifications.push_back(notification);
+    if (kind == ActionKind::kUnlisten) leave_channels(channel);
+    if (kind == ActionKind::kListen && channels_.insert(channel).second) hub_.add_listener(channel, listener_);
+  }
+  if (!notifications.empty()) hub_.publish_notifications(notifications);
+}
+
+void SessionNotifications::take_notifications(const std::function<void(const Notification&)>& consume) {
+  if (!listener_) return;
+  const std::vector<NotificationPointer> backlog = hub_.take_backlog(*listener_);
+  if (backlog.empty()) return;
+  session_.observe_latest_commit();
+  for (const NotificationPointer& notification : backlog) {
+    if (channels_.contains(notification->channel)) consume(*notification);
+  }
+}
+
+Status SessionNotifications::check_backlog() const {
+  if (!listener_ || !listener_->has_overflowed) return Ok{};
+  return Error{ErrorCode::kProgramLimitExceeded,
+               "terminating connection because too many notifications are waiting for it"};
+}
+
+}  // namespace sidedb
