@@ -61,6 +61,7 @@ class Session final : public EngineSession {
   bool is_index_abandoned(MapId index) override;
   bool is_map_in_snapshot(MapId map) override;
   Task<TableStatisticsPointer> get_statistics(std::shared_ptr<const Table> table) override;
+  Task<Result<MapSizes>> read_map_sizes() override;
   BulkDdlService* get_bulk_ddl_service() override;
   OffloadService* get_offload_service() override;
   NotificationAccess* open_notifications() override;

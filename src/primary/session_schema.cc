@@ -1,5 +1,6 @@
 // The methods of Session that lock the schema, and report what other transactions' DDL has done to a map.
 #include "primary/session.h"
+#include "statistics/size_reports.h"
 
 namespace sidedb {
 namespace {
@@ -61,6 +62,11 @@ bool Session::is_index_abandoned(MapId index) {
 Task<TableStatisticsPointer> Session::get_statistics(std::shared_ptr<const Table> table) {
   if (shared_.sequencer.get_catalog().catalog->find_table(table->id) != table) co_return nullptr;
   co_return co_await loop_.statistics.get_statistics(std::move(table), shared_.sequencer.get_visible_lsn());
+}
+
+Task<Result<MapSizes>> Session::read_map_sizes() {
+  const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+  co_return co_await read_reported_sizes(*loop_.page_client, *catalog, shared_.sequencer.get_visible_lsn());
 }
 
 bool Session::is_map_in_snapshot(MapId map) {

@@ -7,6 +7,7 @@
 #include "runtime/future.h"
 #include "scan/statement_pacer.h"
 #include "sql/system/catalog_engine.h"
+#include "statistics/size_reports.h"
 
 namespace sidedb {
 
@@ -27,6 +28,9 @@ class SnapshotRowReader final : public RangeReader {
   ~SnapshotRowReader() override;
 
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
+  Task<Result<MapSizes>> read_map_sizes() override {
+    return read_reported_sizes(page_client_, snapshot_->get_catalog(), snapshot_->get_lsn());
+  }
   // The pending read and all later requests fail with error.
   void interrupt(const Error& error) {
     interruption_ = error;

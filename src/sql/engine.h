@@ -13,6 +13,7 @@
 #include "runtime/task.h"
 #include "sql/lock_modes.h"
 #include "sql/row_pointer.h"
+#include "sql/statistics/map_sizes.h"
 
 namespace sidedb {
 
@@ -257,6 +258,8 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   virtual void interrupt(Error error) = 0;
   virtual void clear_interrupt() = 0;
 
+  // Of the committed rows. It asks every page server.
+  virtual Task<Result<MapSizes>> read_map_sizes() { co_return MapSizes(); }
   // Null if there are none, as for a definition that is not committed. It may wait briefly.
   virtual Task<std::shared_ptr<const TableStatistics>> get_statistics(std::shared_ptr<const Table> /*table*/) {
     co_return nullptr;

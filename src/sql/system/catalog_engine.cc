@@ -25,6 +25,10 @@ class CatalogEngine final : public EngineSession {
   const CatalogPointer& get_catalog() override { return catalog_; }
   Lsn get_current_lsn() override { return current_lsn_; }
 
+  Task<Result<MapSizes>> read_map_sizes() override {
+    return row_reader_ == nullptr ? refuse_call<MapSizes>() : row_reader_->read_map_sizes();
+  }
+
   // A transaction has no state.
   void begin_transaction() override {}
   void set_isolation_level(IsolationLevel) override {}

@@ -12,6 +12,8 @@ class RangeReader {
 
   // As EngineSession::read_range(). row_limit is positive.
   virtual Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) = 0;
+  // As EngineSession::read_map_sizes().
+  virtual Task<Result<MapSizes>> read_map_sizes() { co_return MapSizes(); }
 };
 
 // An engine that has only catalog, and the rows of row_reader if that is not null; it must then outlive the engine.

@@ -6,6 +6,7 @@
 #include "sql/system/catalog_functions.h"
 #include "sql/system/object_definitions.h"
 #include "sql/system/object_lookup.h"
+#include "sql/system/relation_sizes.h"
 #include "sql/system/view_printer.h"
 #include "types/object_reference.h"
 #include "types/scalar_text.h"
@@ -205,12 +206,7 @@ void register_definition_functions(FunctionRegistry& registry) {
   registry.add_function({"pg_relation_is_publishable", {kRegclass}, kBoolean, is_publishable, kStable});
   registry.add_function({"pg_encoding_to_char", {kInteger}, kName, get_encoding_name, kStable});
   registry.add_function({"getdatabaseencoding", {}, kName, get_encoding_name, kStable});
-  // Only page servers know the sizes. NULL, unlike an error, lets clients show the rest of their listings.
-  for (const std::string_view name : {"pg_table_size", "pg_indexes_size", "pg_relation_size", "pg_total_relation_size"})
-    registry.add_function({name, {kRegclass}, kBigint, return_null, kStable});
-  registry.add_function({"pg_relation_size", {kRegclass, kText}, kBigint});
-  for (const TypeId type : {kName, kOid})
-    registry.add_function({"pg_database_size", {type}, kBigint, return_null, kStable});
+  register_size_functions(registry);
   register_absent_object_functions(registry);
 }
 

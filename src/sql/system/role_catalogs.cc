@@ -9,7 +9,6 @@
 namespace sidedb {
 namespace {
 
-constexpr uint32_t kDatabaseOid = 5;
 constexpr uint32_t kPgDatabaseOid = 1262;
 constexpr uint32_t kPgDefaultAclOid = 826;
 

@@ -8,8 +8,6 @@
 namespace sidedb {
 namespace {
 
-constexpr uint32_t kDatabaseOid = 5;  // as in pg_database
-
 // A statement sees one state of the sessions, however many rows it has.
 Task<Result<const std::vector<SessionActivity>*>> read_sessions(ExecutionContext& context) {
   static constexpr char kStateKey = 0;

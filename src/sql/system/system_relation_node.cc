@@ -2,6 +2,7 @@
 
 #include "sql/executor/materialization.h"
 #include "sql/expression/evaluator.h"
+#include "sql/system/relation_sizes.h"
 #include "sql/system/system_catalog.h"
 
 namespace sidedb {
@@ -42,11 +43,35 @@ class SystemRelationNode : public PlanNode {
     if (definition.generate_live_rows != nullptr)
       SIDEDB_CO_TRY(co_await definition.generate_live_rows(context, add_row));
     SIDEDB_CO_ASSIGN(const std::span<const RelationEntry> relations, select_relations(context));
+    const Result<const MapSizes*> sizes = co_await get_sizes_if_referenced(context);
     for (const RelationEntry& relation : relations) {
+      if (sizes && *sizes != nullptr) set_size_columns(find_relation_size(**sizes, relation), context.frame);
       definition.generate_relation_rows(get_system_catalog(context), relation, add_row);
       if (std::exchange(should_yield, false)) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     }
     co_return status;
+  }
+
+  // After an error, the columns keep their constants, which mean that the size is unknown.
+  Task<Result<const MapSizes*>> get_sizes_if_referenced(ExecutionContext& context) const {
+    const auto is_referenced = [&](std::string_view name) {
+      return std::ranges::count(scan_.referenced_slots, get_column_slot(name)) > 0;
+    };
+    if (scan_.relation->name != "pg_class" || !(is_referenced("reltuples") || is_referenced("relpages")))
+      co_return nullptr;
+    co_return co_await get_map_sizes(context);
+  }
+
+  size_t get_column_slot(std::string_view name) const {
+    const std::vector<ResultColumn>& columns = scan_.relation->columns;
+    return scan_.slots[std::ranges::find(columns, name, &ResultColumn::name) - columns.begin()];
+  }
+
+  void set_size_columns(std::optional<MapSize> size, RowFrame& frame) const {
+    constexpr uint64_t kPageBytes = 8192;
+    const uint64_t page_count = size ? (size->size_bytes + kPageBytes - 1) / kPageBytes : 0;
+    frame.slots[get_column_slot("relpages")] = Value::make_integer(std::min<int64_t>(page_count, INT32_MAX));
+    frame.slots[get_column_slot("reltuples")] = Value::make_float(size ? static_cast<float>(size->row_count) : -1);
   }
 
   Result<std::span<const RelationEntry>> select_relations(ExecutionContext& context) const {
