@@ -23,6 +23,14 @@ wrong when the matching rows are at the far end. An `OR` is an alternative made 
 The cost: a `SERIALIZABLE` transaction has also read the probed ranges, so it can get a `40001` that the best index
 alone would have avoided. The constants 32 and 3 were reasoned, not swept.
 
+**A regression.** Subqueries among a scan's keys run before it. As operands of an `OR` they then raised errors that the
+earlier operands had avoided, which a test of the scan endpoint found. Such an `OR` now uses no index.
+
+**Parameters that hide an index.** `state = $1` cannot prove a partial index's predicate, and `LIKE $1` has no known
+prefix. The first tests missed this, because `EXPLAIN` keeps literals as constants. Such a statement is planned for each
+execution, as PostgreSQL's custom plans are. Computing a prefix range at run time was rejected: a pattern that starts
+with `%` would then read the whole table through the index.
+
 **The order of conditions.** `ON` conditions now come before those of `WHERE`, and conditions with a cast that parses, a
 division or the like come last, the cheapest first. Sorting all of them by cost, as PostgreSQL does, would have moved a
 cast before an expensive guard in queries that work today.

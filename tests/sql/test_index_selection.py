@@ -84,6 +84,32 @@ def test_one_prepared_plan_suits_frequent_and_rare_values(connections):
             assert primary.execute(query, parameters, prepare=True).fetchone() == (row_count,)
 
 
+@pytest.mark.parametrize(
+    ("condition", "parameter_lists"),
+    [
+        ("lower(reference) = %s AND amount > %s", [("r5", 0), ("r6", 3)]),
+        ("lower(reference) LIKE %s AND amount > 0", [("r499%",), ("r1234_",)]),
+        ("status LIKE %s || '%%'", [("he",), ("x",)]),
+        ("status LIKE %s OR customer_id = %s", [("h%", 5), ("x%", 7)]),
+    ],
+)
+def test_parameters_match_partial_indexes_and_prefixes(connections, condition, parameter_lists):
+    primary, reference = connections
+    query = f"SELECT id FROM orders WHERE {condition} ORDER BY id"
+    with primary.transaction(force_rollback=True):
+        primary.execute("SET LOCAL sidedb.statement_row_budget = 100")
+        for parameters in parameter_lists:
+            expected_rows = reference.execute(query, parameters).fetchall()
+            assert primary.execute(query, parameters, prepare=True).fetchall() == expected_rows
+
+
+def test_parameter_outside_a_partial_index_finds_its_rows(connections):
+    query = "SELECT count(*) FROM orders WHERE lower(reference) = %s AND amount > %s"
+    for parameters in [("r7", 0), ("r7", -1)] * 2:
+        counts = [connection.execute(query, parameters, prepare=True).fetchone() for connection in connections]
+        assert counts[0] == counts[1]
+
+
 @pytest.mark.parametrize("time_zone", ["Europe/Berlin", "America/New_York", "Australia/Lord_Howe", "America/Havana"])
 def test_converted_bounds_keep_rows_near_offset_changes(connections, time_zone):
     for instant in ("2026-10-25 00:30", "2026-10-25 01:30", "2026-11-01 04:30", "2026-11-01 06:10", "infinity"):

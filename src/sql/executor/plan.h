@@ -61,6 +61,7 @@ struct Plan {
   // For choose_plan_variant(). Only the event loop of the plan's sessions accesses variants.
   using Variants = absl::InlinedVector<std::shared_ptr<const PlanVariant>, 4>;
   bool depends_on_statistics = false;
+  bool depends_on_parameter_values = false;      // as constants, they might match a further index
   bool has_extracted_literals = false;           // as in BindOptions
   std::vector<TypeId> declared_parameter_types;  // BindOptions::parameter_types, if depends_on_statistics
   mutable Variants variants;                     // the newest first

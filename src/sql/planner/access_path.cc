@@ -56,6 +56,7 @@ class PathSelector {
       if (ordered != paths.end()) chosen = ordered;
     }
     AccessPath result = *chosen;
+    result.depends_on_parameter_values = depends_on_parameter_values();
     result.searched_row_count = paths[0].searched_row_count;
     result.row_count = paths[0].row_count;
     result.is_full_scan = !paths[0].is_partial && paths[0].used_conjuncts.empty();
@@ -92,6 +93,26 @@ class PathSelector {
     }
     std::ranges::stable_sort(paths, std::greater(), [&](const CandidatePath& path) { return compute_rank(path); });
     return paths;
+  }
+
+  bool depends_on_parameter_values() const {
+    if (std::ranges::none_of(conjuncts_, &Expression::reads_parameters)) return false;
+    const auto has_pattern = [&](const IndexMatcher& matcher, const KeyCodec& key) {
+      return std::ranges::any_of(key.get_parts(), [&](const KeyCodec::Part& part) {
+        return std::ranges::any_of(conjuncts_, [&](const auto& conjunct) {
+          return has_parameter_pattern(matcher, *conjunct, part.column_index);
+        });
+      });
+    };
+    for (size_t i = 0; i < reference_.table->indexes.size(); ++i) {
+      const IndexCodec& index = reference_.codec.get_index_codec(i);
+      const IndexMatcher matcher(reference_, &index);
+      const auto may_match = [&](const auto& conjunct) { return matcher.may_match_with_constants(conjunct); };
+      if (has_pattern(matcher, index.get_key_codec()) ||
+          (!reference_.table->indexes[i].is_plain() && std::ranges::any_of(conjuncts_, may_match)))
+        return true;
+    }
+    return has_pattern(IndexMatcher(reference_, nullptr), reference_.codec.get_primary_key_codec());
   }
 
   const TableStatistics* find_statistics() const {

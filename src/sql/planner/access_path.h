@@ -19,7 +19,8 @@ struct AccessPath {
   KeySearch search;
   ExpressionPointer residual_predicate;  // what search does not guarantee; may be null
   bool provides_order = false;
-  bool is_unique = false;  // the equalities cover a unique key
+  bool is_unique = false;                    // the equalities cover a unique key
+  bool depends_on_parameter_values = false;  // as constants, they might match a further index
   std::vector<SearchUnion> alternatives;
   double searched_row_count = 0;  // an estimate, for the most selective of search and alternatives
   bool is_full_scan = false;      // neither has a condition

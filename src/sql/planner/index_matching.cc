@@ -128,6 +128,21 @@ std::optional<size_t> IndexMatcher::find_column_index(const Expression& expressi
   return expression.kind == kSlot ? reference_.find_column_index(expression.index) : std::nullopt;
 }
 
+bool IndexMatcher::may_match_with_constants(const ExpressionPointer& conjunct) const {
+  if (!conjunct->reads_parameters) return false;
+  SlotSet column_indexes;
+  if (index_->get_predicate()) {
+    if (const auto predicate = index_->get_predicate()->get_column_expression())
+      collect_slots(*predicate, column_indexes);
+  }
+  // A comparison of the expression with a parameter already matches.
+  const auto matches = [&](const ExpressionPointer& operand) { return find_column_index(*operand).has_value(); };
+  if (std::ranges::none_of(conjunct->arguments, matches)) {
+    for (const ExpressionPointer& expression : expressions_) collect_slots(expression, column_indexes);
+  }
+  return reads_any_slot(map_slots(conjunct), column_indexes);
+}
+
 bool IndexMatcher::is_predicate_implied(const ExpressionList& conjuncts) const {
   if (index_ == nullptr || !index_->get_predicate()) return true;
   const Result<ExpressionPointer> predicate = index_->get_predicate()->get_column_expression();

@@ -14,6 +14,8 @@ class IndexMatcher {
   const TableReference& get_reference() const { return reference_; }
   // The KeyCodec::Part::column_index of the column or index expression that expression equals.
   std::optional<size_t> find_column_index(const Expression& expression) const;
+  // Whether conjunct has parameters, and reads a column of the index's predicate or expressions.
+  bool may_match_with_constants(const ExpressionPointer& conjunct) const;
   // True only if every row that satisfies conjuncts has an entry.
   bool is_predicate_implied(const ExpressionList& conjuncts) const;
 

@@ -150,6 +150,16 @@ class ConditionExtractor {
 
 }  // namespace
 
+bool has_parameter_pattern(const IndexMatcher& matcher, const Expression& conjunct, size_t column_index) {
+  const ExpressionList& arguments = conjunct.arguments;
+  if (conjunct.kind == ExpressionKind::kOr) {
+    return std::ranges::any_of(
+        arguments, [&](const auto& operand) { return has_parameter_pattern(matcher, *operand, column_index); });
+  }
+  return conjunct.kind == ExpressionKind::kCall && conjunct.function->name == "~~" && arguments[1]->reads_parameters &&
+         !arguments[1]->reads_slots && matcher.find_column_index(*arguments[0]) == column_index;
+}
+
 std::optional<ColumnCondition> extract_column_condition(const IndexMatcher& matcher, const Expression& conjunct) {
   return ConditionExtractor(matcher).extract_condition(conjunct);
 }

@@ -20,6 +20,9 @@ struct ColumnCondition {
   std::vector<ColumnValue> following_columns;  // of a row comparison, which has one inclusive bound
 };
 
+// Whether conjunct is, or has in an OR, a LIKE of the column at column_index whose pattern depends on parameters.
+bool has_parameter_pattern(const IndexMatcher& matcher, const Expression& conjunct, size_t column_index);
+
 // The values of the result read no column of the matcher's table. An expression of its index counts as a column.
 std::optional<ColumnCondition> extract_column_condition(const IndexMatcher& matcher, const Expression& conjunct);
 

@@ -136,6 +136,7 @@ AccessPath Planner::choose_path(const TableReference& reference, RowRequest requ
 PlannedRows Planner::plan_table(const RowSource& source, RowRequest request) {
   const TableReference& reference = *std::get<BaseTableSource>(source.definition).reference;
   AccessPath path = choose_path(reference, std::move(request));
+  plan_.depends_on_parameter_values |= path.depends_on_parameter_values;
   KeySearch& search = path.search;
   // The scan evaluates its keys synchronously, so subqueries among them run first.
   std::vector<Projection> key_values;

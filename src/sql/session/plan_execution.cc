@@ -64,7 +64,7 @@ Task<Result<PlanPointer>> lock_tables(Portal& portal, ExecutionContext& context)
     }
     SIDEDB_CO_TRY(co_await lock_relations(session.engine, *plan));
     PlanPointer variant;
-    if (plan->depends_on_statistics) {
+    if (plan->depends_on_statistics || plan->depends_on_parameter_values) {
       SIDEDB_CO_ASSIGN(variant, co_await choose_plan_variant(statement, plan, context));
     }
     if (!plan->is_valid_for(*session.engine.get_catalog())) continue;

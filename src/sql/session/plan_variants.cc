@@ -18,7 +18,8 @@ constexpr size_t kMaximumPlanVariants = 4;
 constexpr uint64_t kMaximumVariantStatementBytes = uint64_t{1} << 20;
 
 Result<std::shared_ptr<const Plan>> plan_variant(const SqlStatement& statement, const Plan& plan,
-                                                 SearchEstimator& estimator, SessionState& session) {
+                                                 SearchEstimator& estimator, const ExecutionContext& context) {
+  SessionState& session = *context.session;
   std::shared_ptr<const ParseTree> tree = statement.tree;
   if (!statement.literal_values.empty() && !plan.has_extracted_literals) {
     SIDEDB_ASSIGN(tree, ParseTree::parse(statement.text_with_literals));
@@ -27,6 +28,10 @@ Result<std::shared_ptr<const Plan>> plan_variant(const SqlStatement& statement, 
   options.search_path = &session.connection.get_settings().get_search_path();
   options.has_extracted_literals = plan.has_extracted_literals;
   options.estimator = &estimator;
+  if (plan.depends_on_parameter_values) {
+    options.parameter_types = plan.parameter_types;
+    options.parameter_values = context.parameters;
+  }
   return plan_statement(tree->get_statement(0), *session.engine.get_catalog(), options);
 }
 
@@ -38,11 +43,17 @@ Task<Result<std::shared_ptr<const Plan>>> choose_plan_variant(const SqlStatement
   SessionState& session = *context.session;
   std::vector<TableStatisticsPointer> statistics(plan->table_references.size());
   for (const TableReference& reference : plan->table_references) {
-    if (reference.is_scanned) statistics[reference.row_index] = co_await session.engine.get_statistics(reference.table);
+    if (reference.is_scanned && plan->depends_on_statistics)
+      statistics[reference.row_index] = co_await session.engine.get_statistics(reference.table);
   }
   SearchEstimator estimator(std::move(statistics), context);
   const size_t table_count = estimator.count_tables_with_statistics();
-  if (table_count == 0 || !plan->is_valid_for(*session.engine.get_catalog())) co_return plan;
+  if (!plan->is_valid_for(*session.engine.get_catalog())) co_return plan;
+  if (plan->depends_on_parameter_values) {
+    const Computation computation(session.control);
+    co_return plan_variant(statement, *plan, estimator, context);
+  }
+  if (table_count == 0) co_return plan;
   const Plan::Variants variants = plan->variants;  // another session may change them during the computation
   std::shared_ptr<const PlanVariant> variant;
   {
@@ -51,7 +62,7 @@ Task<Result<std::shared_ptr<const Plan>>> choose_plan_variant(const SqlStatement
       if (candidate->table_count == table_count && estimator.confirm_estimates(candidate->estimates))
         co_return candidate->plan;
     }
-    SIDEDB_CO_ASSIGN(std::shared_ptr<const Plan> variant_plan, plan_variant(statement, *plan, estimator, session));
+    SIDEDB_CO_ASSIGN(std::shared_ptr<const Plan> variant_plan, plan_variant(statement, *plan, estimator, context));
     variant = std::make_shared<const PlanVariant>(std::move(variant_plan), estimator.take_estimates(), table_count);
   }
   if (statement.uncounted_bytes <= kMaximumVariantStatementBytes) {

@@ -1,5 +1,6 @@
 // Chooses the join order of a statement for the current table sizes and parameters. The statement's own plan is built
-// without statistics. Its variants are built with them, and each is reused while its estimates hold.
+// without statistics. Its variants are built with them, and each is reused while its estimates hold. If
+// an index matches only constants, each execution gets a plan in which its parameters are constants.
 #pragma once
 
 #include "sql/session/sql_statement.h"
