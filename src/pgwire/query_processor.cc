@@ -254,8 +254,9 @@ bool QueryProcessor::try_flush_in_background() {
     if (!message || !(is_skippable(message->type) || ends_request(message->type))) return false;
   }
   std::optional<Task<Status>> wait = handler_.make_background_write_wait();
-  if (wait) channel_.write_output_in_background(*std::move(wait));
-  return wait.has_value();
+  if (!wait) return false;
+  channel_.write_output_in_background(*std::move(wait));
+  return true;
 }
 
 Task<Status> QueryProcessor::flush_output() {

@@ -27,8 +27,7 @@ struct ReportedStatement {
 
 Result<SessionIdentity> read_session_identity(const SessionStateEntries& state) {
   const auto entry = state.find(kIdentityKey);
-  SIDEDB_ASSIGN(const SessionIdentity identity,
-                deserialize<SessionIdentity>(entry == state.end() ? "" : entry->second));
+  SIDEDB_ASSIGN(SessionIdentity identity, deserialize<SessionIdentity>(entry == state.end() ? "" : entry->second));
   if (identity.cluster_id == get_environment().log_identity.get_identity().cluster_id) return identity;
   return make_error(ErrorCode::kAdminShutdown, "the session belongs to cluster {}", identity.cluster_id);
 }

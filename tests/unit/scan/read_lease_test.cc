@@ -46,7 +46,7 @@ class ReadLeaseTest : public testing::Test {
 };
 
 TEST_F(ReadLeaseTest, LeaseCoversExactlyThePins) {
-  static constexpr Settings kSettings{.read_lease_ms = 18'000'000, .minimum_history_ms = 18'000'000};
+  static const Settings kSettings{.read_lease_ms = 18'000'000, .minimum_history_ms = 18'000'000};
   spawn_on(loop, [&] { return lease.renew_periodically(page_client, kSettings); });
   ReadLease::Pin middle_pin = lease.add_pin(Lsn(30));
   ReadLease::Pin newest_pin = lease.add_pin(Lsn(40));
