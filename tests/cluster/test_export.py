@@ -1,12 +1,18 @@
 """`sidedb export` writes a snapshot or its changes exactly, or refuses."""
 
+import concurrent.futures
 import datetime
 import decimal
 import json
+import random
+import signal
+import threading
 import uuid
 
+import psycopg
 import pyarrow.parquet
 import pytest
+from support.cluster import wait_until
 from support.loading import read_rows, run_load
 from support.object_storage import BUCKET, make_s3_variables, run_s3_server
 
@@ -157,3 +163,124 @@ def test_an_export_to_s3_can_be_loaded(create_cluster, tmp_path, monkeypatch):
             cluster.run_command("export", "--table=a", f"--to=s3://{BUCKET}/day 1")
             run_load(cluster, "--table=b", f"s3://{BUCKET}/day 1/")
             assert read_rows(primary, "b") == [(1,), (2,)]
+
+
+def test_deleted_keys_of_all_types_are_decoded(cluster, administrator, table, tmp_path):
+    names = [f"c{i}" for i in range(len(KEY_TYPES))]
+    columns = ", ".join(map(" ".join, zip(names, KEY_TYPES, strict=True)))
+    administrator.execute(f"CREATE TABLE {table} ({columns}, PRIMARY KEY ({', '.join(names)}))")
+    administrator.execute(f"CREATE TABLE {table}_copy ({columns}, _deleted boolean)")
+    for i in range(5):
+        row = [VALUES[name][i % len(VALUES[name])] for name in KEY_TYPES]
+        administrator.execute(f"INSERT INTO {table} VALUES ({', '.join(['%s'] * len(row))})", row)
+    expected_texts = [text[:-1] + ",t)" for text in read_row_texts(administrator, table)]
+    lsn = export(cluster, tmp_path / "full", "--table", table)["lsn"]
+    administrator.execute(f"DELETE FROM {table}")
+    export(cluster, tmp_path / "changes", "--table", table, f"--since={lsn}")
+    run_load(cluster, "--table", f"{table}_copy", tmp_path / "changes")
+    assert read_row_texts(administrator, f"{table}_copy") == expected_texts
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("TRUNCATE {}", "truncated or rewritten"),
+        ("ALTER TABLE {} ADD b int DEFAULT 1", 'new values in column "b"'),
+        ("ALTER TABLE {} DROP a, ADD a int", 'new values in column "a"'),
+        ("ALTER TABLE {} ALTER a TYPE text USING a + 1", "rewritten"),
+        ("ALTER TABLE {} ADD _deleted boolean", "two columns"),
+        ("ALTER TABLE {0} ADD b int; UPDATE {0} SET b = 5 WHERE id = 2", [(2, 2, 5, False)]),
+        ("CREATE INDEX ON {} (a)", []),
+        ("UPDATE {} SET id = 3 WHERE id = 1", [(1, None, True), (3, 1, False)]),
+    ],
+)
+def test_changes_across_ddl_are_complete_or_refused(cluster, administrator, table, tmp_path, statement, expected):
+    administrator.execute(
+        f"CREATE TABLE {table} (id int PRIMARY KEY, a int); INSERT INTO {table} VALUES (1, 1), (2, 2)"
+    )
+    arguments = ["--table", table, "--since", export(cluster, tmp_path / "full", "--table", table)["lsn"]]
+    administrator.execute(statement.format(table))
+    if isinstance(expected, str):
+        assert expected in fail_export(cluster, tmp_path / "changes", *arguments)
+    else:
+        export(cluster, tmp_path / "changes", *arguments)
+        assert read_parquet_rows(tmp_path / "changes") == expected
+
+
+def write_until_stopped(cluster, row_count, stop_event):
+    generator = random.Random(1)
+    while not stop_event.is_set():
+        try:
+            with cluster.connect_primary() as primary:
+                while not stop_event.is_set():
+                    primary.execute("DELETE FROM items WHERE id = %s", [generator.randrange(row_count)])
+                    primary.execute(
+                        "INSERT INTO items VALUES (%s, -1) ON CONFLICT (id) DO UPDATE SET amount = items.amount - 1",
+                        [generator.randrange(row_count)],
+                    )
+        except psycopg.Error:
+            stop_event.wait(0.1)
+
+
+def test_exports_under_faults_rebuild_the_table_in_postgresql(create_cluster, postgres, tmp_path):
+    cluster = create_cluster()
+    row_count = 600_000
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE items (id int PRIMARY KEY, amount int)")
+
+    def load_items(ids, amount, *options):
+        path = tmp_path / "items.csv"
+        path.write_text(
+            "id\n" + "".join(f"{i}\n" for i in ids)
+            if amount is None
+            else "id,amount\n" + "".join(f"{i},{amount}\n" for i in ids)
+        )
+        run_load(cluster, "--table=items", *options, path)
+
+    def apply_export(other, since_lsn):
+        directory = tmp_path / f"since-{since_lsn}"
+        manifest = export(
+            cluster, directory, "--table=items", "--format=csv", *([f"--since={since_lsn}"] * bool(since_lsn))
+        )
+        copy_csv_files(other, "changes" if since_lsn else "items", directory)
+        other.execute("DELETE FROM items USING changes WHERE items.id = changes.id")
+        other.execute("INSERT INTO items SELECT id, amount FROM changes WHERE NOT _deleted; TRUNCATE changes")
+        query = "SELECT count(*), sum(id), sum(id::bigint * amount), sum(amount) FROM items"
+        with cluster.connect_scan() as scan:
+            scan.execute(f"SET sidedb.snapshot_lsn = {manifest['lsn']}")
+            assert other.execute(query).fetchone() == scan.execute(query).fetchone()
+        return manifest
+
+    load_items(range(row_count), 1)
+    stop_event = threading.Event()
+    with postgres.connect() as other, concurrent.futures.ThreadPoolExecutor() as pool:
+        other.execute("CREATE TABLE items (id int, amount int); CREATE TABLE changes (LIKE items, _deleted boolean)")
+        writer = pool.submit(write_until_stopped, cluster, row_count, stop_event)
+        try:
+            manifest = apply_export(other, 0)
+            assert len(manifest["files"]) > 1
+            for role, ids, amount, options in [
+                ("scan_worker", range(0, row_count, 70), 2, ["--on-conflict=replace"]),
+                ("page_server", range(0, row_count, 110), None, ["--mode=delete"]),
+                ("primary", range(0, row_count, 130), 3, ["--mode=update"]),
+                ("log_node", range(0, row_count, 170), 4, ["--on-conflict=keep-newer", f"--since={manifest['lsn']}"]),
+                ("page_server", range(5, row_count + 100, 3), 5, ["--mode=replace-table"]),
+            ]:
+                load_items(ids, amount, *options)
+                name = cluster.list_nodes(role)[0]["name"]
+                cluster.kill_node(name)
+                manifest = apply_export(other, manifest["lsn"])
+                assert manifest["rows"] < row_count / 4 or amount == 5
+                cluster.start_node(name)
+                wait_until(lambda: all(node["state"] == "up" for node in cluster.get_status()["nodes"]), "nodes are up")
+        finally:
+            stop_event.set()
+        writer.result()
+        worker_name = cluster.list_nodes("scan_worker")[0]["name"]
+        cluster.signal_node(worker_name, signal.SIGSTOP)
+        try:
+            export(cluster, tmp_path / "paused", "--table=items")
+        finally:
+            cluster.signal_node(worker_name, signal.SIGCONT)
+        apply_export(other, manifest["lsn"])
+        assert sorted(other.execute("SELECT * FROM items")) == read_parquet_rows(tmp_path / "paused")

@@ -93,10 +93,10 @@ class ExportService {
   }
 
  private:
-  Task<Result<RangeReadResult>> read_versions(ExportSource source, KeyRange range) {
-    PageClient& client = services_.snapshots.get_page_client();
-    if (!source.since_lsn) co_return co_await client.export_rows({source.table, std::move(range), source.lsn});
-    co_return Error{ErrorCode::kFeatureNotSupported, "page servers cannot list changes"};
+  Task<Result<RangeReadResult>> read_versions(const ExportSource& source, KeyRange range) {
+    ExportRows request{source.table, std::move(range), source.lsn};
+    if (source.since_lsn) request.since_lsn = source.since_lsn;
+    return services_.snapshots.get_page_client().export_rows(std::move(request));
   }
 
   Task<Result<ExportedFiles>> write_table_rows(const WriteExportPart& request, DisconnectCheck is_disconnected) {
