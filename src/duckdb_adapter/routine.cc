@@ -118,7 +118,7 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
 
   // A call bypasses the evaluator, which would copy every argument.
   Result<Value> evaluate_row(size_t row) {
-    if (expression_.kind == ExpressionKind::kCall)
+    if (expression_.kind == ExpressionKind::kCall && !has_nested_operation_)
       return read_arguments(row) ? expression_.function->compute({arguments_, expression_, context_}) : Value();
     for (size_t i = 0; i < readers_.size(); ++i) context_.frame.slots[i] = readers_[i].read_value(row);
     return evaluate_synchronously(expression_, context_);
@@ -201,6 +201,8 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
   }
 
   const Expression& expression_;
+  const bool has_nested_operation_ = std::ranges::any_of(
+      expression_.arguments, [](const ExpressionPointer& argument) { return !argument->arguments.empty(); });
   const bool is_distinct_;
   const std::atomic<bool>& is_interrupted_;
   ExecutionContext context_;

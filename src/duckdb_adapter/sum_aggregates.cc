@@ -300,7 +300,9 @@ void rewrite_product_sum(duckdb::ClientContext& context, duckdb::unique_ptr<duck
     return product.children[i]->return_type.InternalType() == duckdb::PhysicalType::INT128;
   };
   const auto is_decimal = [&](size_t i) { return product.children[i]->return_type.id() == LogicalTypeId::DECIMAL; };
-  if (routine.kind != ExpressionKind::kCall || routine.function->name != "*" || !is_decimal(1) || !is_decimal(2) ||
+  const auto is_slot = [](const ExpressionPointer& argument) { return argument->kind == ExpressionKind::kSlot; };
+  if (routine.kind != ExpressionKind::kCall || routine.function->name != "*" ||
+      !std::ranges::all_of(routine.arguments, is_slot) || !is_decimal(1) || !is_decimal(2) ||
       is_wide(1) == is_wide(2)) {
     return;
   }

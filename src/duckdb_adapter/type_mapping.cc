@@ -5,6 +5,7 @@
 #include "duckdb_adapter/errors.h"
 #include "types/big_endian.h"
 #include "types/key_encoding.h"
+#include "types/numeric_access.h"
 
 namespace sidedb {
 namespace {
@@ -97,7 +98,15 @@ void write_exact_numeric(duckdb::Vector& vector, size_t row, const Numeric& nume
   thread_local std::string bytes;
   bytes.clear();
   append_numeric_key(bytes, numeric);
-  numeric.append_text(bytes);
+  const std::optional<Int128> coefficient = NumericAccess::get_small_coefficient(numeric, numeric.get_scale());
+  if (coefficient && !numeric.is_nan()) {
+    const bool is_narrow = *coefficient == static_cast<int64_t>(*coefficient);
+    const size_t size = is_narrow ? sizeof(int64_t) : sizeof(Int128);
+    append_big_endian(bytes, static_cast<uint16_t>(numeric.get_scale()));
+    bytes.append(reinterpret_cast<const char*>(&*coefficient), size).push_back(static_cast<char>(size));
+  } else {
+    numeric.append_text(bytes);
+  }
   write_string(vector, row, bytes);
 }
 
@@ -162,6 +171,12 @@ std::string_view get_numeric_key(std::string_view exact_numeric) {
 }
 
 Numeric decode_exact_numeric(std::string_view exact_numeric) {
+  if (const size_t size = exact_numeric.empty() ? 0 : exact_numeric.back();
+      size == sizeof(int64_t) || size == sizeof(Int128)) {
+    const char* const coefficient = &exact_numeric.back() - size;
+    return Numeric(size == sizeof(int64_t) ? load_fixed<int64_t>(coefficient) : load_fixed<Int128>(coefficient),
+                   load_big_endian<uint16_t>(coefficient - sizeof(uint16_t)));
+  }
   return get_or_throw(Numeric::parse_text(exact_numeric.substr(get_numeric_key(exact_numeric).size())));
 }
 

@@ -1,7 +1,8 @@
 // The DuckDB representation of each SQL type, and the conversion of single values.
 //
 //   numeric(p <= 18, s)   DECIMAL(p, s)
-//   any other numeric     the exact numeric type: a BLOB of the value's key encoding followed by its text
+//   any other numeric     the exact numeric type: a BLOB of the value's key encoding, followed by its scale, its
+//                         coefficient and a byte with the coefficient's size; or by its text if it is NaN or longer
 //   interval              a BLOB of its length as a key, followed by its fields. DuckDB's own type compares
 //                         differently, and its optimizer would take '1 day' and '24 hours' for the same value.
 //   char(n)               VARCHAR, padded

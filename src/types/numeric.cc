@@ -29,8 +29,16 @@ Integer divide_with_rounding(const Integer& dividend, const Integer& divisor, Nu
 
 // The position and the value of the first nonzero digit in base 10,000.
 std::pair<int32_t, int32_t> get_leading_group(const Numeric& number) {
+  if (number.get_sign() == 0) return {0, 0};
+  // The groups of a scale that is a multiple of 4 are those of the coefficient.
+  const int32_t scale = (number.get_scale() + 3) & ~3;
+  if (const auto coefficient = Access::get_small_coefficient(number, scale)) {
+    const Int128 magnitude = *coefficient < 0 ? -*coefficient : *coefficient;
+    int32_t exponent = 0;
+    while (exponent + 4 <= Access::kMaximumSmallDigits && magnitude >= get_power_of_ten(exponent + 4)) exponent += 4;
+    return {(exponent - scale) / 4, static_cast<int32_t>(magnitude / get_power_of_ten(exponent))};
+  }
   DecimalDigits decimal = number.get_significant_digits();
-  if (decimal.digits.empty()) return {0, 0};
   decimal.digits.resize(((decimal.exponent - 1) & 3) + 1, '0');
   return {(decimal.exponent - 1) >> 2, std::stoi(decimal.digits)};
 }
@@ -137,6 +145,14 @@ Result<Numeric> divide_numerics(const Numeric& left, const Numeric& right) {
   if (left.is_nan_ || right.is_nan_) return Numeric::make_nan();
   if (right.get_sign() == 0) return make_division_by_zero_error();
   const int32_t scale = choose_quotient_scale(left, right);
+  const auto small_dividend =
+      scale >= left.scale_ ? Access::get_small_coefficient(left, right.scale_ + scale) : std::nullopt;
+  if (small_dividend && !right.large_coefficient_) {
+    const int sign = right.get_sign();
+    return Numeric(
+        divide_with_rounding(*small_dividend * sign, right.coefficient_ * sign, Numeric::Rounding::kHalfAwayFromZero),
+        scale);
+  }
   const int32_t common_scale = std::max(left.scale_, right.scale_);
   const LargeInteger dividend = Access::get_large_coefficient(left, common_scale + scale) * right.get_sign();
   const LargeInteger divisor = abs(Access::get_large_coefficient(right, common_scale));

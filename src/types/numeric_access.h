@@ -1,4 +1,4 @@
-// The representation of Numeric, for its implementation files and InlineNumeric only.
+// The representation of Numeric, for its implementation files and the forms that it has inside DuckDB only.
 #pragma once
 
 #include <boost/multiprecision/cpp_int.hpp>

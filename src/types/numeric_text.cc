@@ -83,12 +83,14 @@ std::optional<NumberLiteral> scan_number(std::string_view text, auto add_digit) 
 void append_absolute_coefficient(std::string& output, const Numeric& number) {
   if (const auto coefficient = Access::get_small_coefficient(number, number.get_scale())) {
     const Int128 magnitude = *coefficient < 0 ? -*coefficient : *coefficient;
-    if (magnitude <= UINT64_MAX) {
-      const fmt::format_int digits(static_cast<uint64_t>(magnitude));
-      output.append(digits.data(), digits.size());
-    } else {
-      fmt::format_to(std::back_inserter(output), "{}", magnitude);
+    constexpr int32_t kWordDigits = 19;
+    const auto high = magnitude <= UINT64_MAX ? 0 : static_cast<uint64_t>(magnitude / get_power_of_ten(kWordDigits));
+    const fmt::format_int low_digits(static_cast<uint64_t>(magnitude - high * get_power_of_ten(kWordDigits)));
+    if (high != 0) {
+      const fmt::format_int high_digits(high);
+      output.append(high_digits.data(), high_digits.size()).append(kWordDigits - low_digits.size(), '0');
     }
+    output.append(low_digits.data(), low_digits.size());
   } else {
     output += abs(Access::get_large_coefficient(number, number.get_scale())).str();
   }

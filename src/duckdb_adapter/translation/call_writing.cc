@@ -96,6 +96,10 @@ Fragment ExpressionWriter::write_call(const Expression& call) {
   const std::vector<Fragment> arguments = write_arguments(call.arguments);
   if (call.function->is_strict() && std::ranges::any_of(arguments, &Fragment::is_null))
     return write_constant({call.type.id}, Value());
+  // A comparison with a constant is cheaper than the key that DuckDB would compare.
+  if (call.type.id == kBoolean && arguments.size() == 2 && arguments[0].can_be_inlined() &&
+      call.arguments[1]->kind == ExpressionKind::kConstant)
+    return write_routine(call, arguments, {kBoolean});
   for (const auto write_native_call :
        {&ExpressionWriter::write_comparison, &ExpressionWriter::write_arithmetic,
         &ExpressionWriter::write_datetime_field, &ExpressionWriter::write_regular_expression}) {

@@ -54,6 +54,38 @@ std::string write_equality_key(const Fragment& fragment) {
   return fragment.sql;
 }
 
+bool is_operation_on_numbers(const Expression& expression) {
+  const bool is_call = expression.kind == ExpressionKind::kCall && !is_set_returning_call(expression);
+  return (is_call || expression.kind == ExpressionKind::kCast) &&
+         get_own_volatility(expression) == Volatility::kImmutable &&
+         std::ranges::all_of(expression.arguments,
+                             [](const auto& argument) { return is_number_type(argument->type.id); });
+}
+
+ExpressionPointer shift_routine_slots(Expression expression, size_t offset) {
+  if (expression.kind == ExpressionKind::kSlot) expression.index += offset;
+  for (ExpressionPointer& argument : expression.arguments) argument = shift_routine_slots(*argument, offset);
+  return std::make_shared<const Expression>(std::move(expression));
+}
+
+// Returns expression with slots for the inputs that it appends.
+ExpressionPointer bind_routine_inputs(Expression expression, std::span<const Fragment> arguments,
+                                      std::vector<Fragment>& inputs) {
+  const bool may_inline = is_operation_on_numbers(expression);
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    ExpressionPointer& argument = expression.arguments[i];
+    if (argument->kind == ExpressionKind::kConstant) continue;
+    if (may_inline && arguments[i].can_be_inlined()) {
+      argument = shift_routine_slots(*arguments[i].numeric_routine->expression, inputs.size());
+      std::ranges::copy(arguments[i].numeric_routine->inputs, std::back_inserter(inputs));
+    } else {
+      argument = make_slot_reference(argument->type, inputs.size());
+      inputs.push_back(arguments[i]);
+    }
+  }
+  return std::make_shared<const Expression>(std::move(expression));
+}
+
 Fragment check_fragment_size(Fragment fragment) {
   if (fragment.sql.size() > kMaximumFragmentBytes) {
     throw_error(make_error(ErrorCode::kStatementTooComplex, "a translated expression exceeds the limit of {} bytes",
@@ -63,6 +95,8 @@ Fragment check_fragment_size(Fragment fragment) {
 }
 
 }  // namespace
+
+bool Fragment::can_be_inlined() const { return numeric_routine && numeric_routine->sql == sql; }
 
 VectorType VectorType::convert_from(SqlType type) {
   if (is_scaled_numeric(type)) return {type.id, get_numeric_precision(type), get_numeric_scale(type)};
@@ -399,15 +433,25 @@ std::string ExpressionWriter::add_routine(Routine routine, std::span<const Fragm
 
 std::string ExpressionWriter::write_routine_call(const Expression& expression, std::span<const Fragment> arguments,
                                                  duckdb::LogicalType type) {
-  Expression node = expression;
   std::vector<Fragment> inputs;
-  for (size_t i = 0; i < arguments.size(); ++i) {
-    if (node.arguments[i]->kind == ExpressionKind::kConstant) continue;
-    node.arguments[i] = make_slot_reference(node.arguments[i]->type, inputs.size());
-    inputs.push_back(arguments[i]);
-  }
-  return add_routine({std::make_shared<Expression>(std::move(node)), {}, std::move(type), can_fail(expression)},
-                     inputs);
+  const ExpressionPointer node = bind_routine_inputs(expression, arguments, inputs);
+  return add_routine({node, {}, std::move(type), can_fail(expression)}, inputs);
+}
+
+Fragment ExpressionWriter::write_routine(const Expression& expression, std::span<const Fragment> arguments,
+                                         VectorType type) {
+  // Each level copies the levels below it.
+  constexpr size_t kMaximumInlinedNodeCount = 64;
+  NumericRoutine routine;
+  routine.expression = bind_routine_inputs(expression, arguments, routine.inputs);
+  const bool has_inlined_argument = std::ranges::any_of(arguments, &Fragment::can_be_inlined);
+  routine.sql = add_routine(
+      {routine.expression, {}, type.get_logical_type(), can_fail(expression) || has_inlined_argument}, routine.inputs);
+  Fragment fragment{routine.sql, type};
+  if (type.id == kNumeric && !type.is_decimal() && is_operation_on_numbers(expression) &&
+      expression.node_count <= kMaximumInlinedNodeCount)
+    fragment.numeric_routine = std::make_shared<const NumericRoutine>(std::move(routine));
+  return fragment;
 }
 
 }  // namespace sidedb

@@ -31,10 +31,23 @@ struct VectorType {
   bool operator==(const VectorType&) const = default;
 };
 
+struct NumericRoutine;
+
 struct Fragment {
   std::string sql;
   VectorType type;
-  bool is_null = false;  // a NULL constant, which fits any DECIMAL
+  bool is_null = false;                                   // a NULL constant, which fits any DECIMAL
+  std::shared_ptr<const NumericRoutine> numeric_routine;  // what sql called when the fragment was written
+
+  // Whether a routine on numbers can compute the value itself, which saves encoding and decoding an exact numeric.
+  bool can_be_inlined() const;
+};
+
+// A routine from numbers to an exact numeric.
+struct NumericRoutine {
+  std::string sql;
+  ExpressionPointer expression;
+  std::vector<Fragment> inputs;
 };
 
 enum class SlotKind : uint8_t { kColumn, kSubquery, kAggregate, kGrouping, kWindow };
@@ -114,9 +127,7 @@ class ExpressionWriter {
   // expression is a call or a cast, and arguments are its own.
   std::string write_routine_call(const Expression& expression, std::span<const Fragment> arguments,
                                  duckdb::LogicalType type);
-  Fragment write_routine(const Expression& expression, std::span<const Fragment> arguments, VectorType type) {
-    return {write_routine_call(expression, arguments, type.get_logical_type()), type};
-  }
+  Fragment write_routine(const Expression& expression, std::span<const Fragment> arguments, VectorType type);
 
   Fragment write_cast(const Expression& cast);
   Fragment write_call(const Expression& call);
