@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from support.backups import run_restored_cluster
 from support.cluster import run_cluster, wait_until
 from support.loading import run_load
 from support.sql_results import run_simple_query
@@ -238,3 +239,17 @@ def test_no_increment_is_lost_beside_transfers_and_failures(create_cluster):
     cluster.stop()
     cluster.start()
     check_all_read_paths(cluster, rows)
+
+
+def test_a_backup_has_the_corrected_rows(cluster, other, tmp_path):
+    url = f"file://{tmp_path}/archive"
+    cluster.run_command("backup start", "--to", url)
+    for deselected_id, large_write in [(1, UPDATE), (2, DELETE + " AND id < 2005")]:
+        with cluster.connect_primary() as large:
+            large.execute("BEGIN;" + large_write)
+            other.execute("UPDATE bookings SET price = price + 1 WHERE id IN (2001, 2007)")
+            other.execute("UPDATE bookings SET status = NULL WHERE id = %s", [deselected_id])
+            large.execute("COMMIT")
+    cluster.run_command("backup stop")
+    with cluster.connect_scan() as scan, run_restored_cluster(tmp_path / "target", url) as target:
+        check_all_read_paths(target, read_bookings(scan))
