@@ -57,7 +57,7 @@ def test_refused_statement_has_no_effect_on_postgres(comparison, tmp_path):
         "CREATE TEMP TABLE items (id int, label text); -- comment; with a semicolon\n"
         "COPY items FROM stdin;\n1\ta;b\n\\.\n"
         "BEGIN;\n"
-        "MERGE INTO items USING (SELECT 1) s ON true WHEN MATCHED THEN DELETE;\n"
+        "CREATE RULE r AS ON INSERT TO items DO INSTEAD NOTHING;\n"
         "INSERT INTO items VALUES (1 / 0, $$;$$);\n"
         "INSERT INTO items VALUES (2, :'name');\n"
         "COMMIT;\n"

@@ -5,7 +5,7 @@ from psycopg import errors
 from support.sql_results import run_simple_query
 
 
-@pytest.mark.parametrize(("endpoint", "expected_sqlstate"), [("primary", "0A000"), ("scan", "25006")])
+@pytest.mark.parametrize(("endpoint", "expected_sqlstate"), [("primary", "42P01"), ("scan", "25006")])
 def test_merge_with_a_multiple_column_assignment_is_refused(cluster, endpoint, expected_sqlstate):
     statement = """MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET (a, b) = (s.a, s.b)
                    WHEN NOT MATCHED THEN INSERT (id, a, b) VALUES (s.id, s.a, s.b)"""

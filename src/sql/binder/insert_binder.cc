@@ -50,6 +50,12 @@ class InsertBinder {
     return make_insert_node(std::move(input), target_, std::move(rows_), std::move(conflict_clause));
   }
 
+  Result<ExpressionList> bind_single_row(ParseNodeList nodes) {
+    SIDEDB_TRY(bind_column_list());
+    SIDEDB_TRY(bind_row(nodes));
+    return std::move(rows_.front());
+  }
+
  private:
   Status bind_column_list() {
     for (const ParseNode* node : SIDEDB_NODE_LIST(statement_, cols)) {
@@ -66,20 +72,24 @@ class InsertBinder {
   }
 
   Status bind_values(const PgQuery__SelectStmt& source) {
-    ClauseBinder binder(context_, scope_, {"VALUES"});
     for (const ParseNode* row : SIDEDB_NODE_LIST(source, values_lists)) {
       if (row->list->n_items != source.values_lists[0]->list->n_items) {
         return Error{ErrorCode::kSyntaxError, "VALUES lists must all be the same length"};
       }
-      ExpressionList values(row->list->n_items);
-      for (size_t i = 0; i < values.size(); ++i) {
-        if (row->list->items[i]->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) continue;
-        SIDEDB_ASSIGN(values[i], binder.bind_expression(*row->list->items[i]));
-      }
-      SIDEDB_TRY(add_row(values));
-      if (source.n_values_lists > 1) order_volatile_values(rows_.back(), values.size());
+      SIDEDB_TRY(bind_row(SIDEDB_NODE_LIST(*row->list, items)));
+      if (source.n_values_lists > 1) order_volatile_values(rows_.back(), row->list->n_items);
     }
     return Ok{};
+  }
+
+  Status bind_row(ParseNodeList nodes) {
+    ClauseBinder binder(context_, scope_, {"VALUES"});
+    ExpressionList values(nodes.size());
+    for (size_t i = 0; i < values.size(); ++i) {
+      if (nodes[i]->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) continue;
+      SIDEDB_ASSIGN(values[i], binder.bind_expression(*nodes[i]));
+    }
+    return add_row(values);
   }
 
   // A row is computed in the order of the table's columns. For several rows, PostgreSQL computes the value_count listed
@@ -291,6 +301,15 @@ class InsertBinder {
 Result<PlanNodePointer> bind_insert(BindContext& context, const NameScope& scope, const PgQuery__InsertStmt& statement,
                                     TableReference& target) {
   return InsertBinder(context, scope, statement, target).bind_statement();
+}
+
+Result<ExpressionList> bind_merge_insert(BindContext& context, const NameScope& scope,
+                                         const PgQuery__MergeWhenClause& clause, TableReference& target) {
+  PgQuery__InsertStmt statement = PG_QUERY__INSERT_STMT__INIT;
+  statement.n_cols = clause.n_target_list;
+  statement.cols = clause.target_list;
+  statement.override = clause.override;
+  return InsertBinder(context, scope, statement, target).bind_single_row(SIDEDB_NODE_LIST(clause, values));
 }
 
 }  // namespace sidedb

@@ -7,6 +7,7 @@
 #include "sql/binder/select_binder.h"
 #include "sql/constraints/table_constraints.h"
 #include "sql/executor/failover_check_node.h"
+#include "sql/executor/merge_node.h"
 #include "sql/executor/modification_nodes.h"
 #include "sql/executor/original_rows.h"
 #include "sql/offload/offload_nodes.h"
@@ -87,7 +88,54 @@ class ModificationBinder {
     return finish_statement(make_delete_node(std::move(input), *target_), "Delete");
   }
 
+  Result<BoundQuery> bind_statement(const PgQuery__MergeStmt& statement) {
+    SIDEDB_TRY(bind_target(statement, "MERGE"));
+    SIDEDB_ASSIGN(const FromItem source, bind_from_clause(context_, with_scope_, {&statement.source_relation, 1}));
+    SIDEDB_TRY(input_.names.append_names(source.names));
+    SIDEDB_ASSIGN(const ExpressionPointer condition,
+                  ClauseBinder(context_, scope_, {"JOIN/ON"}).bind_predicate(statement.join_condition));
+    const NameScope source_scope{.parent = &with_scope_, .names = &source.names};
+    std::vector<MergeAction> actions;
+    for (const ParseNode* node : SIDEDB_NODE_LIST(statement, merge_when_clauses)) {
+      const PgQuery__MergeWhenClause& clause = *node->merge_when_clause;
+      const bool is_matched = clause.matched != 0;
+      if (std::ranges::any_of(actions,
+                              [&](const auto& other) { return other.is_matched == is_matched && !other.condition; }))
+        return Error{ErrorCode::kSyntaxError, "unreachable WHEN clause specified after unconditional WHEN clause"};
+      SIDEDB_ASSIGN(actions.emplace_back(), bind_merge_action(clause, is_matched ? scope_ : source_scope));
+    }
+    if (!target_->column_slots.empty()) require_privileges(kSelectPrivilege);
+    const JoinKind kind = std::ranges::all_of(actions, &MergeAction::is_matched) ? JoinKind::kInner : JoinKind::kLeft;
+    const QueryBlock query{.source = make_row_source(JoinSource{kind, source.source, input_.source, condition})};
+    SIDEDB_ASSIGN(PlannedRows rows, planner_.plan_query(query, {}));
+    PlanNodePointer input = make_target_offload_node(
+        make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source)), context_.get_plan(), *target_);
+    return finish_statement(make_merge_node(std::move(input), *target_, condition, std::move(actions)), "Merge");
+  }
+
  private:
+  Result<MergeAction> bind_merge_action(const PgQuery__MergeWhenClause& clause, const NameScope& scope) {
+    MergeAction action{clause.matched != 0};
+    SIDEDB_ASSIGN(action.condition,
+                  ClauseBinder(context_, scope, {"MERGE WHEN conditions"}).bind_predicate(clause.condition));
+    if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_INSERT) {
+      action.command = MergeCommand::kInsert;
+      SIDEDB_ASSIGN(action.assignments.column_values, bind_merge_insert(context_, scope, clause, *target_));
+      require_privileges(kInsertPrivilege);
+    } else if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_UPDATE) {
+      action.command = MergeCommand::kUpdate;
+      SIDEDB_ASSIGN(action.assignments,
+                    bind_assignments(context_, scope, *target_->table, SIDEDB_NODE_LIST(clause, target_list)));
+      require_privileges(kUpdatePrivilege);
+    } else if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_DELETE) {
+      action.command = MergeCommand::kDelete;
+      require_privileges(kDeletePrivilege);
+    } else {
+      require_privileges(kSelectPrivilege);
+    }
+    return action;
+  }
+
   Status bind_target(const auto& statement, std::string_view command) {
     SIDEDB_TRY(bind_with_clause(context_, with_scope_, statement.with_clause));
     SIDEDB_ASSIGN(target_, context_.add_table_reference(*statement.relation));
@@ -167,6 +215,7 @@ Result<BoundQuery> bind_modification(BindContext& context, const NameScope& scop
   if (statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT) return binder.bind_statement(*statement.insert_stmt);
   if (statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT) return binder.bind_statement(*statement.update_stmt);
   if (statement.node_case == PG_QUERY__NODE__NODE_DELETE_STMT) return binder.bind_statement(*statement.delete_stmt);
+  if (statement.node_case == PG_QUERY__NODE__NODE_MERGE_STMT) return binder.bind_statement(*statement.merge_stmt);
   return make_unsupported_error(statement);
 }
 

@@ -49,6 +49,9 @@ const PgQuery__WithClause* describe_command(const ParseNode& statement, Plan& pl
       return describe_modification(*statement.update_stmt, "UPDATE");
     case PG_QUERY__NODE__NODE_DELETE_STMT:
       return describe_modification(*statement.delete_stmt, "DELETE");
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
+      plan.command_tag = "MERGE";
+      return statement.merge_stmt->with_clause;
     default:
       plan.command_tag = "SELECT";
       plan.returns_rows = true;
@@ -152,6 +155,7 @@ bool is_plannable_statement(const ParseNode& statement) {
          statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_DELETE_STMT ||
+         statement.node_case == PG_QUERY__NODE__NODE_MERGE_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
 }
 

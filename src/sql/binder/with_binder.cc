@@ -9,6 +9,7 @@ namespace {
 
 Status bind_modifying_query(BindContext& context, const NameScope& scope, const ParseNode& statement,
                             WithQuery& definition) {
+  if (statement.node_case == PG_QUERY__NODE__NODE_MERGE_STMT) return make_unsupported_error("MERGE in WITH");
   SIDEDB_ASSIGN(BoundQuery modification, bind_modification(context, scope, statement));
   std::vector<ResultColumn> columns;
   FrameLayout layout;

@@ -7,8 +7,8 @@ namespace {
 
 class NestedLoopNode : public PlanNode {
  public:
-  NestedLoopNode(PlanNodePointer outer, PlanNodePointer inner, JoinKind kind, SlotSet inner_slots)
-      : outer_(std::move(outer)), inner_(std::move(inner)), kind_(kind), inner_slots_(std::move(inner_slots)) {}
+  NestedLoopNode(PlanNodePointer outer, PlanNodePointer inner, JoinKind kind, FrameLayout inner_layout)
+      : outer_(std::move(outer)), inner_(std::move(inner)), kind_(kind), inner_layout_(std::move(inner_layout)) {}
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
@@ -24,7 +24,8 @@ class NestedLoopNode : public PlanNode {
       has_match = false;
       SIDEDB_CO_TRY(co_await inner_->produce_rows(context, inner_row_count, consume_match));
       if (has_match || kind_ != JoinKind::kLeft) co_return flow;
-      for (const size_t slot : inner_slots_) context.frame.slots[slot] = Value();
+      for (const size_t slot : inner_layout_.slots) context.frame.slots[slot] = Value();
+      for (const size_t index : inner_layout_.row_indexes) context.frame.rows[index] = {};
       co_return co_await consume_row();
     };
     co_return co_await outer_->produce_rows(context, expected_row_count, join_row);
@@ -34,7 +35,7 @@ class NestedLoopNode : public PlanNode {
   PlanNodePointer outer_;
   PlanNodePointer inner_;
   JoinKind kind_;
-  SlotSet inner_slots_;
+  FrameLayout inner_layout_;
 };
 
 class FullJoinNode : public PlanNode {
@@ -96,8 +97,8 @@ class FullJoinNode : public PlanNode {
 }  // namespace
 
 PlanNodePointer make_nested_loop_node(PlanNodePointer outer, PlanNodePointer inner, JoinKind kind,
-                                      SlotSet inner_slots) {
-  return std::make_unique<NestedLoopNode>(std::move(outer), std::move(inner), kind, std::move(inner_slots));
+                                      FrameLayout inner_layout) {
+  return std::make_unique<NestedLoopNode>(std::move(outer), std::move(inner), kind, std::move(inner_layout));
 }
 
 PlanNodePointer make_full_join_node(PlanNodePointer outer, SlotSet outer_slots, Materialization inner,

@@ -8,9 +8,9 @@ namespace sidedb {
 
 enum class JoinKind : uint8_t { kInner, kLeft, kFull, kSemi /* at most one inner row for each outer row */ };
 
-// Keeps the order of outer. kind is not kFull. kLeft sets inner_slots to NULL for an outer row without a match.
+// Keeps the order of outer. kind is not kFull. kLeft sets inner_layout to NULL for an outer row without a match.
 PlanNodePointer make_nested_loop_node(PlanNodePointer outer, PlanNodePointer inner, JoinKind kind = JoinKind::kInner,
-                                      SlotSet inner_slots = {});
+                                      FrameLayout inner_layout = {});
 
 struct FullJoinCondition {
   std::vector<Projection> probes;  // store an outer row's key in the slots of the inner rows' key

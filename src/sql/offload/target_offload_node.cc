@@ -29,7 +29,8 @@ class TargetOffloadNode final : public PlanNode {
         context.node_states = initial_node_states;
       }
       QueryOffloader offloader(plan_, context);
-      Status offload_status = offloader.check_is_possible(plan_.command_tag == "DELETE" ? "DELETE" : "UPDATE");
+      Status offload_status = offloader.check_is_possible(
+          plan_.command_tag == "DELETE" || plan_.command_tag == "MERGE" ? plan_.command_tag : "UPDATE");
       // No transaction must wait for these locks while the workers run.
       if (offload_status) context.get_engine().release_row_locks_after(initial_lock_count);
       // Another table or a subquery is too large then, which leaves only a load.

@@ -34,7 +34,7 @@ Result<TreePointer> move_insert_source(PgQuery__InsertStmt& statement, std::span
   return tree;
 }
 
-Result<TreePointer> move_row_selection(auto& statement, ParseNodeList other_relations,
+Result<TreePointer> move_row_selection(auto& statement, ParseNodeList other_relations, ParseNode*& predicate,
                                        std::span<const std::string> select_list) {
   // In FROM, the target's name would denote the WITH query.
   const auto hides_target = [&](const ParseNode* query) {
@@ -49,13 +49,14 @@ Result<TreePointer> move_row_selection(auto& statement, ParseNodeList other_rela
   PgQuery__SelectStmt& select = *tree->get_statement(0).select_stmt;
   std::swap(select.from_clause[0]->range_var, statement.relation);
   for (size_t i = 0; i < other_relations.size(); ++i) std::swap(*select.from_clause[i + 1], *other_relations[i]);
-  std::swap(select.where_clause, statement.where_clause);
+  std::swap(select.where_clause, predicate);
   std::swap(select.with_clause, statement.with_clause);
   return tree;
 }
 
 Result<TreePointer> move_updated_rows(PgQuery__UpdateStmt& statement, std::span<const std::string> select_list) {
-  SIDEDB_ASSIGN(TreePointer tree, move_row_selection(statement, SIDEDB_NODE_LIST(statement, from_clause), select_list));
+  SIDEDB_ASSIGN(TreePointer tree, move_row_selection(statement, SIDEDB_NODE_LIST(statement, from_clause),
+                                                     statement.where_clause, select_list));
   const ParseNodeList targets = SIDEDB_NODE_LIST(*tree->get_statement(0).select_stmt, target_list);
   for (size_t i = 0; i < std::min(targets.size(), statement.n_target_list); ++i) {
     ParseNode& value = *targets[i]->res_target->val;
@@ -82,7 +83,10 @@ Result<TreePointer> parse_source_query(std::string_view statement_text, std::spa
       return move_updated_rows(*statement.update_stmt, select_list);
     case PG_QUERY__NODE__NODE_DELETE_STMT:
       return move_row_selection(*statement.delete_stmt, SIDEDB_NODE_LIST(*statement.delete_stmt, using_clause),
-                                select_list);
+                                statement.delete_stmt->where_clause, select_list);
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
+      return move_row_selection(*statement.merge_stmt, {&statement.merge_stmt->source_relation, 1},
+                                statement.merge_stmt->join_condition, select_list);
     default:
       return make_unsupported_error(statement);
   }

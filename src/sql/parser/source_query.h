@@ -11,6 +11,7 @@ namespace sidedb {
 //   CREATE TABLE AS   Its query
 //   INSERT            select_list over its query, whose columns are named c0, c1, ... and are as many
 //   UPDATE, DELETE    select_list over the target and the other relations, with the statement's WHERE
+//   MERGE             select_list over the matching rows of the target and the source
 //
 // If the select_list of an UPDATE begins with casts, the values of SET replace their operands.
 Result<std::shared_ptr<const ParseTree>> parse_source_query(std::string_view statement_text,

@@ -85,7 +85,7 @@ class JoinPlanner {
       rows.provides_order |= rows.is_single_row && inner.provides_order;
       rows.is_single_row &= inner.is_single_row || steps[i].kind == JoinKind::kSemi;
       rows.root = make_nested_loop_node(std::move(rows.root), std::move(inner.root), steps[i].kind,
-                                        graph_.relations[steps[i].relation_index].output_slots);
+                                        make_output_layout(*graph_.relations[steps[i].relation_index].source));
       rows.root = make_filter_node(std::move(rows.root), make_conjunction(steps[i].later_conjuncts));
       rows.root = planner_.describe_node(std::move(rows.root), 2, get_join_label(steps[i].kind));
     }

@@ -92,7 +92,8 @@ Result<std::string_view> get_inner_query_text(const ParsedStatement& statement) 
 
 Status check_is_nestable(const WireStatement& statement, std::string_view command) {
   constexpr std::array kNestableTypes = {PG_QUERY__NODE__NODE_SELECT_STMT, PG_QUERY__NODE__NODE_INSERT_STMT,
-                                         PG_QUERY__NODE__NODE_UPDATE_STMT, PG_QUERY__NODE__NODE_DELETE_STMT};
+                                         PG_QUERY__NODE__NODE_UPDATE_STMT, PG_QUERY__NODE__NODE_DELETE_STMT,
+                                         PG_QUERY__NODE__NODE_MERGE_STMT};
   if (!statement.is_empty &&
       std::ranges::count(kNestableTypes, static_cast<const ParsedStatement&>(statement).get_node().node_case) > 0) {
     return Ok{};
