@@ -70,8 +70,9 @@ struct LoadOptions {
   bool allows_empty_input = false;             // kReplaceTable: a table or a stream may have no rows
   std::optional<uint64_t> expected_row_count;  // of all inputs, including repeated keys
 
-  Lsn snapshot_lsn;           // see BeginLoad; the caller has a read lease for it
-  bool is_corrected = false;  // see BeginLoad
+  Lsn snapshot_lsn;            // see BeginLoad; the caller has a read lease for it
+  bool is_corrected = false;   // see BeginLoad
+  std::string reverted_label;  // see BeginLoad
 
   // If the driver dies, a run of the same command reuses its work until this long after its lease has lapsed.
   std::chrono::milliseconds resume_window{0};

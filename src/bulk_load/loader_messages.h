@@ -235,6 +235,7 @@ struct BuildPartition {
   bool writes_tombstones = false;
   std::string located_key;  // if not empty, the task builds nothing and only finds the last record with this key
   std::vector<RejectedKey> rejected_keys;  // sorted; with keeps_last_duplicate
+  bool deletes_empty_rows = false;
 };
 
 // Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or

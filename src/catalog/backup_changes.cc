@@ -12,10 +12,6 @@ namespace {
 
 constexpr size_t kMaximumPendingImageCount = 256;
 
-// The tombstones of a load are certain to exist only while the rows that they delete do, so an image of loaded rows
-// also holds the position before its record.
-std::array<Lsn, 2> list_image_positions(Lsn image_lsn) { return {image_lsn, Lsn(image_lsn.value - 1)}; }
-
 std::string format_image_hold_name(Lsn lsn) { return fmt::format("{}backup-{}", kSystemHoldPrefix, lsn); }
 
 class BackupEditor {
@@ -88,21 +84,21 @@ class BackupEditor {
   }
 
   void add_image(PendingImage image) {
-    for (const Lsn lsn : list_image_positions(image.lsn)) {
-      RetentionHold hold{{.name = format_image_hold_name(lsn), .owner = "backup"}, lsn};
-      for (const auto& [table, kind] : image.tables) {
-        if (lsn == image.lsn || kind == LayerKind::kLoad) hold.maps.push_back(table);
-      }
-      if (!hold.maps.empty() || lsn == image.lsn)
-        catalog_.holds[hold.definition.name] = std::make_shared<RetentionHold>(hold);
+    RetentionHold hold{
+        .definition = {format_image_hold_name(image.lsn), "backup"}, .lsn = image.lsn, .last_lsn = image.lsn};
+    for (const auto& [table, kind] : image.tables) {
+      hold.maps.push_back(table);
+      // The tombstones of a load are certain to exist only while the rows that they delete do.
+      if (kind == LayerKind::kLoad) hold.lsn = Lsn(image.lsn.value - 1);
     }
+    catalog_.holds[hold.definition.name] = std::make_shared<RetentionHold>(hold);
     state_->pending_images.push_back(std::move(image));
   }
 
   void remove_images(const auto& is_removed) {
     std::erase_if(state_->pending_images, [&](const PendingImage& image) {
       if (!is_removed(image)) return false;
-      for (const Lsn lsn : list_image_positions(image.lsn)) catalog_.holds.erase(format_image_hold_name(lsn));
+      catalog_.holds.erase(format_image_hold_name(image.lsn));
       return true;
     });
   }

@@ -10,6 +10,7 @@
 #include "catalog/extract_order.h"
 #include "catalog/hold_changes.h"
 #include "catalog/legacy_extracts.h"
+#include "catalog/load_holds.h"
 #include "catalog/placement_summary.h"
 #include "catalog/released_names.h"
 #include "catalog/replica_count_change.h"
@@ -367,12 +368,14 @@ class ChangeApplier {
     }
     OpenLoad load{LoadId(catalog_.lsn.value), change};
     load.extract_lsn = change.since_lsn;
-    if (orders_extract_by_position(load)) {
+    if (!change.reverted_label.empty()) {
+      SIDEDB_ASSIGN(load.begin.since_lsn, get_revert_precedence(catalog_, change));
+    } else if (orders_extract_by_position(load)) {
       load.begin.since_lsn = get_extract_position(load).lower_lsn;
     } else {
       SIDEDB_ASSIGN(load.begin.since_lsn, choose_legacy_precedence(catalog_, change));
     }
-    if (!change.since_lsn) load.begin.since_lsn = catalog_.lsn;
+    if (!change.since_lsn && change.reverted_label.empty()) load.begin.since_lsn = catalog_.lsn;
     if (load.begin.since_lsn > catalog_.lsn || load.begin.since_lsn < catalog_.tombstone_horizon) {
       return make_error(ErrorCode::kInvalidParameterValue,
                         "extract position {} is not between the tombstone horizon {} and the current position {}",
@@ -425,6 +428,7 @@ class ChangeApplier {
                         catalog_.find_table(table)->name);
     }
     record_publish(*load);
+    add_load_hold(catalog_, *load);
     catalog_.open_loads.erase(change.load);
     for (const MapId table : change.tables) {
       for (const MapId map : catalog_.find_table(table)->list_maps()) edit_map(map).last_publish_lsn = catalog_.lsn;
@@ -494,7 +498,8 @@ class ChangeApplier {
   }
 
   bool orders_extract_by_position(const OpenLoad& load) const {
-    return catalog_.cluster_version >= kClusterVersion1 && load.begin.policy == ConflictPolicy::kKeepNewer;
+    return catalog_.cluster_version >= kClusterVersion1 && load.begin.policy == ConflictPolicy::kKeepNewer &&
+           load.begin.reverted_label.empty();
   }
 
   void record_publish(const OpenLoad& load) {
@@ -502,7 +507,7 @@ class ChangeApplier {
     add_recent_publish(catalog_, {load.id, catalog_.lsn, seal.row_count});
     if (orders_extract_by_position(load)) {
       record_published_extract(catalog_, load);
-    } else {
+    } else if (load.begin.reverted_label.empty()) {
       record_legacy_extract(catalog_, load);
     }
     catalog_.default_positions.erase(load.begin.label);
@@ -512,7 +517,9 @@ class ChangeApplier {
     PublishedLoads& loads = expires ? catalog_.expiring_loads : catalog_.published_loads;
     loads.insert(loads.end(),
                  {load.begin.label,
-                  {load.id, catalog_.lsn, seal.row_count, seal.input_fingerprint, load.begin.tables, seal.identity}});
+                  {load.id, catalog_.lsn, seal.row_count, seal.input_fingerprint, load.begin.tables, seal.identity,
+                   seal.unix_microseconds, seal.unix_microseconds != 0 ? load.begin.mode : LoadMode(),
+                   !load.begin.reverted_label.empty()}});
   }
 
   // Erases the labels that were generated before a time.
@@ -605,6 +612,7 @@ Result<CatalogPointer> Catalog::apply(std::span<const CatalogChange> changes, Ls
         std::visit([&](const auto& alternative) { return applier.check_version_and_apply(alternative); }, change));
   }
   if (next->cluster_version >= kClusterVersion1) track_table_names(*this, changes, *next);
+  if (next->schema_version != schema_version) update_held_maps(*next);
   request_image_of_unlogged_rows(*this, changes, *next);
   return next;
 }

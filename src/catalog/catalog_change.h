@@ -175,6 +175,8 @@ struct BeginLoad {
   Lsn snapshot_lsn;
   // With snapshot_lsn: such commits are no failure. The publish record has mutations that override the load's rows.
   bool is_corrected = false;
+  // If set, this kKeepNewer upsert undoes that load. It takes that load's precedence, and its empty rows are deletions.
+  std::string reverted_label;
 };
 
 // Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.
@@ -204,6 +206,9 @@ struct SealLoad {
   // Optional, by table: a key that is greater than every key of the load. It spares ascending inserts a remote check.
   std::map<MapId, std::string> key_upper_bounds;
   std::optional<LoadIdentity> identity;  // format 1 has only input_fingerprint
+  // The primary sets these two. If the second is later, the publish takes a hold that expires then.
+  int64_t unix_microseconds = 0;
+  int64_t revertible_until = 0;
 };
 
 // Makes a sealed load visible. kLoadNotSealed unless seal_lsn is its current seal; kLoadAborted if it is not open.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 namespace sidedb {
 namespace {
@@ -23,6 +24,10 @@ Status apply_hold_change(Catalog& catalog, const CreateHold& change) {
   if (catalog.holds.contains(change.name)) {
     return make_error(ErrorCode::kDuplicateObject, "hold \"{}\" already exists", change.name);
   }
+  // Log nodes have no positions for older times, so a longer window would never move.
+  if (change.window_seconds > uint64_t{48} * 3600) {
+    return make_error(ErrorCode::kInvalidParameterValue, "a hold's window is at most 48 hours");
+  }
   if (change.name.starts_with(kSystemHoldPrefix)) {
     return make_error(ErrorCode::kInvalidParameterValue, "the prefix \"{}\" of hold names is reserved",
                       kSystemHoldPrefix);
@@ -42,6 +47,10 @@ Status apply_hold_change(Catalog& catalog, const CreateHold& change) {
     std::ranges::copy(table->list_maps(), std::back_inserter(hold->maps));
   }
   std::ranges::sort(hold->maps);
+  if (change.window_seconds > 0) {
+    hold->last_lsn = Lsn(Lsn::get_maximum().value - 1);
+    for (const MapId table : change.tables) hold->followed_tables.push_back(catalog.find_table(table)->get_object_id());
+  }
   catalog.holds[change.name] = std::move(hold);
   return Ok{};
 }
@@ -50,16 +59,57 @@ Status apply_hold_change(Catalog& catalog, const ReleaseHold& change) {
   if (!catalog.holds.contains(change.name) || catalog.holds.at(change.name)->lsn != change.lsn) {
     return make_error(ErrorCode::kUndefinedObject, "hold \"{}\" does not exist at LSN {}", change.name, change.lsn);
   }
+  if (!change.first_kept_lsn) {
+    release_hold(catalog, change);
+    return Ok{};
+  }
+  const auto hold = std::make_shared<RetentionHold>(*catalog.holds.at(change.name));
+  if (hold->definition.window_seconds == 0 || change.first_kept_lsn < hold->lsn ||
+      change.first_kept_lsn > catalog.lsn) {
+    return make_error(ErrorCode::kInvalidParameterValue, "hold \"{}\" cannot move to LSN {}", change.name,
+                      change.first_kept_lsn);
+  }
+  hold->lsn = change.first_kept_lsn;
+  std::erase_if(hold->drop_lsns,
+                [&](const auto& drop) { return drop.second <= hold->lsn && std::erase(hold->maps, drop.first) > 0; });
+  catalog.holds[change.name] = hold;
+  return Ok{};
+}
+
+void release_hold(Catalog& catalog, const ReleaseHold& change) {
   catalog.holds.erase(change.name);
   auto released = std::make_shared<std::vector<ReleaseHold>>(*catalog.released_holds);
   if (released->size() >= kMaximumReleasedHoldCount) released->erase(released->begin());
   released->push_back(change);
   catalog.released_holds = std::move(released);
-  return Ok{};
+}
+
+void update_held_maps(Catalog& catalog) {
+  const auto previous_holds = catalog.holds;
+  for (const auto& [name, previous] : previous_holds) {
+    const auto exists = [&](MapId table) { return catalog.tables.contains(table); };
+    if (previous->load && !std::ranges::all_of(previous->definition.tables, exists))
+      release_hold(catalog, {name, previous->lsn, HoldReleaseReason::kTableReplaced});
+    if (previous->definition.window_seconds == 0) continue;
+    const auto hold = std::make_shared<RetentionHold>(*previous);
+    std::set<MapId> maps(hold->maps.begin(), hold->maps.end());
+    for (const MapId map : maps) {
+      if (!catalog.maps.contains(map)) hold->drop_lsns.try_emplace(map, catalog.lsn);
+    }
+    for (const auto& [id, table] : catalog.tables) {
+      if (hold->followed_tables.empty() ? table->is_staging
+                                        : std::ranges::count(hold->followed_tables, table->get_object_id()) == 0)
+        continue;
+      for (const MapId map : table->list_maps()) maps.insert(map);
+    }
+    hold->maps.assign(maps.begin(), maps.end());
+    catalog.holds[name] = hold;
+  }
 }
 
 std::string_view get_release_reason_name(HoldReleaseReason reason) {
-  constexpr auto kNames = std::to_array<std::string_view>({"requested", "expired", "over_budget", "low_disk_space"});
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"requested", "expired", "over_budget", "low_disk_space", "too_many_loads", "table_replaced"});
   return kNames.at(static_cast<size_t>(reason));
 }
 

@@ -17,6 +17,9 @@ struct PublishedLoad {
   uint64_t input_fingerprint = 0;
   std::vector<MapId> tables;
   std::optional<LoadIdentity> identity;  // as in SealLoad
+  int64_t unix_microseconds = 0;         // of its seal; if zero, mode is unknown too
+  LoadMode mode = LoadMode::kUpsert;
+  bool is_revert = false;
 };
 
 // A sorted map by label whose copies share their unchanged nodes, so a copy takes constant time and a change takes

@@ -16,6 +16,7 @@ struct TableCopy {
   std::optional<Index> index;
   bool is_explicit_cast = false;       // otherwise values are cast as in an assignment
   std::string time_zone_name = "UTC";  // of the casts
+  bool keeps_hidden_keys = false;      // otherwise the rows of a target without a primary key get new ones
 };
 
 }  // namespace sidedb

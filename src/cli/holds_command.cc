@@ -2,28 +2,23 @@
 
 #include <absl/time/time.h>
 
-#include <nlohmann/json.hpp>
-
 #include "catalog/hold_changes.h"
 #include "catalog/name_resolution.h"
+#include "cli/json_output.h"
 #include "holds/hold_client.h"
 #include "runtime/wall_clock.h"
 
 namespace sidedb {
 namespace {
 
-constexpr uint32_t kSecondsPerHoldDay = 86'400;
-
 struct HoldArguments {
   CreateHold hold{.owner = "operator"};
   std::vector<std::string> table_names;
-  uint32_t lifetime_seconds = kSecondsPerHoldDay;
+  static constexpr uint32_t kDefaultLifetime = UINT32_MAX;  // a day, or no limit with a window
+  uint32_t lifetime_seconds = kDefaultLifetime;
+  uint32_t window_seconds = 0;
   bool is_json = false;
 };
-
-void print_hold_json(const nlohmann::ordered_json& value) {
-  print_output("{}\n", value.dump(-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace));
-}
 
 Task<Status> create_named_hold(HoldClient& client, const HoldArguments& arguments) {
   SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await client.read_latest_catalog());
@@ -33,12 +28,13 @@ Task<Status> create_named_hold(HoldClient& client, const HoldArguments& argument
     SIDEDB_CO_ASSIGN(const auto table, resolve_table(*catalog, qualified_name));
     hold.tables.push_back(table->id);
   }
-  if (arguments.lifetime_seconds != 0) {
-    hold.expiry_unix_microseconds = get_unix_microseconds() + std::chrono::seconds(arguments.lifetime_seconds) / 1us;
-  }
+  hold.window_seconds = arguments.window_seconds;
+  std::chrono::seconds lifetime(arguments.lifetime_seconds);
+  if (arguments.lifetime_seconds == HoldArguments::kDefaultLifetime) lifetime = hold.window_seconds > 0 ? 0h : 24h;
+  if (lifetime != 0s) hold.expiry_unix_microseconds = get_unix_microseconds() + lifetime / 1us;
   SIDEDB_CO_ASSIGN(const Lsn lsn, co_await client.create_hold(hold));
   if (arguments.is_json) {
-    print_hold_json({{"name", hold.name}, {"lsn", lsn.value}});
+    print_json_line({{"name", hold.name}, {"lsn", lsn.value}});
   } else {
     print_output("To read this position on the scan endpoint: SET sidedb.snapshot_lsn = {};\n", lsn);
   }
@@ -52,7 +48,7 @@ Task<Status> release_named_hold(HoldClient& client, const HoldArguments& argumen
     co_return make_error(ErrorCode::kUndefinedObject, "hold \"{}\" does not exist", name);
   const ReleaseHold release{name, catalog->holds.at(name)->lsn};
   SIDEDB_CO_TRY(co_await client.release_hold(release));
-  if (arguments.is_json) print_hold_json({{"name", name}, {"lsn", release.lsn.value}});
+  if (arguments.is_json) print_json_line({{"name", name}, {"lsn", release.lsn.value}});
   co_return Ok{};
 }
 
@@ -80,7 +76,7 @@ void print_holds(const Catalog& catalog, const HoldUsageByServer& usages, bool i
     output["released"].push_back({{"name", release.name}, {"lsn", release.lsn.value}, {"reason", reason}});
     text += fmt::format("{:<24} {:>14} released: {}\n", release.name, release.lsn, reason);
   }
-  is_json ? print_hold_json(output) : print_output("{}", text);
+  is_json ? print_json_line(output) : print_output("{}", text);
 }
 
 Task<Status> list_holds(HoldClient& client, const HoldArguments& arguments) {
@@ -110,6 +106,8 @@ void add_holds_command(CLI::App& application) {
   create->add_option("--owner", arguments->hold.owner, "Who needs the hold");
   add_duration_option(*create, "--expires", arguments->lifetime_seconds,
                       "Its lifetime: 1d by default, and 0 for no limit");
+  add_duration_option(*create, "--window", arguments->window_seconds,
+                      "Keep every position from now on, each for this long");
   create->add_option("--budget", arguments->hold.budget_bytes, "Release it once it takes more space, such as 50GiB")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
   add_action("release", "Release a hold", release_named_hold)

@@ -45,6 +45,10 @@ Task<Status> HoldClient::release_hold(ReleaseHold change, Lsn controller_epoch) 
   co_return result.get_error();
 }
 
+Task<Result<LsnBounds>> HoldClient::find_lsn_at_time(int64_t unix_microseconds) {
+  return log_reader_->find_lsn_at_time(Lsn(), unix_microseconds, kAttemptTimeout);
+}
+
 Task<HoldUsageByServer> HoldClient::measure_holds() {
   std::map<NodeName, Future<Result<HoldUsage>>> responses;
   for (const NodeConfig* server : cluster_.list_nodes(Role::kPageServer)) {

@@ -22,6 +22,7 @@ class HoldClient {
   Task<Result<Lsn>> create_hold(CreateHold change);
   // Also succeeds if the hold is gone. A nonzero controller_epoch must be the current one.
   Task<Status> release_hold(ReleaseHold change, Lsn controller_epoch = {});
+  Task<Result<LsnBounds>> find_lsn_at_time(int64_t unix_microseconds);
   // Of the page servers that respond.
   Task<HoldUsageByServer> measure_holds();
 

@@ -9,6 +9,41 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kEnforcementInterval = 1s;
+constexpr uint64_t kMinimumRevertBudgetBytes = uint64_t{256} << 20;
+constexpr uint64_t kStepsPerWindow = 16;
+
+// The hold of a load may take half the space of the current rows of its tables. It may take more until a later load of
+// at least a tenth of its rows, so that the latest refresh of any size can be reverted.
+bool exceeds_revert_budget(const Catalog& catalog, const RetentionHold& hold, const HoldUsageByServer& usages) {
+  const uint64_t held_bytes = sum_held_bytes(usages, hold.lsn);
+  uint64_t stored_bytes = 0;
+  for (const auto& [server, usage] : usages) {
+    if (usage.stored_bytes_by_hold.contains(hold.lsn)) stored_bytes += usage.stored_bytes_by_hold.at(hold.lsn);
+  }
+  return held_bytes > std::max(kMinimumRevertBudgetBytes, stored_bytes / 3) &&
+         std::ranges::any_of(catalog.holds, [&](const auto& entry) {
+           const RetentionHold& later = *entry.second;
+           return later.load && later.lsn > hold.lsn && later.load->row_count >= hold.load->row_count / 10 &&
+                  std::ranges::find_first_of(later.maps, hold.definition.tables) != later.maps.end();
+         });
+}
+
+// step_times has the last step of each window.
+Task<> move_windows(HoldClient& client, const Catalog& catalog, std::map<std::string, TimePoint>& step_times) {
+  std::erase_if(step_times, [&](const auto& entry) { return !catalog.holds.contains(entry.first); });
+  for (const auto& [name, hold] : catalog.holds) {
+    const Duration window = std::chrono::seconds(std::min<uint64_t>(hold->definition.window_seconds, UINT32_MAX));
+    if (window == 0s ||
+        (step_times.contains(name) && get_monotonic_time() - step_times[name] < window / kStepsPerWindow))
+      continue;
+    const Result<LsnBounds> bounds = co_await client.find_lsn_at_time(get_unix_microseconds() - window / 1us);
+    if (!bounds) continue;
+    step_times[name] = get_monotonic_time();
+    if (bounds->lower <= hold->lsn) continue;
+    std::ignore = co_await client.release_hold({.name = name, .lsn = hold->lsn, .first_kept_lsn = bounds->lower},
+                                               catalog.controller_epoch);
+  }
+}
 
 }  // namespace
 
@@ -22,7 +57,8 @@ std::vector<ReleaseHold> plan_hold_releases(const Catalog& catalog, const HoldUs
     const CreateHold& limits = hold->definition;
     if (limits.expiry_unix_microseconds != 0 && limits.expiry_unix_microseconds <= unix_microseconds) {
       releases.push_back({name, hold->lsn, HoldReleaseReason::kExpired});
-    } else if (limits.budget_bytes != 0 && sum_held_bytes(usages, hold->lsn) > limits.budget_bytes) {
+    } else if (hold->load ? exceeds_revert_budget(catalog, *hold, usages)
+                          : limits.budget_bytes != 0 && sum_held_bytes(usages, hold->lsn) > limits.budget_bytes) {
       releases.push_back({name, hold->lsn, HoldReleaseReason::kOverBudget});
     } else if (sum_held_bytes(low_space_usages, hold->lsn) > 0 && (!oldest || hold->lsn < oldest->lsn)) {
       oldest = {name, hold->lsn, HoldReleaseReason::kLowDiskSpace};
@@ -33,6 +69,7 @@ std::vector<ReleaseHold> plan_hold_releases(const Catalog& catalog, const HoldUs
 }
 
 Task<> enforce_hold_limits(const ClusterConfig& cluster, std::function<CatalogPointer()> get_active_catalog) {
+  std::map<std::string, TimePoint> window_step_times;
   for (std::optional<HoldClient> client;; co_await sleep_for(kEnforcementInterval)) {
     const CatalogPointer catalog = get_active_catalog();
     if (!catalog || catalog->holds.empty()) continue;
@@ -45,6 +82,7 @@ Task<> enforce_hold_limits(const ClusterConfig& cluster, std::function<CatalogPo
       spdlog::warn("released hold {:?} at LSN {}: {}", release.name, release.lsn,
                    get_release_reason_name(release.reason));
     }
+    co_await move_windows(*client, *catalog, window_step_times);
   }
 }
 

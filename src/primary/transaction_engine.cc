@@ -7,6 +7,7 @@
 #include "primary/publish/publisher.h"
 #include "primary/retention.h"
 #include "primary/session.h"
+#include "runtime/wall_clock.h"
 
 namespace sidedb {
 namespace {
@@ -79,6 +80,17 @@ struct TransactionEngine::Components {
     Result<ProposalResult> result = shared.sequences.reserve_values(request);
     shared.table_locks.release_weak_locks(*owner);
     return result;
+  }
+
+  SealLoad add_seal_times(SealLoad seal) const {
+    seal.unix_microseconds = get_unix_microseconds();
+    const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
+    const OpenLoad* load = catalog->find_open_load(seal.load);
+    // The loads of files and of COPY have an identity. Those of statements are undone by statements.
+    if (load == nullptr || (!seal.identity && load->begin.reverted_label.empty())) return seal;
+    const std::chrono::seconds lifetime(std::min<uint64_t>(shared.settings.load_revert_seconds, UINT32_MAX));
+    seal.revertible_until = seal.unix_microseconds + lifetime / 1us;
+    return seal;
   }
 
   Task<Result<ProposalResult>> append_proposal(const ProposeChange& request, const DisconnectCheck& is_disconnected) {
@@ -159,6 +171,7 @@ std::unique_ptr<EngineSession> TransactionEngine::create_session() {
 }
 
 Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposeChange request, DisconnectCheck is_disconnected) {
+  if (auto* seal = std::get_if<SealLoad>(&request.change)) *seal = components_->add_seal_times(std::move(*seal));
   co_return co_await components_->wait_until_durable(co_await components_->append_proposal(request, is_disconnected));
 }
 

@@ -18,6 +18,9 @@ struct ExportRows {
   Direction direction = Direction::kForward;
   // If set, the result has the winning rows and tombstones that became visible after it. Only forward.
   std::optional<Lsn> since_lsn;
+  // If set, the result has the keys that this record has changed, each with its row or tombstone from before. A key
+  // that was written again up to lsn has that write's stamp instead, and any row with its key. Only forward.
+  Lsn reverted_lsn;
 };
 
 // It stands for about this many versions near its key.

@@ -167,6 +167,10 @@ std::vector<SettingDefinition> list_scan_settings(const Settings& settings) {
                          "Tells drivers that choose among several hosts that this is not the primary."});
   definitions.push_back({kSnapshotSetting, "0", validate_unsigned_setting, /*is_reported=*/false,
                          "The log position that statements read; 0 for the latest."});
+  definitions.push_back({kSnapshotTimeSetting, "", validate_text_setting, /*is_reported=*/false,
+                         "The time whose position statements read."});
+  definitions.push_back({kSnapshotLoadSetting, "", validate_text_setting, /*is_reported=*/false,
+                         "The label of the load before whose publish statements read."});
   definitions.push_back(define_distribution_setting(settings));
   return definitions;
 }

@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 
 #include "catalog/access_change.h"
+#include "catalog/load_holds.h"
+#include "runtime/wall_clock.h"
+#include "types/unix_time.h"
 
 namespace sidedb {
 namespace {
@@ -16,11 +19,53 @@ Task<Result<SnapshotPointer>> SnapshotManager::acquire_snapshot() {
   TransactionProperties& transaction = context_.transaction;
   transaction.snapshot_object_id = snapshot->get_catalog().last_object_id;
   if (has_transaction_snapshot(transaction.isolation_level)) transaction_snapshot_ = snapshot;
+  transaction_label_ = get_setting(kSnapshotLoadSetting);
   co_return snapshot;
 }
 
 bool SnapshotManager::reads_latest_position() const {
-  return !transaction_snapshot_ && context_.connection.get_settings().get_setting(kSnapshotSetting)->value == "0";
+  return !transaction_snapshot_ && get_setting(kSnapshotSetting) == "0" && get_setting(kSnapshotTimeSetting).empty() &&
+         get_setting(kSnapshotLoadSetting).empty();
+}
+
+std::string SnapshotManager::get_setting(std::string_view name) const {
+  return std::string(context_.connection.get_settings().get_setting(name)->value);
+}
+
+Task<Result<Lsn>> SnapshotManager::resolve_selected_lsn() {
+  Lsn lsn;
+  std::ignore = absl::SimpleAtoi(get_setting(kSnapshotSetting), &lsn.value);
+  const std::string time = get_setting(kSnapshotTimeSetting);
+  const std::string label = get_setting(kSnapshotLoadSetting);
+  if ((lsn ? 1 : 0) + (time.empty() ? 0 : 1) + (label.empty() ? 0 : 1) > 1) {
+    co_return make_error(ErrorCode::kInvalidParameterValue, "only one of {}, {} and {} can be set", kSnapshotSetting,
+                         kSnapshotTimeSetting, kSnapshotLoadSetting);
+  }
+  if (!time.empty()) co_return co_await resolve_time(time);
+  if (label.empty()) co_return lsn;
+  // The transaction's lease outlasts the load's hold.
+  if (transaction_snapshot_ && transaction_label_ == label) co_return transaction_snapshot_->get_lsn();
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
+                   co_await context_.run_interruptibly(context_.services.load_driver.read_latest_catalog()));
+  SIDEDB_CO_ASSIGN(const RetentionHold* hold, get_load_hold(*catalog, label));
+  co_return hold->lsn;
+}
+
+Task<Result<Lsn>> SnapshotManager::resolve_time(std::string text) {
+  SIDEDB_CO_ASSIGN(const int64_t time,
+                   parse_unix_microseconds(text, context_.connection.get_settings().get_time_zone()));
+  if (resolved_time_ && resolved_time_->first == time) co_return resolved_time_->second;
+  if (time > get_unix_microseconds()) {
+    co_return make_error(ErrorCode::kInvalidParameterValue, "{} \"{}\" is in the future", kSnapshotTimeSetting, text);
+  }
+  SIDEDB_CO_ASSIGN(const LsnBounds bounds,
+                   co_await context_.run_interruptibly(context_.services.snapshots.find_lsn_at_time(time)));
+  const Lsn lsn = bounds.is_between_records ? bounds.upper : bounds.lower;
+  if (!lsn)
+    co_return make_error(ErrorCode::kSnapshotTooOld, "the log has no position for {} \"{}\"", kSnapshotTimeSetting,
+                         text);
+  resolved_time_ = {time, lsn};
+  co_return lsn;
 }
 
 Task<Result<SnapshotPointer>> SnapshotManager::pin_position_and_update_access() {
@@ -48,8 +93,7 @@ void SnapshotManager::release_position() {
 }
 
 Task<Result<SnapshotPointer>> SnapshotManager::pin_position() {
-  Lsn lsn;
-  std::ignore = absl::SimpleAtoi(context_.connection.get_settings().get_setting(kSnapshotSetting)->value, &lsn.value);
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await resolve_selected_lsn());
   if (transaction_snapshot_) {
     if (!lsn || lsn == transaction_snapshot_->get_lsn()) co_return transaction_snapshot_;
     co_return make_error(ErrorCode::kActiveSqlTransaction,

@@ -6,6 +6,8 @@
 namespace sidedb {
 
 constexpr std::string_view kSnapshotSetting = "sidedb.snapshot_lsn";
+constexpr std::string_view kSnapshotTimeSetting = "sidedb.snapshot_time";
+constexpr std::string_view kSnapshotLoadSetting = "sidedb.snapshot_before_load";
 
 class SnapshotManager {
  public:
@@ -26,10 +28,17 @@ class SnapshotManager {
  private:
   // The position of the next statement: the one that the session set, the transaction's, or the latest.
   Task<Result<SnapshotPointer>> pin_position();
+  std::string get_setting(std::string_view name) const;
+  // The position that the session's settings select, or zero.
+  Task<Result<Lsn>> resolve_selected_lsn();
+  Task<Result<Lsn>> resolve_time(std::string text);
   void update_access(AccessPointer access);
 
   QueryContext& context_;
   SnapshotPointer transaction_snapshot_;  // if has_transaction_snapshot(), after the first query
+  std::string transaction_label_;         // the kSnapshotLoadSetting that has selected it
+  // The last time that was resolved. Log nodes know older times less exactly, so it keeps its position.
+  std::optional<std::pair<int64_t, Lsn>> resolved_time_;
 };
 
 }  // namespace sidedb

@@ -61,6 +61,11 @@ SnapshotSource::SnapshotSource(const ClusterConfig& cluster, const Settings& set
 
 Task<Result<Lsn>> SnapshotSource::read_latest_lsn() { return log_reader_->read_latest_lsn(kLogTimeout); }
 
+Task<Result<LsnBounds>> SnapshotSource::find_lsn_at_time(int64_t unix_microseconds) {
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await read_latest_lsn());
+  co_return co_await log_reader_->find_lsn_at_time(lsn, unix_microseconds, kLogTimeout);
+}
+
 Task<Result<SnapshotPointer>> SnapshotSource::pin_snapshot(Lsn lsn, bool is_recent) {
   ReadLease::Pin pin = lease_.add_pin(lsn);
   if (!is_recent) lease_.request_renewal();

@@ -21,6 +21,8 @@ class SnapshotSource {
 
   // A committed position that includes everything acknowledged before this call.
   Task<Result<Lsn>> read_latest_lsn();
+  // Considers every commit that was acknowledged before the call.
+  Task<Result<LsnBounds>> find_lsn_at_time(int64_t unix_microseconds);
   // lsn is committed. is_recent: it has just been returned by read_latest_lsn().
   Task<Result<SnapshotPointer>> pin_snapshot(Lsn lsn, bool is_recent);
   // For a position that another worker has pinned, and at which Catalog::lsn is catalog_lsn.

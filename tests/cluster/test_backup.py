@@ -63,7 +63,9 @@ def load_items(cluster, keys, generation, *options):
 @pytest.fixture
 def source(tmp_path):
     """A cluster with a table of several shards, and a backup whose URL is its attribute `url`."""
-    with run_cluster(tmp_path / "source", *SOURCE_OPTIONS, settings=SHORT_HISTORY) as cluster:
+    with run_cluster(
+        tmp_path / "source", *SOURCE_OPTIONS, settings=[*SHORT_HISTORY, "load_revert_seconds=600"]
+    ) as cluster:
         execute_sql(cluster, "CREATE TABLE items (k int PRIMARY KEY, v int, note text); CREATE INDEX ON items (v)")
         load_items(cluster, range(30_000), 1)
         cluster.url = f"file://{tmp_path}/archive"
@@ -123,7 +125,8 @@ def test_positions_beside_loads_and_ddl_are_exact(source, tmp_path):
         states.extend([(result["lsn"] - 1, states[-1][1]), (result["lsn"], read_all_tables(source)[1])])
 
     run_sql("UPDATE items SET v = 2 WHERE k % 100 = 0; DELETE FROM items WHERE k % 100 = 1")
-    record_load(load_items(source, range(29_990, 30_010), 3, "--on-conflict=replace"))
+    record_load(load_items(source, range(29_990, 30_010), 3, "--on-conflict=replace", "--label=third"))
+    record_load(run_json_command(source, "loads revert", "third"))
     record_load(load_items(source, range(0, 30_000, 2), 4, "--on-conflict=keep-newer", f"--since={states[0][0]}"))
     record_load(load_csv(source, "items", "k,v", [(k, 5) for k in range(50)], "--mode=update"))
     record_load(load_csv(source, "items", "k", [(k,) for k in range(40, 4000)], "--mode=delete"))

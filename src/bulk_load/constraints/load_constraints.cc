@@ -126,7 +126,7 @@ class LoadConstraints::Builder {
 
   bool removes_any_value(const Table& table, std::span<const ColumnId> columns) const {
     if (!is_loaded(table)) return false;
-    return load_.mode == LoadMode::kDelete || load_.mode == LoadMode::kReplaceTable ||
+    return load_.mode == LoadMode::kDelete || load_.mode == LoadMode::kReplaceTable || !load_.reverted_label.empty() ||
            changes_any_column(table, columns);
   }
 

@@ -179,6 +179,7 @@ Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, st
                          .ends_segments_at_shards = table.is_sampled,
                          .keeps_last_duplicate = context_.options.keeps_last_duplicate,
                          .writes_tombstones = context_.options.mode == LoadMode::kDelete};
+  request.deletes_empty_rows = !context_.options.reverted_label.empty();
   if (!request.is_index) request.rejected_keys = map_stage_.list_rejected_keys(partition.table_index, partition.range);
   for (const LocatedSource& source : sources) {
     request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
@@ -220,7 +221,10 @@ Result<LoadManifest> BuildStage::make_manifest() const {
     for (const MapId map : table.list_maps()) {
       // The staging table of an index has no columns, and does not show whether the index is partial.
       const auto index = std::ranges::find(table.indexes, map, &Index::id);
-      const bool may_be_partial = index == table.indexes.end() ? table.columns.empty() : !index->predicate.empty();
+      // The deletions of a revert have no index entries.
+      const bool may_be_partial = index == table.indexes.end()
+                                      ? table.columns.empty()
+                                      : !index->predicate.empty() || !context_.options.reverted_label.empty();
       if (built_counts[map] == (may_be_partial ? mapped_counts[map] : record_counts[i])) continue;
       return make_error(ErrorCode::kInternalError, "map {} of table \"{}\" has {} entries for {} input records", map,
                         plan.tables[i].table->name, built_counts[map], record_counts[i]);

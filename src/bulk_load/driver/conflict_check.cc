@@ -95,6 +95,7 @@ Task<Result<std::optional<ExtractConflict>>> find_legacy_conflict(ClusterClients
 
 Task<Status> check_for_conflicts(LoadContext& context, const Catalog& prepared_catalog, const LoadManifest& manifest,
                                  Lsn seal_lsn) {
+  if (!context.options.reverted_label.empty()) co_return Ok{};
   if (context.options.policy == ConflictPolicy::kReplace &&
       (!context.options.snapshot_lsn || context.options.is_corrected))
     co_return Ok{};

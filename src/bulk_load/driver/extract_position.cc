@@ -110,7 +110,8 @@ Task<Status> log_start_position(LoadContext& context, bool records_label) {
 
 Task<Status> record_default_position(LoadContext& context) {
   const LoadOptions& options = context.options;
-  if (options.policy != ConflictPolicy::kKeepNewer || options.since_lsn || options.since_unix_microseconds)
+  if (options.policy != ConflictPolicy::kKeepNewer || options.since_lsn || options.since_unix_microseconds ||
+      !options.reverted_label.empty())
     co_return Ok{};
   // Only DDL passes a source, and it never uses a label again.
   const bool may_be_repeated = !options.is_dry_run && !options.source;
@@ -156,7 +157,7 @@ Task<Ok> forget_default_position(LoadContext& context, LoadState state) {
 
 Task<Status> describe_extract(LoadContext& context, const LabelPage& labels, BeginLoad& begin) {
   const LoadOptions& options = context.options;
-  if (options.policy != ConflictPolicy::kKeepNewer) co_return Ok{};
+  if (options.policy != ConflictPolicy::kKeepNewer || !options.reverted_label.empty()) co_return Ok{};
   if (options.mode == LoadMode::kUpdate) {
     for (const PlannedTable& planned : context.plan.tables) {
       std::vector<ColumnId>& columns = begin.updated_columns[planned.table->id];

@@ -60,6 +60,7 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, const LabelPage
                   .resume_window_ms = static_cast<uint64_t>(options.resume_window.count()),
                   .label_check_term = labels.term,
                   .time_zone = options.read_options.value_format.time_zone};
+  begin.reverted_label = options.reverted_label;
   begin.snapshot_lsn = options.snapshot_lsn;
   begin.is_corrected = options.is_corrected;
   SIDEDB_CO_TRY(co_await describe_extract(context, labels, begin));

@@ -29,7 +29,9 @@ Status RowCopier::copy_row(std::string_view key, std::string_view row, uint64_t 
   }
   SIDEDB_TRY(convert_cells());
   primary_key_.clear();
-  if (copy_.target->primary_key.empty()) append_hidden_key(primary_key_, seed_, row_index);
+  if (copy_.target->primary_key.empty()) {
+    copy_.keeps_hidden_keys ? void(primary_key_ = key) : append_hidden_key(primary_key_, seed_, row_index);
+  }
   SIDEDB_TRY(builder_.append_primary_key(primary_key_, cells_));
   key_offsets_.assign(1, 0);
   SIDEDB_TRY(builder_.append_map_keys(key_bytes_, key_offsets_, cells_, primary_key_));

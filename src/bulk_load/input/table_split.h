@@ -14,6 +14,7 @@ struct TableSplit {
   uint64_t estimated_row_count = 0;
   uint64_t estimated_output_bytes = 0;
   std::vector<std::string> sample_keys;  // evenly spaced in range
+  Lsn reverted_lsn;  // see ExportRows; tombstones become empty rows, and the keys written since are skipped
 };
 
 }  // namespace sidedb

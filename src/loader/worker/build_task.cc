@@ -238,7 +238,8 @@ class BuildTask {
       SIDEDB_TRY(builder_.finish());
       collector_.advance_shard();
     }
-    if (request_.writes_tombstones) return builder_.append_row(previous_key_, VersionKind::kTombstone, {}, {});
+    if (request_.writes_tombstones || (request_.deletes_empty_rows && !request_.is_index && row.empty()))
+      return builder_.append_row(previous_key_, VersionKind::kTombstone, {}, {});
     return builder_.append_row(previous_key_, VersionKind::kRow, {}, row);
   }
 

@@ -47,14 +47,24 @@ Task<Result<MapOutput>> map_table_split(TaskResources& resources, PageClient& pa
   EntryPartitioner partitioner(*plan, request.output.split, split.estimated_output_bytes,
                                {&resources.spill_directory, resources.budget.get_map_buffer_bytes()});
   const auto start_read = [&](KeyRange range) {
-    return start_task(pages.export_rows({split.copy.source->id, std::move(range), split.lsn}));
+    return start_task(pages.export_rows({.map = split.copy.source->id,
+                                         .range = std::move(range),
+                                         .lsn = split.lsn,
+                                         .reverted_lsn = split.reverted_lsn}));
   };
   uint64_t row_count = 0;
+  std::vector<std::string_view> deleted_keys(1 + split.copy.target->indexes.size());
   for (std::optional next_batch = start_read(split.range); next_batch;) {
     SIDEDB_CO_ASSIGN(const RangeReadResult batch, co_await *next_batch);
     next_batch = batch.remaining ? std::optional(start_read(*batch.remaining)) : std::nullopt;
     SIDEDB_CO_TRY(co_await run_blocking(resources.compute_pool, [&]() -> Status {
       for (const auto& [key, version] : batch.rows) {
+        if (split.reverted_lsn && version.stamp.visibility > split.reverted_lsn) continue;
+        if (version.kind == VersionKind::kTombstone) {
+          deleted_keys.front() = key;
+          SIDEDB_TRY(partitioner.add_record(deleted_keys, {}, 0));
+          continue;
+        }
         SIDEDB_TRY(copier.copy_row(key, version.row, row_count++));
         SIDEDB_TRY(partitioner.add_record(copier.get_keys(), copier.get_row(), 0));
       }

@@ -94,7 +94,8 @@ Lsn HistoryRetention::get_oldest_needed_lsn(MapId map) const {
 LsnSet HistoryRetention::list_held_positions(MapId map) const {
   LsnSet positions;
   for (const auto& [name, hold] : holds_) {
-    if (!map || std::ranges::binary_search(hold->maps, map)) positions.add_range({hold->lsn, Lsn(hold->lsn.value + 1)});
+    if (!map || std::ranges::binary_search(hold->maps, map))
+      positions.add_range({hold->lsn, Lsn(std::max(hold->lsn, hold->last_lsn).value + 1)});
   }
   return positions;
 }

@@ -28,6 +28,7 @@ void add_replica_usage(const Replica& replica, std::span<const Lsn> positions, H
         replica.drop_lsn ? size.row_count : std::min(superseded_count, count_later_versions(runs, lsn));
     const uint64_t held_bytes = __uint128_t{size.size_bytes} * held_count / size.row_count;
     usage.bytes_by_hold[lsn] += held_bytes;
+    usage.stored_bytes_by_hold[lsn] += size.size_bytes;
     maximum_bytes = std::max(maximum_bytes, held_bytes);
   }
   usage.total_bytes += maximum_bytes;
@@ -42,6 +43,8 @@ HoldUsage estimate_hold_usage(const ServerView& view) {
     for (const auto& [name, hold] : view.catalog->holds) {
       if (std::ranges::binary_search(hold->maps, replica->map)) positions.push_back(hold->lsn);
     }
+    std::ranges::sort(positions);
+    positions.erase(std::ranges::unique(positions).begin(), positions.end());
     if (!positions.empty()) add_replica_usage(*replica, positions, usage);
   }
   return usage;

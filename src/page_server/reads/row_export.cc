@@ -50,8 +50,11 @@ Result<RangeReadResult> answer_request(const ShardView& view, const ExportRows& 
   const RangeLimits limits{.row_count = std::max<uint64_t>(request.row_limit, 1),
                            .size_bytes = kResponseBytes,
                            .bypasses_cache = request.row_limit > kMaximumPageWiseRows};
-  if (request.since_lsn) {
-    SIDEDB_ASSIGN(RangeRows rows, read_changed_versions(view, request.range, *request.since_lsn, request.lsn, limits));
+  if (request.since_lsn || request.reverted_lsn) {
+    SIDEDB_ASSIGN(RangeRows rows,
+                  request.reverted_lsn
+                      ? read_replaced_versions(view, request.range, request.reverted_lsn, request.lsn, limits)
+                      : read_changed_versions(view, request.range, *request.since_lsn, request.lsn, limits));
     return RangeReadResult{std::move(rows.rows), std::move(rows.remaining)};
   }
   const Direction direction = request.direction == Direction::kForward ? Direction::kForward : Direction::kBackward;

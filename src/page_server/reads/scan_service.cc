@@ -103,6 +103,11 @@ Task<Result<typename Request::Response>> ScanService::serve_export(Request reque
   SIDEDB_CO_ASSIGN(const ShardView* contents,
                    is_forward ? snapshot.get_contents(request.map, request.range.begin, request.lsn, request.lsn)
                               : snapshot.get_contents_before(request.map, request.range.end, request.lsn, request.lsn));
+  if constexpr (std::same_as<Request, ExportRows>) {
+    for (uint64_t distance = 0; request.reverted_lsn && distance < 2; ++distance)
+      SIDEDB_CO_TRY(snapshot.get_contents(request.map, request.range.begin, Lsn(request.reverted_lsn.value - distance),
+                                          request.lsn));
+  }
   auto response = co_await run_blocking(pool_, [&] { return answer_request(*contents, request); });
   if (!response) co_return store_.report_read_error(response.get_error());
   co_return response;

@@ -21,9 +21,11 @@ Status WriteBatch::add_commit(WriteSet& commit) {
 Status WriteBatch::add_publish(const PublishedRows& publish) {
   for (const auto& [table, rows] : *publish.rows) {
     for (const auto& [key, row] : rows) {
-      if (publish.load.mode == LoadMode::kUpsert) {
+      const bool is_deletion =
+          publish.load.mode == LoadMode::kDelete || (!publish.load.reverted_label.empty() && row.empty());
+      if (publish.load.mode == LoadMode::kUpsert && !is_deletion) {
         SIDEDB_TRY(add_row({table, key, row, /*is_published=*/true}, [](MapId /*index*/) { return true; }));
-      } else if (publish.load.mode == LoadMode::kDelete) {
+      } else if (is_deletion) {
         add_deletion(table, key);
       } else if (constraints_.checks_write(table, /*is_deletion=*/false)) {
         previewed_keys[table].push_back(key);  // row has only the updated columns

@@ -68,4 +68,31 @@ Result<RangeRows> read_changed_versions(const ShardView& view, const KeyRange& r
   return result;
 }
 
+Result<RangeRows> read_replaced_versions(const ShardView& view, const KeyRange& range, Lsn reverted_lsn, Lsn lsn,
+                                         RangeLimits limits) {
+  constexpr uint64_t kMaximumLookupCount = 8192;
+  const Lsn earlier_lsn(reverted_lsn.value - 1);
+  limits.row_count = std::min(limits.row_count, kMaximumLookupCount);
+  SIDEDB_ASSIGN(RangeRows changed, read_changed_versions(view, range, earlier_lsn, reverted_lsn, limits));
+  RangeRows result{.remaining = std::move(changed.remaining)};
+  const ReadaheadPageLoader load_page;
+  uint64_t size_bytes = 0;
+  for (auto& [key, loaded] : changed.rows) {
+    if (size_bytes >= limits.size_bytes) {
+      result.remaining = KeyRange{key, range.end};
+      break;
+    }
+    SIDEDB_ASSIGN(RowVersion earlier, read_row(view, key, earlier_lsn, load_page));
+    if (earlier.kind == VersionKind::kTombstone && loaded.kind == VersionKind::kTombstone) continue;
+    SIDEDB_ASSIGN(const RowVersion current, read_row(view, key, lsn, load_page));
+    if (current.stamp.visibility > reverted_lsn) {
+      if (loaded.kind == VersionKind::kRow) earlier = std::move(loaded);
+      earlier.stamp = current.stamp;
+    }
+    size_bytes += key.size() + earlier.row.size();
+    result.rows.push_back({std::move(key), std::move(earlier)});
+  }
+  return result;
+}
+
 }  // namespace sidedb

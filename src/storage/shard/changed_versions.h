@@ -10,4 +10,8 @@ namespace sidedb {
 Result<RangeRows> read_changed_versions(const ShardView& view, const KeyRange& range, Lsn since_lsn, Lsn lsn,
                                         RangeLimits limits);
 
+// See ExportRows::reverted_lsn.
+Result<RangeRows> read_replaced_versions(const ShardView& view, const KeyRange& range, Lsn reverted_lsn, Lsn lsn,
+                                         RangeLimits limits);
+
 }  // namespace sidedb
