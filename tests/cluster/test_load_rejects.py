@@ -1,9 +1,12 @@
 """`sidedb load --max-errors` skips invalid records and lists each once."""
 
 import json
+import os
+import signal
 
 import pytest
-from support.loading import read_rows, run_failing_load, run_load
+from support.cluster import wait_until
+from support.loading import read_rows, run_failing_load, run_load, start_load, sum_loader_metric, wait_for_load
 from support.parquet import write_parquet
 
 
@@ -152,3 +155,36 @@ def test_a_record_with_an_unknown_key_is_not_skipped_with_duplicates(cluster, ta
     path = tmp_path / name
     path.write_text(contents)
     assert "primary key is unknown" in run_failing_load(cluster, "--duplicates=last", *make_arguments(table, path, 9))
+
+
+@pytest.mark.parametrize("role", ["loader", "primary", "page_server"])
+def test_skipped_records_are_the_same_after_a_failure(create_cluster, tmp_path, role):
+    """Repeated tasks must neither list a record twice nor forget the key that it supersedes."""
+    cluster = create_cluster("--loaders=2")
+    row_count = 500_000
+    invalid_ids = range(0, row_count, 499)
+    path = tmp_path / "day=2024-01-31/a.csv"
+    path.parent.mkdir()
+    records = [f'{i},1,"a\\"\n"\n' for i in range(row_count)] + [f"{i},x,\n" for i in invalid_ids]
+    path.write_text("id,amount,note\n" + "".join(records))
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE items (id int PRIMARY KEY, amount int, note text, day date)")
+    name = cluster.list_nodes(role)[0]["name"]
+    paused_pid = cluster.list_nodes("page_server")[1]["pid"]
+    arguments = ["--label=a", "--duplicates=last", "--escape=\\", *make_arguments("items", path, len(invalid_ids))]
+    # The load cannot be published while a replica is paused.
+    os.kill(paused_pid, signal.SIGSTOP)
+    with start_load(cluster, *arguments) as load:
+        try:
+            wait_until(lambda: sum_loader_metric(cluster, "mapped_rows"), "a split is mapped")
+            cluster.kill_node(name)
+        finally:
+            os.kill(paused_pid, signal.SIGCONT)
+        cluster.start_node(name)
+        wait_for_load(load)
+    assert read_rejected_locations(path) == [f"line {2 + 2 * row_count + i}" for i in range(len(invalid_ids))]
+    with cluster.connect_scan() as scan:
+        totals = scan.execute(
+            "SELECT count(*), sum(id) FROM items WHERE note = E'a\"\\n' AND day = '2024-01-31'"
+        ).fetchone()
+    assert totals == (row_count - len(invalid_ids), sum(range(row_count)) - sum(invalid_ids))

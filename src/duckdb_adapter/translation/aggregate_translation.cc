@@ -122,7 +122,9 @@ ExpressionPointer ExpressionTranslator::make_aggregate(std::string_view name, Ex
         {make_part("count", number), make_part("sum", number), make_part("sum", make_operation("*", {number, number})),
          make_boolean_constant(name.ends_with("samp")), make_boolean_constant(name.starts_with("stddev"))});
   }
-  if (const ExpressionPointer sum = name == "sum" ? make_conditional_sum(arguments[0], clauses) : nullptr) return sum;
+  if (const ExpressionPointer sum =
+          name == "sum" || name == "avg" ? make_mixed_scale_sum(arguments[0], clauses) : nullptr)
+    return name == "sum" ? sum : make_operation("/", {sum, make_part("count", separate_scale(arguments[0])->scale)});
   const bool is_extreme = name == "min" || name == "max";
   const bool is_checked = !is_extreme && (is_float_type(result_type) || result_type == kInterval);
   if (is_checked && result_type == kDouble) arguments[0] = coerce_value(arguments[0], kDouble);
@@ -170,42 +172,17 @@ ExpressionPointer ExpressionTranslator::make_collecting_aggregate(const Function
   return clauses.builder.add_slot({clauses.kind, result}, {result.type.id});
 }
 
-// sum(CASE WHEN ... THEN price ELSE 0 END) mixes scales, but need not leave DECIMAL: it is the sum at the largest
-// scale, rounded to the largest scale that occurred. Returns null for any other argument.
-ExpressionPointer ExpressionTranslator::make_conditional_sum(const ExpressionPointer& argument,
+// sum(coalesce(price, 0)) mixes scales, but need not leave DECIMAL: it is the sum at the largest scale, rounded to the
+// largest scale that occurred. Returns null for an argument without such a form.
+ExpressionPointer ExpressionTranslator::make_mixed_scale_sum(const ExpressionPointer& argument,
                                                              const CallClauses& clauses) {
-  const auto get_type = [&](const ExpressionPointer& value) { return context_.writer.write_expression(*value).type; };
-  if (argument->kind != ExpressionKind::kCase || argument->volatility == Volatility::kVolatile || clauses.is_distinct ||
-      get_type(argument) != VectorType{kNumeric})
+  if (argument->type.id != kNumeric || argument->volatility == Volatility::kVolatile || clauses.is_distinct ||
+      context_.writer.write_expression(*argument).type != VectorType{kNumeric})
     return nullptr;
-  Expression values = *argument;
-  Expression scales{.kind = ExpressionKind::kCase, .type = {kInteger}, .arguments = argument->arguments};
-  const ExpressionPointer null_scale = make_constant({kInteger}, Value());
-  std::vector<size_t> result_indexes;
-  int32_t largest_scale = 0;
-  for (size_t i = 0; i < values.arguments.size(); ++i) {
-    if (i % 2 == 0 && i + 1 != values.arguments.size()) continue;
-    const Fragment result = context_.writer.write_expression(*values.arguments[i]);
-    scales.arguments[i] = null_scale;
-    if (result.is_null) continue;
-    if (!result.type.is_decimal()) return nullptr;
-    result_indexes.push_back(i);
-    largest_scale = std::max(largest_scale, result.type.scale);
-    scales.arguments[i] =
-        make_expression({.kind = ExpressionKind::kCase,
-                         .type = {kInteger},
-                         .arguments = {make_builtin_call(kIsNullFunction, {values.arguments[i]}), null_scale,
-                                       make_constant({kInteger}, Value::make_integer(result.type.scale))}});
-  }
-  for (const size_t i : result_indexes) {
-    if (get_type(values.arguments[i]).scale == largest_scale) continue;
-    values.arguments[i] = make_operation(
-        "+", {values.arguments[i], make_constant({kNumeric}, Value::make_numeric(Numeric(0, largest_scale)))});
-  }
-  const ExpressionPointer padded_values = make_expression(std::move(values));
-  if (!get_type(padded_values).is_decimal()) return nullptr;
-  return make_operation("round", {make_aggregate("sum", {padded_values}, clauses),
-                                  make_aggregate("max", {make_expression(std::move(scales))}, clauses)});
+  const std::optional<ScaledValue> parts = separate_scale(argument);
+  if (!parts) return nullptr;
+  return make_operation(
+      "round", {make_aggregate("sum", {parts->value}, clauses), make_aggregate("max", {parts->scale}, clauses)});
 }
 
 std::string ExpressionTranslator::add_group_window(std::string_view call_sql, std::string_view further_key,

@@ -60,7 +60,17 @@ class ExpressionTranslator {
   ExpressionPointer make_aggregate(std::string_view name, ExpressionList arguments, CallClauses clauses);
   ExpressionPointer make_collecting_aggregate(const Function& function, const ExpressionList& arguments,
                                               CallClauses clauses);
-  ExpressionPointer make_conditional_sum(const ExpressionPointer& argument, const CallClauses& clauses);
+  ExpressionPointer make_mixed_scale_sum(const ExpressionPointer& argument, const CallClauses& clauses);
+  // A numeric as an equal DECIMAL, and the integer that is its scale in each row. Both are NULL together.
+  struct ScaledValue {
+    ExpressionPointer value;
+    ExpressionPointer scale;
+    int32_t largest_scale = 0;
+  };
+  // nullopt unless number consists of DECIMALs, CASE, COALESCE, +, - and *.
+  std::optional<ScaledValue> separate_scale(const ExpressionPointer& number);
+  std::optional<ScaledValue> separate_branch_scales(const Expression& number);
+  std::optional<ScaledValue> separate_operand_scales(const Expression& number);
   ExpressionPointer make_ordered_set_aggregate(const AggregateCall& call, const ExpressionList& arguments,
                                                CallClauses clauses);
   // Adds a window column to the block's rows, in partitions of their group and of further_key, unless that is empty.
