@@ -12,6 +12,7 @@ SCAN_SCRIPTS = {
     "character_rules",
     "client_queries",
     "guarded_errors",
+    "mixed_scales",
     "operand_types",
     "repeated_evaluation",
     "statement_text",
