@@ -95,6 +95,9 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [The order of `keep-newer` extracts](extract-order.md)
 - [Electing a standby before the lease ends](fast-failover.md)
 - [Offloading large statements](large-statements.md)
+- [Large writes beside transactions](large-writes-beside-transactions.md)
+- [Exports](export.md)
+- [Exact numerics in scans](exact-numerics-in-scans.md)
 - [Log membership](log-membership.md)
 - [The log's fan-out to many page servers](log-fan-out.md)
 - [Waits on the log path](log-path-latency.md)
@@ -377,4 +380,5 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A scan COPY wrote in a read-only session](bug-scan-copy-ignores-read-only.md)
 - [A row that a SCROLL cursor fetched again ignored a SET](bug-scroll-refetch-ignores-set.md)
 
-[Warehouses' files](warehouse-files.md) covers S3 inputs, partition directories, escapes and rejected records.
+[Warehouses' files](warehouse-files.md) covers S3 inputs, partition directories, escapes and rejected records, and
+[skipping a record](bug-skipped-records.md) the two wrong results of the last.
