@@ -8,9 +8,12 @@ import argparse
 import contextlib
 import functools
 import os
+import re
 import subprocess
 import time
 from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
         help="per second, with one statement per round trip",
     )
     parser.add_argument("--rate-clients", type=int, default=512, help="of the runs at a fixed rate")
+    parser.add_argument(
+        "--insert-sessions", type=int, default=0, help="repeats the last pipelined rate beside their unlimited inserts"
+    )
     return parser.parse_args()
 
 
@@ -110,6 +116,22 @@ def format_measurement(measurement: driver.Measurement) -> str:
     )
 
 
+@contextlib.contextmanager
+def run_inserts(url: str, directory: Path, session_count: int, seconds: int) -> Iterator[None]:
+    """Inserts batches of 500 rows into a table with six indexes, and prints their rate."""
+    columns = "abcdef"
+    definitions = ", ".join(f"{name} bigint" for name in columns)
+    indexes = [f"CREATE INDEX ON events ({name})" for name in columns]
+    driver.run_sql(url, f"CREATE TABLE events ({definitions}, id bigserial PRIMARY KEY)", *indexes)
+    script = directory / "insert_events.pgbench"
+    script.write_text(f"INSERT INTO events SELECT {', '.join(['random() * 1e9'] * 6)} FROM generate_series(1, 500)")
+    options = ["--no-vacuum", f"--client={session_count}", f"--time={seconds}", f"--file={script}"]
+    with ThreadPoolExecutor() as pool:
+        output = pool.submit(driver.run_program, "pgbench", *options, url)
+        yield
+        print(f"inserted {500 * float(re.findall(r'tps = ([0-9.]+)', output.result())[0]):.0f} rows/s")
+
+
 def run_measurements(cluster: LocalCluster, nodes: list[dict[str, Any]], arguments: argparse.Namespace) -> None:
     url, table_rows = cluster.get_status()["primary_url"], arguments.table_rows
     start_time = time.monotonic()
@@ -140,6 +162,10 @@ def run_measurements(cluster: LocalCluster, nodes: list[dict[str, Any]], argumen
             measure_run(label, client_count, None, script_directory)
         for rate in rates:
             measure_run(label, arguments.rate_clients, rate, script_directory)
+    if arguments.insert_sessions:
+        seconds = arguments.seconds + driver.UNMEASURED_SECONDS + 1
+        with run_inserts(url, cluster.directory, arguments.insert_sessions, seconds):
+            measure_run("beside inserts", arguments.rate_clients, arguments.rates[-1], driver.WORKLOAD_DIRECTORY)
     print(driver.check_container_invariant(status["scan_url"]))
 
 
