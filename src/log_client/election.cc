@@ -138,7 +138,7 @@ Task<ElectionResult> Candidate::win_votes() {
     // A standby that is joining or draining only sends its reports.
     if (pre_votes && cluster_.get_state(name_) == MemberState::kActive) {
       if (std::exchange(defers_to_primary_, false)) {
-        co_await sleep_for(lease_duration_);
+        co_await election_request_.wait_for(lease_duration_);
         continue;
       }
       // The salt is random, but the same for concurrent candidates, so the loser's votes do not depose the winner.

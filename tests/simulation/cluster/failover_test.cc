@@ -13,7 +13,7 @@ namespace {
 
 class FailoverTest : public testing::Test {
  public:
-  void start_cluster(uint8_t standby_count, Settings settings = {.thread_count = 1}) {
+  void start_cluster(uint8_t standby_count, Settings settings = {.thread_count = 1}, Duration startup_time = 5s) {
     config = make_cluster_config({.node_counts = {{Role::kLogNode, 3},
                                                   {Role::kPageServer, 2},
                                                   {Role::kPrimary, 1},
@@ -27,7 +27,7 @@ class FailoverTest : public testing::Test {
       });
     }
     simulation.add_machine("client");
-    simulation.run_for(5s);
+    simulation.run_for(startup_time);
   }
 
   bool is_active(const NodeName& name) {
@@ -108,6 +108,17 @@ TEST_F(FailoverTest, ASwitchoverElectsTheRequestedStandby) {
         simulation.run_task(simulation.get_machine("client"), [&] { return switch_primary(config, name, 1s); }));
     EXPECT_TRUE(is_active(name));
   }
+}
+
+TEST_F(FailoverTest, ASwitchoverSucceedsWhileANewStandbyDefersToThePrimary) {
+  start_cluster(1, {.thread_count = 1, .primary_lease_ms = 4000}, 0s);
+  // The standby finds the log without a primary.
+  simulation.get_machine("primary-1").pause();
+  simulation.run_for(1s);
+  simulation.get_machine("primary-1").resume();
+  EXPECT_TRUE(
+      simulation.run_task(simulation.get_machine("client"), [&] { return switch_primary(config, "standby-1", 1s); }));
+  EXPECT_TRUE(is_active("standby-1"));
 }
 
 TEST_F(FailoverTest, PrimaryWithoutPageServersIsReplacedOnlyByAStandbyThatReachesOne) {
