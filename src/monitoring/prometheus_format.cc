@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <boost/pfr/core.hpp>
 #include <boost/pfr/core_name.hpp>
@@ -81,6 +82,8 @@ std::string format_prometheus_text(const NodeMetrics& metrics) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(name, "_us_le_");
     if (uint64_t bound = 0; absl::SimpleAtoi(parts.second, &bound)) {
       histograms[parts.first + "_seconds"][bound] = value;
+    } else if (std::string_view error_class = name; absl::ConsumePrefix(&error_class, "sql_errors_class_")) {
+      writer.add_sample("sql_errors_by_class", value, format_label("class", error_class));
     } else {
       writer.add_sample(name, value);
     }

@@ -305,7 +305,7 @@ class PageServer : public Node {
     }
     spawn(maintain_segment_metadata(store_, *directory_, executors_.urgent_compaction_pool));
     spawn(warm_sealed_loads(store_, prepared_loads_, executors_.merge_output_pool));
-    spawn(scrub_segments(store_, *directory_, checkpointer_, executors_.compaction_pool, [this] {
+    spawn(scrub_segments(store_, *directory_, checkpointer_, executors_.compaction_pool, scrub_progress_, [this] {
       return run_on_loop(executors_.bulk_loop,
                          [this]() -> Task<std::vector<SegmentPointer>> { co_return staging_.list_segments(); });
     }));
@@ -376,6 +376,9 @@ class PageServer : public Node {
         {"replica_count", view->replicas.size()},
         {"incomplete_replicas", view->count_incomplete_replicas()},
         {"pinned_dropped_replicas", std::ranges::count_if(view->replicas, is_pinned)},
+        {"scrubbed_bytes", scrub_progress_.scrubbed_bytes},
+        {"scrub_passes", scrub_progress_.finished_pass_count},
+        {"scrub_remaining_segments", scrub_progress_.remaining_segment_count},
         {"range_repairs", copier_.get_range_repair_count()},
         {"compactions", compactor_.get_finished_count()},
         {"merged_bytes", compactor_.get_merged_bytes()},
@@ -419,6 +422,7 @@ class PageServer : public Node {
   CurrentKeySender key_sender_;
   FileTransfer transfer_;
   ReplicaExporter exporter_;
+  ScrubProgress scrub_progress_;
   ReplicaCopier copier_;
   CatalogHistoryCopier history_copier_;
   HistoryRestorer history_restorer_;

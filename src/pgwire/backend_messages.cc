@@ -1,6 +1,7 @@
 #include "pgwire/backend_messages.h"
 
 #include "pgwire/copy_messages.h"
+#include "pgwire/error_counts.h"
 #include "pgwire/message_io.h"
 #include "types/binary_format.h"
 #include "types/interruptible_printing.h"
@@ -30,6 +31,7 @@ void append_notification_message(std::string& output, uint32_t process_id, std::
 }
 
 void append_error_message(std::string& output, Severity severity, const Error& error) {
+  if (severity == Severity::kError || severity == Severity::kFatal) count_client_error(error.code);
   constexpr std::string_view kSeverityNames[] = {"NOTICE", "WARNING", "ERROR", "FATAL"};
   MessageBuilder message(output, severity >= Severity::kError ? 'E' : 'N');
   const auto add_field = [&](char code, std::string_view text) { message.add_integer(code).add_string(text); };

@@ -32,7 +32,7 @@ struct SharedState {
   LogWriter& log;
   const Term term = log.get_initial_catalog()->term;
   LockOwnerRegistry owners;  // declared before the members that refer to owners
-  WaitGraph wait_graph;
+  WaitGraph wait_graph{owners};
   TableLocks table_locks{owners, wait_graph};
   Sequencer sequencer;
   RowCache cache;

@@ -4,6 +4,7 @@
 
 #include "page_client/read_coalescer.h"
 #include "pgwire/endpoint_credentials.h"
+#include "pgwire/error_counts.h"
 #include "pgwire/wire_server.h"
 #include "primary/bulk_governor.h"
 #include "primary/ddl/bulk_ddl_client.h"
@@ -142,6 +143,7 @@ class Primary final : public PrimaryNode {
   Task<Result<NodeStatus>> get_status() const {
     if (!is_active_) co_return NodeStatus{.metrics = {{"hot_keys", hot_keys_.get_key_count()}}};
     NodeStatus status{.is_active = role_coordinator_.is_serving(), .metrics = engine_->get_metrics()};
+    add_error_counts(status.metrics);
     status.metrics["connections"] = wire_server_.get_connection_count();
     status.metrics["session_memory_bytes"] = wire_server_.get_memory_bytes();
     governor_.add_to_metrics(status.metrics);

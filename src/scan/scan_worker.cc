@@ -1,6 +1,7 @@
 #include "scan/scan_worker.h"
 
 #include "pgwire/endpoint_credentials.h"
+#include "pgwire/error_counts.h"
 #include "pgwire/wire_server.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/file_system.h"
@@ -51,6 +52,7 @@ class ScanWorker final : public Node {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
       NodeStatus status{.is_recovering = !is_ready_, .metrics = metrics_.list_values()};
       status.metrics.merge(fragment_metrics_.list_values());
+      add_error_counts(status.metrics);
       co_return status;
     });
     rpc_server_.add_handler<FindFirstRow>([this](FindFirstRow request) -> Task<Result<FindFirstRow::Response>> {

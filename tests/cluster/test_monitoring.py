@@ -13,6 +13,9 @@ import time
 import urllib.parse
 import urllib.request
 
+import psycopg
+import pytest
+from cluster.test_membership import create_rates
 from support.cluster import REPOSITORY, SIDEDB, run_program, wait_until
 
 MONITORING_DIRECTORY = REPOSITORY / "deploy/monitoring"
@@ -83,7 +86,8 @@ def wait_for_problem(cluster, text):
 
 
 def test_faults_raise_their_alerts_and_fail_the_check(create_cluster, tmp_path):
-    cluster = create_cluster(*OPTIONS)
+    cluster = create_cluster(*OPTIONS, settings=["replica_count=3"])
+    create_rates(cluster)  # a page server cannot rebuild loaded rows from the log
     wait_until(lambda: cluster.run_command("status", "--check", check=False).returncode == 0, "the cluster is healthy")
     with cluster.connect_primary() as connection:
         connection.execute("CREATE TABLE secret_table AS SELECT 'secret' AS secret_column")
@@ -100,6 +104,13 @@ def test_faults_raise_their_alerts_and_fail_the_check(create_cluster, tmp_path):
         with stall_node(cluster, "page-1"):
             wait_for_alert("NodeSlow", 'peer="page-1"')
             wait_for_problem(cluster, "page-1 is slow")
+        with stall_node(cluster, "log-1"), stall_node(cluster, "log-2"), cluster.connect_primary() as connection:
+
+            def commit_and_find_alert():
+                connection.execute("INSERT INTO secret_table VALUES ('secret')")
+                return run_query('ALERTS{alertname="SideDBSlowCommits"}')
+
+            wait_until(commit_and_find_alert, "SlowCommits fires")
         with stall_node(cluster, "primary-1"):
             wait_for_alert("ProcessStalled", 'node="primary-1"')
             wait_for_alert("PrimaryChanged")
@@ -107,6 +118,11 @@ def test_faults_raise_their_alerts_and_fail_the_check(create_cluster, tmp_path):
         cluster.kill_node("page-2")
         wait_for_alert("NodeDown")
         wait_for_alert("PageServerUnreachable", 'peer="page-2"')
+        for name in ("page-1", "page-3"):
+            cluster.kill_node(name)
+        shutil.rmtree(cluster.get_node("page-1")["data_directory"])
+        cluster.start_node("page-1")
+        wait_for_alert("IncompleteReplicas", 'node="page-1"')
         cluster.kill_node("log-1")
         cluster.kill_node("log-2")
         shutil.rmtree(cluster.get_node("log-2")["data_directory"])
@@ -115,6 +131,25 @@ def test_faults_raise_their_alerts_and_fail_the_check(create_cluster, tmp_path):
         wait_for_alert("NodeRecovering", 'node="log-2"')
         wait_for_alert("LogNodeMissing", 'node="log-2"')
         wait_for_problem(cluster, "no primary is active")
+
+
+def test_errors_and_scrubbing_are_counted(create_cluster):
+    cluster = create_cluster(*OPTIONS, settings=["scrub_interval_ms=100", "flush_interval_ms=100"])
+    for name, connect in (("primary-1", cluster.connect_primary), ("scan-1", cluster.connect_scan)):
+        with connect() as connection, pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute("SELECT 1 / 0")
+        assert re.search(
+            r'sidedb_sql_errors_by_class\{class="22",.*\} 1\n', read_url(cluster.get_node(name)["metrics_url"])
+        )
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE scrubbed AS SELECT 1")
+    wait_until(
+        lambda: any(
+            node["metrics"]["scrubbed_bytes"] and node["metrics"]["scrub_passes"]
+            for node in cluster.list_nodes("page_server")
+        ),
+        "a segment is scrubbed",
+    )
 
 
 def test_a_log_node_at_an_address_that_the_primary_lacks_is_disconnected(create_cluster):

@@ -32,6 +32,14 @@ def test_the_holder_of_a_lock_is_found_and_terminated(cluster, endpoint, stateme
         holder.execute("DROP TABLE IF EXISTS locked; CREATE TABLE locked AS SELECT 1 AS id")
         holder.execute("BEGIN")
         holder.execute(statement)
+        with (
+            pytest.raises(errors.LockNotAvailable, match=f"Blocked by process {holder.info.backend_pid}"),
+            waiter.transaction(),
+        ):
+            waiter.execute(f"SET LOCAL lock_timeout = 10; {statement}")
+        if statement.startswith("UPDATE"):
+            with pytest.raises(errors.LockNotAvailable, match=f"Blocked by process {holder.info.backend_pid}"):
+                waiter.execute("SELECT FROM locked FOR UPDATE NOWAIT")
         result = executor.submit(waiter.execute, f"BEGIN; {statement}; ROLLBACK")
         expected = ("active", "Lock", [holder.info.backend_pid])
         columns = "state, wait_event_type, pg_blocking_pids(pid)"

@@ -54,18 +54,21 @@ Task<bool> scrub_segment(ReplicaStore& store, DataDirectory& directory, Executor
 }
 
 Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool,
-                      StagedSegmentLister list_staged_segments) {
+                      ScrubProgress& progress, StagedSegmentLister list_staged_segments) {
   std::string saved_position = co_await run_blocking(pool, [&] { return read_scrub_position(directory); });
   for (uint64_t save_interval_bytes = kFirstPassSaveIntervalBytes;; save_interval_bytes = kLaterPassSaveIntervalBytes) {
     co_await sleep_for(std::chrono::milliseconds(store.get_config().settings.scrub_interval_ms));
     co_await checkpointer.verify_checkpoint();
     const auto segments = list_segments(store, co_await list_staged_segments());
     uint64_t unsaved_bytes = 0;
+    progress.remaining_segment_count = segments.size();
     for (const auto& [file_name, weak_segment] : segments) {
+      --progress.remaining_segment_count;
       SegmentPointer segment = weak_segment.lock();
       if (!segment || file_name <= saved_position) continue;
       const TimePoint start_time = get_monotonic_time();
       co_await scrub_segment(store, directory, pool, *segment);
+      progress.scrubbed_bytes += segment->get_summary().size_bytes;
       const Duration pause = segment->get_summary().size_bytes / kScrubBytesPerMillisecond * 1ms;
       const Duration scrubbing_time = get_monotonic_time() - start_time;
       unsaved_bytes += std::exchange(segment, nullptr)->get_summary().size_bytes;
@@ -76,6 +79,7 @@ Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointe
       }
       co_await sleep_for(std::clamp(kPausePerScrubbingTime * scrubbing_time, pause, kMaximumPauseFactor * pause));
     }
+    ++progress.finished_pass_count;
     if (!std::exchange(saved_position, {}).empty()) co_await save_scrub_position(directory, pool, {});
   }
 }

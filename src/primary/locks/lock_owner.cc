@@ -69,6 +69,12 @@ LockOwnerPointer LockOwnerRegistry::create_owner() {
   return owner;
 }
 
+uint32_t LockOwnerRegistry::find_process_id(uint32_t session_number) const {
+  const std::scoped_lock lock(mutex_);
+  const auto owner = owners_.find(session_number);
+  return owner == owners_.end() ? 0 : owner->second->get_process_id();
+}
+
 void LockOwnerRegistry::visit_owners(absl::FunctionRef<void(const LockOwner&)> visitor) const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [session_number, owner] : owners_) visitor(*owner);

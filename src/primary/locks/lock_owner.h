@@ -113,6 +113,8 @@ class LockOwnerRegistry {
  public:
   // The owner stays registered until its last reference is dropped, which must precede the registry's destruction.
   LockOwnerPointer create_owner();
+  // Zero if the session has ended.
+  uint32_t find_process_id(uint32_t session_number) const;
   // visitor must not create or destroy an owner.
   void visit_owners(absl::FunctionRef<void(const LockOwner&)> visitor) const;
 

@@ -11,6 +11,17 @@ constexpr Duration kMaximumCheckInterval = 200ms;
 
 }  // namespace
 
+Error WaitGraph::add_blockers(Error error, const Blockers& blockers) const {
+  constexpr size_t kMaximumListedCount = 10;
+  if (!error.detail.empty() || blockers.empty()) return error;
+  std::set<uint32_t> process_ids;
+  for (size_t i = 0; i < std::min(blockers.size(), kMaximumListedCount); ++i) {
+    process_ids.insert(owners_.find_process_id(get_session_number(blockers[i])));
+  }
+  error.detail = fmt::format("Blocked by process {}.", fmt::join(process_ids, ", "));
+  return error;
+}
+
 Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire, TimePoint deadline,
                                       Duration minimum_interval, bool is_row_lock) {
   const TransactionId waiter = owner.get_transaction();
@@ -24,19 +35,17 @@ Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blocke
     const uint64_t release_count = release_count_.load();
     const Blockers blockers = try_acquire();
     if (blockers.empty()) co_return Ok{};
-    SIDEDB_CO_TRY(owner.check_interrupt());
+    if (const Status status = owner.check_interrupt(); !status) co_return add_blockers(status.get_error(), blockers);
     const TimePoint now = get_monotonic_time();
     if (now >= deadline) {
-      co_return make_error(ErrorCode::kLockNotAvailable, "timeout while waiting for a lock of transaction {}",
-                           fmt::join(blockers, ", "));
+      co_return add_blockers(
+          make_error(ErrorCode::kLockNotAvailable, "timeout while waiting for a lock of transaction {}",
+                     fmt::join(blockers, ", ")),
+          blockers);
     }
     if (now >= next_check) {
       has_edges = set_edges(waiter, blockers, release_count, is_row_lock);
-      if (!has_edges) {
-        co_return Error{ErrorCode::kDeadlockDetected, "deadlock detected",
-                        fmt::format("Transaction {} waits for transaction {}, which waits for it in turn.", waiter,
-                                    fmt::join(blockers, " or "))};
-      }
+      if (!has_edges) co_return add_blockers({ErrorCode::kDeadlockDetected, "deadlock detected"}, blockers);
       interval = std::min(2 * interval, kMaximumCheckInterval);
       next_check = now + std::max(interval, minimum_interval);
     }

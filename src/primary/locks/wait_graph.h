@@ -14,6 +14,10 @@ using Blockers = absl::InlinedVector<TransactionId, 2>;
 // calls remove_edges_to(). So an outdated edge leads to a transaction without edges and never closes a cycle.
 class WaitGraph {
  public:
+  explicit WaitGraph(const LockOwnerRegistry& owners) : owners_(owners) {}
+
+  // Adds the process ids of blockers to error, as pg_blocking_pids() shows them.
+  Error add_blockers(Error error, const Blockers& blockers) const;
   // Waits until try_acquire() returns no blockers; it is called again after owner.notify(). Fails with owner's
   // interrupt, with kDeadlockDetected if this wait closes a cycle, or with kLockNotAvailable at deadline. The checks
   // for a cycle are at least minimum_interval apart.
@@ -37,6 +41,7 @@ class WaitGraph {
   void remove_edges(TransactionId waiter);
   std::set<TransactionId> find_reachable(std::vector<TransactionId> pending) const;
 
+  const LockOwnerRegistry& owners_;
   mutable std::mutex mutex_;
   std::map<TransactionId, Blockers> edges_;
   std::set<TransactionId> row_lock_waiters_;  // among the keys of edges_

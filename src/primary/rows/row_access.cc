@@ -127,7 +127,8 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
       const auto previous_mode = holder != nullptr ? std::optional(holder->mode) : std::nullopt;
       is_granted = entry->lock.try_acquire(owner, mode);
       if (!is_granted && policy == LockWaitPolicy::kFail) {
-        co_return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on row");
+        co_return wait_graph_.add_blockers({ErrorCode::kLockNotAvailable, "could not obtain lock on row"},
+                                           entry->lock.list_blockers(*owner, mode));
       }
       if (!is_granted) entry->lock.add_waiter(owner, mode);
       transaction.row_locks.push_back({&map, pinned_entry, previous_mode});
