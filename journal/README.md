@@ -98,7 +98,9 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [Large writes beside transactions](large-writes-beside-transactions.md)
 - [Exports](export.md)
 - [Exact numerics in scans](exact-numerics-in-scans.md)
+- [Failures and maintenance at 30,000 transactions/s](failures-under-load.md)
 - [Log membership](log-membership.md)
+- [Settings, replica counts and credentials without a restart](online-settings.md)
 - [The log's fan-out to many page servers](log-fan-out.md)
 - [Waits on the log path](log-path-latency.md)
 - [Reads after a mass delete](mass-deletes.md)

@@ -35,7 +35,7 @@ leases, `RestartProof`, recovery from all peers and changes of standbys. Only th
 | 3, 4, 3 (a replacement) | 7.5 million | No violation |
 | The same without rule 1, 2 or 3 | 0.16, 0.09 and 1.0 million | Each lets a reader miss a commit |
 | 5, 4, 3, with hash compaction | 169 million | No violation |
-| 3, 4, 5, with hash compaction | 180 million | No violation, but **incomplete**: it stopped at a memory limit of 8 GB |
+| 3, 4, 5, with hash compaction | 183 million | No violation. It takes 18 minutes and 10 GB; a first run had stopped at 180 million, at a limit of 8 GB |
 
 `LogMembershipFaultsTest` changes six log nodes and three candidates at random under the log's random faults, with empty and rolled-back disks.
 Each process starts from the original cluster file. Seeds 17 to 1,216 passed, with 58,033 changes.
@@ -46,6 +46,8 @@ stalls, partial partitions and switchovers. At first 27 of its 54 seeds failed:
 - 24 corrupted the heap. A primary that released its lease moved its channels to a new configuration, but did not resize `start_tokens_`.
   The log's own simulation has no switchovers, and the cluster test with one had passed by luck.
 - 3 reported lost commits, because the observer followed only the original log nodes.
+
+After both fixes, these and 280 further seeds of each of the two tests passed.
 
 ## Found by reading
 

@@ -63,6 +63,8 @@ were fetched within a second. The latencies still overlap, so they need a measur
 | p99 ms, second 1 | 211, 74, 122 | 63, 72, 118 |
 | p99 ms, second 2 | 26, 34, 23 | 33, 20, 24 |
 
+[At 30,000 transactions/s on a quiet machine](failures-under-load.md), the recovery was no faster with the keys either.
+
 ## Not done
 
 - The first second is only partly warm. The standby could fetch during the lease timeout, and validate the rows against

@@ -63,29 +63,30 @@ Next steps:
 
 ## Failures and maintenance
 
-Each target is for 30,000 transactions/s on the gateway, during a refresh and scans. **None was measured at that load.** The state is that of df57ace8, on a busy machine.
+Each target is for 30,000 transactions/s on the gateway, during a refresh and scans. [The runs](failures-under-load.md) are few, on one machine and at most 6 million rows,
+with 91643b09 and 3df266d4 plus a bulk scheduler that was not yet on main.
 
 | Event | Target | State |
 | --- | --- | --- |
-| A page server answers 100 ms late | p99 within twice idle after 1 s | 0.1% of 5,000 reads/s take over 100 ms, down from 13%; p99 not measured |
-| The primary stalls or loses shards | The standby serves within 5 s, without flapping | Met in simulation; works on real processes |
-| Its process dies; its machine is silent | Commits in 0.3 s and 1.2 s; normal p99 in 2 s | 0.07 to 0.20 s and 1.1 s with eight clients. The cache starts cold |
+| A page server answers 100 ms late | p99 within twice idle after 1 s | 0.1% of 5,000 reads/s take over 100 ms; **not measured at this load**. A silent one: p99 3.8 ms before, 3 to 11 ms in windows of 250 ms |
+| The primary stalls or loses shards | The standby serves within 5 s, without flapping | Met in simulation; works on real processes; **not measured at this load** |
+| Its process dies | Commits in 0.3 s; normal p99 in 2 s | Met: 0.10 to 0.16 s, and 0.5 to 1.5 s, in five kills |
+| Its machine is silent | Commits in 1.2 s | Met: 1.11 s, and normal p99 after 2 s |
 | Sessions at a failover | They stay usable | Done |
-| Switchover | No short transaction fails; under 100 ms; warm cache | None of 32,185 failed; 27 to 55 ms. **The cache starts cold** |
-| Replacing a log node or standby; 3 to 5 log nodes | Online | **Not built.** A changed count is refused, and an unused log node is `disconnected` |
-| Upgrade | One node at a time | Done, but tested only with a simulated next release |
-| Settings, replica count, certificates, secret | Online | **Not built** |
-| A zone is lost | As a silent primary | Election within 1.2 s in simulation; the repair was not measured |
-| Operator's views | Sessions, locks, metrics, alerts, role defaults | Missing: `ALTER ROLE` and `ALTER DATABASE ... SET`, `CONNECTION LIMIT`, the holder's process id in lock errors, metrics of errors and scrubbing. Three of eleven alerts are never raised in a test, and the dashboard was not opened in Grafana |
+| Switchover | No short transaction fails; under 100 ms; warm cache | None failed; 63 to 96 ms, but the worst p99 is 170 to 200 ms. The hot keys' rows are fetched in 0.1 to 0.3 s, **with no gain shown** |
+| Replacing a log node or standby; 3 to 5 log nodes | Online | [Done](log-membership.md). A replacement failed no transaction, and paused commits for 4 ms. A log of one node cannot grow |
+| Upgrade | One node at a time | Done, but tested only with a simulated next release, and not in the simulator |
+| Settings, replica count, certificates, secret | Online | [Done](online-settings.md). Sizes of caches and memory, thread counts and leases need a restart |
+| A zone is lost | As a silent primary | Commits in 1.14 s, but **p99 was not normal within 4 s**; the repair was not measured |
+| Operator's views | Sessions, locks, metrics, alerts, role defaults | Done. `LOCK ... NOWAIT` does not name the holder, no test raises `SideDBPageServerLagging`, and the dashboard was not opened in Grafana |
 
 Next steps, in order:
 
-1. Measure each row during a night, and the gateway's CPU time for each transaction, which [has risen](sessions-across-failover.md#cost).
-2. A warm standby. It would fetch the hot keys' rows at a durable LSN and follow the log, dropping each row that a commit or a publish changes.
-3. Log membership. `bench/experiments/log_membership.patch` has its model, online changes of log nodes, standbys, gateways and controllers, and the fix of `SET ROLE` at a failover.
-   The log's simulation and fault tests and four new cluster tests pass with it. It still needs the cluster simulation, lint and an independent review.
-4. `sidedb settings`, role defaults and the rotation of credentials.
-5. The gateway is not in the simulator, and `SessionTracker` has no fuzz test.
+1. Trace the recovery after a zone's loss, and the 100 ms of latency beyond each pause.
+2. Repeat the runs at real size, with and without the hot keys. Delete that copy if it still gains nothing.
+3. An independent review of log membership. The history checker on real processes does not change log nodes, and the model is not part of CI.
+4. The gateway takes 47 us of CPU for each transaction, and is not in the simulator.
+5. Make `latency_target_percent` and `cache_bytes` online settings.
 
 ## Real size
 

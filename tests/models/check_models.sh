@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks log_membership.pml. It installs Debian's spin among the dependencies, and needs a C compiler.
-# With --all, it also checks five nodes, which takes much longer.
+# With --all, it also checks five nodes, which takes 40 minutes and 10 GB.
 set -eu
 repository=$(realpath "$(dirname "$0")/../..")
 model=$repository/tests/models/log_membership.pml

@@ -1,0 +1,46 @@
+# Failures and maintenance at 30,000 transactions/s
+
+Benchmark: `bench/measure_failures.py`. [Guarantees](../docs/guarantees.md#what-a-failure-costs) has the current figures.
+
+## Problem
+
+Every earlier failover figure came from eight clients, or from a pgbench that started after the election. None showed the backlog.
+
+## The client
+
+| Option | Verdict |
+| --- | --- |
+| pgbench | It aborts a client at `08007`, and checks no answer |
+| A separate program with the night's client | It would repeat the night's loads, analysts and checks |
+| **The night with `--gateway` and `--transaction-log`, and a script that causes the events** | Each run also checks every row afterwards |
+
+The night's client closed its connection after any error, so the first run measured 256 logins. It now keeps a usable one.
+
+## Runs
+
+One quiet machine with 32 cores, 6 page servers and 256 connections. Both builds, of 91643b09 and 3df266d4, also had a bulk scheduler that was
+not yet on main. Each row is one event. No run had a wrong answer or a failed query.
+
+| Event | Rows; beside it | Hot keys | Pause, ms | Recovered after, s | p99 before, and of the worst 250 ms |
+| --- | --- | --- | --- | --- | --- |
+| Kill | 4 million; nothing | Copied | 158; 99 | 1.25; 0.5 | 3.1 and 248; 3.5 and 204 |
+| Kill | 4 million; nothing, then 8 analysts | Not copied | 138; 104 | 0.5; 0.75 | 3.2 and 213; 4.5 and 143 |
+| Kill | 6 million; refreshes, 40 analysts | Copied | 138 | 1.5 | 3.9 and 236 |
+| Switchover | 4 million; nothing | Copied | 63 | 0.5 | 3.3 and 166 |
+| Switchover | 4 million; nothing | Not copied | 96 | 0.5 | 3.3 and 198 |
+| Switchover | 6 million; refreshes, 40 analysts | Copied | 67 | 0.5 | 6.1 and 181 |
+| Silent primary | 4 million; nothing | Copied | 1,113 | 2.0 | 3.0 and 1,176 |
+| Silent page server | 4 million; 8 analysts | Not copied | 2 | 0 | 3.8 and 11 |
+| A log node is replaced | 6 million; refreshes, 40 analysts | Copied | 4 | 0 | 4.5 and 11 |
+| A primary, a log node and a page server are silent | The same | Copied | 1,136 | Not within 4 s | 8.8 and 1,191 |
+
+## What they show
+
+- The guess was that a cold cache makes the recovery take seconds, and that the standby must follow the log. It does not at this size: the backlog
+  is gone in half a second without any copied key. So that standby was not built. The copy of the hot keys again shows no gain. But only 6,000 to
+  16,000 keys were hot after these few seconds, so a table of real size after an hour may differ.
+- The worst latency is about 100 ms above the pause. The new primary resumes 256 sessions and prepares their statements while the backlog
+  grows. That is the likely cause; it was not traced.
+- After a crash nearly every connection gets `08007`: a pipeline includes its commit, and during the pause each connection has one under way.
+- The backlog of a silent primary drains in 0.9 s, and that of a zone in 1.9 s. Hedged reads to the silent page server are the first suspect.
+- The gateway takes 47 us of CPU for each transaction, or 1.4 cores.
