@@ -84,7 +84,7 @@ Next steps, in order:
 
 1. Trace the recovery after a zone's loss, and the 100 ms of latency beyond each pause.
 2. Repeat the runs at real size, with and without the hot keys. Delete that copy if it still gains nothing.
-3. An independent review of log membership. The history checker on real processes does not change log nodes, and the model is not part of CI.
+3. An independent review of log membership. The model is not part of CI, and the history checker has no mixed releases.
 4. The gateway takes 47 us of CPU for each transaction, and is not in the simulator.
 5. Make `latency_target_percent` and `cache_bytes` online settings.
 

@@ -78,7 +78,7 @@ def run_local_nodes(cluster, seed, uses_namespaces):
         nodes.kill_nodes(list(nodes.processes))
 
 
-def record_with_faults(output_directory, seed, duration, fault_count, uses_namespaces):
+def record_with_faults(output_directory, seed, duration, fault_count, uses_namespaces, injector_type=Injector):
     """Injects faults until both duration and fault_count are reached."""
     cluster = Cluster(output_directory)
     with open_workload(output_directory) as workload:
@@ -87,7 +87,7 @@ def record_with_faults(output_directory, seed, duration, fault_count, uses_names
             nodes = stack.enter_context(run_local_nodes(cluster, seed, uses_namespaces))
             recorder = Recorder(workload, cluster, output_directory / "input", seed)
             recorder.create_tables()
-            injector = Injector(recorder, nodes, seed)
+            injector = injector_type(recorder, nodes, seed)
             with recorder.run_clients():
                 while workload.get_time() < duration or injector.fault_count < fault_count:
                     injector.run_rounds()

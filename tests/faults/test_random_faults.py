@@ -36,6 +36,11 @@ def test_process_and_disk_faults_change_no_answer(tmp_path, seed):
     assert summary["faults"].keys() >= {"kill", "pause", "empty directory"}
 
 
+def test_maintenance_during_faults_changes_no_answer(tmp_path):
+    summary = run_history_check(tmp_path, "--maintenance")
+    assert summary["faults"].keys() >= {"added log node", "removed log node", "switchover", "rotation", "kill"}
+
+
 @pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
 def test_partitions_and_full_disks_change_no_answer(tmp_path):
     summary = run_history_check(tmp_path, "--seed=2", "--namespaces")
