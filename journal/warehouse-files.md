@@ -17,5 +17,5 @@ record failed a refresh. None of the changes below was timed.
 
 - Loaders do not read objects, so the command's network and temporary directory limit such a load.
 - A checkpoint has no rejected records, so a load with `--max-errors` saves none.
-- With `replace` or `keep-newer`, a JSON key that first occurs after 1 MiB still needs `--columns`; the hint now says so. Accepting it unseen would reset
-  the column if no record has it. Map tasks should report the keys that they met.
+- With `--on-workers` and `replace` or `keep-newer`, a JSON key that first occurs after 1 MiB still needs `--columns`. Accepting it unseen would reset
+  the column if no record has it. For its own files the command reads ahead, on one thread, and only if it would otherwise refuse the load. Map tasks should report the keys that they met.

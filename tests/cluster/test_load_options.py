@@ -223,6 +223,21 @@ CASES = {
         [],
         ["(1,)", "(2,paid)"],
     ),
+    "late_json_key_of_a_refresh": Case(
+        "id int PRIMARY KEY, note text, day date",
+        {
+            "a.jsonl": '{"id": 3}',
+            "b.jsonl": FIRST_MEBIBYTE + '{"id": 2, "NOTE": "a"}\n' + FIRST_MEBIBYTE + '{"id": 4, "day": null}',
+        },
+        ["--on-conflict=replace", "--duplicates=last"],
+        ["(1,,)", "(2,a,)", "(3,,)", "(4,,)"],
+    ),
+    "absent_json_key_of_a_refresh": Case(
+        "id int PRIMARY KEY, note text",
+        {"a.jsonl": FIRST_MEBIBYTE + '{"id": 2}'},
+        ["--on-conflict=replace"],
+        'lacks column "note"',
+    ),
     "late_json_keys": Case(
         "id int, note text, secret text",
         {"a.jsonl": FIRST_MEBIBYTE + '{"id": 2, "NOTE": "a", "debug": 1, "secret": "b"}'},
@@ -312,7 +327,6 @@ def test_copy_on_the_scan_endpoint_reads_an_escaped_newline(cluster):
         assert scan.execute("SELECT * FROM addresses ORDER BY 1").fetchall() == [("a\nb",), ("c\n",)]
 
 
-@pytest.mark.xfail(reason="only the keys in the first MiB select the columns of a refresh", strict=True)
 def test_a_refresh_accepts_a_json_key_after_the_first_mebibyte(cluster, tmp_path):
     (tmp_path / "a.jsonl").write_text(FIRST_MEBIBYTE + '{"id": 2, "note": "a"}')
     with cluster.connect_primary() as primary:

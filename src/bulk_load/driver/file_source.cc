@@ -4,6 +4,7 @@
 
 #include "bulk_load/driver/decoding_stage.h"
 #include "bulk_load/driver/input_completeness.h"
+#include "bulk_load/driver/late_json_keys.h"
 #include "bulk_load/driver/load_identity.h"
 #include "bulk_load/input/check_evaluator.h"
 #include "bulk_load/input/default_evaluator.h"
@@ -55,6 +56,7 @@ class FileSource final : public InputSource {
   Task<Result<uint64_t>> list_input(LoadContext& context) override {
     SIDEDB_CO_ASSIGN(files_, co_await list_input_files(context, streams_));
     streams_.clear();
+    SIDEDB_CO_TRY(co_await complete_json_headers(context));
     context.input_unix_microseconds = find_earliest_modification_time(files_);
     co_return compute_input_fingerprint(files_);
   }
@@ -221,6 +223,27 @@ class FileSource final : public InputSource {
   }
 
  private:
+  // Only for a load that would be refused if a column's key does not occur.
+  Task<Status> complete_json_headers(LoadContext& context) {
+    const LoadOptions& options = context.options;
+    if (options.mode != LoadMode::kUpsert || takes_defaults(options.mode, options.policy) || options.is_on_workers ||
+        !options.read_options.columns.empty())
+      co_return Ok{};
+    std::map<std::string, std::vector<ListedFile*>> files_by_table;
+    for (ListedFile& listed : files_) {
+      if (listed.file->syntax.format == FileFormat::kJsonLines) files_by_table[listed.table].push_back(&listed);
+    }
+    for (const auto& entry : files_by_table) {
+      SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await context.resources.clients.read_latest_catalog());
+      // The binding reports an unknown table.
+      if (const auto table = find_table(context, *catalog, entry.first)) {
+        SIDEDB_CO_TRY(co_await run_blocking(context.resources.file_pool,
+                                            [&] { return find_late_json_keys(**table, entry.second); }));
+      }
+    }
+    co_return Ok{};
+  }
+
   struct Binding {
     size_t table_index = 0;
     RowLayout layout;
