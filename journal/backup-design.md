@@ -55,6 +55,10 @@ once the head covers its record: then `confirm_follower` fails after the loss, a
 
 ## What went wrong
 
+- **The first restore garbled the text of large tables.** Its sample returned rows, so the driver trained shared dictionaries, and build
+  tasks decoded strings that nobody had coded. Tables of one partition are not sampled for rows, and all tests had such tables. The benchmark
+  compared only sums of integers; its restored table was twice as large, which led to the cause. Loaders now refuse that combination, and a test
+  compares every value of 200,000 shipments.
 - A damaged block took 60 s to be refused. The load driver treats `kDataCorrupted` as the failure of a loader, and tried others.
 - `backup verify` missed the deletion of the last checkpoint, since nothing named it. The head does now.
 - Types, functions, login options and temporary schemas reached the catalog while this was written. `RestoreCatalog` copies named

@@ -37,6 +37,7 @@ class ImageWriter {
 
   Task<Status> write_layers(const PendingImage& image, const Catalog& catalog, Semaphore& slots) {
     std::vector<Task<Status>> tasks;
+    tasks.reserve(image.tables.size());
     for (const auto& [table, kind] : image.tables)
       tasks.push_back(write_layer({image.lsn, table, kind}, *catalog.find_map(table), slots));
     for (const Status& status : co_await wait_for_all(std::move(tasks))) SIDEDB_CO_TRY(status);

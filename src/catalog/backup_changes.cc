@@ -138,7 +138,7 @@ Status apply_backup_change(Catalog& catalog, const RestoreCatalog& change) {
     map->rewrite_lsn = catalog.lsn;
     catalog.maps[id] = map;
   }
-  for (auto [id, sequence] : source.sequences) {
+  for (const auto& [id, sequence] : source.sequences) {
     const auto owner = change.tables.find(sequence.owner_table);
     Sequence& restored = catalog.sequences[id] = sequence;
     restored.owner_table = owner == change.tables.end() ? MapId() : owner->second;

@@ -140,6 +140,7 @@ Result<std::vector<Timeline>> open_timelines(const std::string& url) {
   SIDEDB_ASSIGN(const std::vector<TimelineId> ids, archive.list_timelines());
   if (ids.empty()) return make_error(ErrorCode::kUndefinedObject, "{} has no backup", url);
   std::vector<Timeline> timelines;
+  timelines.reserve(ids.size());
   for (const TimelineId id : ids) timelines.push_back({archive, id});
   return timelines;
 }

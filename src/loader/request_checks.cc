@@ -84,6 +84,9 @@ Status check_split(const TableSplit& split) {
 
 Status check_map_request(const MapSplit& request, const TablePlan* plan, const TableSplit& split) {
   SIDEDB_TRY(check_split(split));
+  // Build tasks would decode the plain strings of copied rows as if they were coded.
+  if (plan != nullptr && !plan->shared_dictionaries.empty())
+    return make_error(ErrorCode::kProtocolViolation, "split {} cannot use shared dictionaries", request.output.split);
   if (plan != nullptr && plan->boundaries.size() == 1 + split.copy.target->indexes.size()) return Ok{};
   return make_error(ErrorCode::kProtocolViolation, "the boundaries for split {} do not match its table",
                     request.output.split);

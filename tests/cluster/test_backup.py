@@ -1,5 +1,6 @@
 """Continuous backups, and restores of all tables or of one."""
 
+import hashlib
 import shutil
 import subprocess
 import time
@@ -21,7 +22,7 @@ from support.backups import (
     run_restored_cluster,
     wait_until_restorable,
 )
-from support.cluster import DEPENDENCY_DIRECTORY, run_cluster, wait_until
+from support.cluster import DEPENDENCY_DIRECTORY, SIDEDB, WORKLOAD_DIRECTORY, run_cluster, run_program, wait_until
 
 SOURCE_OPTIONS = ["--loaders=2", "--scan-workers=1", "--standbys=0"]
 SCHEMA = """
@@ -168,6 +169,34 @@ def test_table_restore_undoes_a_delete(source):
     ]:
         result = source.run_command(*arguments, check=False)
         assert (result.returncode, expected_message in result.stderr) == (1, True), result.stderr
+
+
+def test_table_of_many_partitions_keeps_every_value(tmp_path):
+    url = f"file://{tmp_path}/archive"
+    query = "COPY (SELECT * FROM shipments ORDER BY shipment_id) TO STDOUT"
+
+    def read_digest(cluster):
+        with cluster.connect_scan() as connection, connection.cursor().copy(query) as copy:
+            return hashlib.sha256(b"".join(copy)).hexdigest()
+
+    def load_generated_rows(table, *arguments, options=()):
+        path = tmp_path / "rows.csv"
+        path.write_text(run_program(SIDEDB, "bench", "generate", table, *arguments).stdout)
+        source.run_command("load", f"--table={table}", *options, path)
+
+    with run_cluster(tmp_path / "source", *SMALL_CLUSTER, settings=["load_revert_seconds=600"]) as source:
+        execute_sql(source, (WORKLOAD_DIRECTORY / "schema.sql").read_text())
+        load_generated_rows("voyages")
+        load_generated_rows("shipments", "200000", "0", "0", "1")
+        source.run_command("backup start", "--to", url)
+        initial_digest = read_digest(source)
+        load_generated_rows("shipments", "200000", "1", "0", "1", options=["--on-conflict=replace", "--label=refresh"])
+        refreshed_digest = read_digest(source)
+        source.run_command("backup stop")
+        source.run_command("loads revert", "refresh")
+        assert read_digest(source) == initial_digest != refreshed_digest
+    with run_restored_cluster(tmp_path / "target", url) as target:
+        assert read_digest(target) == refreshed_digest
 
 
 def test_old_objects_expire(source, tmp_path):

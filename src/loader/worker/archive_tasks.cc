@@ -35,6 +35,7 @@ std::vector<LayerSlice> choose_sampled_blocks(const ArchiveSplit& split, size_t 
   return sampled;
 }
 
+// It returns no rows, because the driver would train shared dictionaries on them, which RowCopier does not apply.
 Result<SplitSample> sample_blocks(const SampleSplit& request, const ArchiveSplit& split) {
   const TableSplit& table = split.table;
   SIDEDB_ASSIGN(const Archive archive, Archive::open_archive(split.url));
@@ -43,20 +44,15 @@ Result<SplitSample> sample_blocks(const SampleSplit& request, const ArchiveSplit
                      std::vector<std::vector<SampledKey>>(1 + table.copy.target->indexes.size())};
   const std::vector<LayerSlice> blocks = choose_sampled_blocks(split, kMaximumSampledBlockCount);
   uint64_t sampled_row_count = 0;
-  uint64_t row_bytes = 0;
   for (size_t block = 0; block < blocks.size(); ++block) {
     if (blocks[block].blocks.empty()) continue;
     const uint64_t stride = blocks[block].blocks.front().entry_count / kSampledRowsPerBlock + 1;
     uint64_t entry_index = 0;
     SIDEDB_TRY(
         visit_archived_entries(archive, {&blocks[block], 1}, table.range, [&](const LayerEntry& entry) -> Status {
-          const bool is_sampled = entry_index++ % stride == 0;
-          const bool keeps_row = row_bytes < request.size.row_bytes * (block + 1) / blocks.size();
+          if (entry_index++ % stride != 0 || entry.kind != VersionKind::kRow) return Ok{};
           const uint64_t row_index = block * table.estimated_row_count / blocks.size() + entry_index;
-          if (entry.kind != VersionKind::kRow || !(is_sampled || keeps_row)) return Ok{};
           if (!copier.copy_row(entry.key, entry.row, row_index)) return Ok{};
-          if (keeps_row) row_bytes += sample.rows.emplace_back(copier.get_row()).size();
-          if (!is_sampled) return Ok{};
           ++sampled_row_count;
           for (size_t i = 0; i < sample.keys.size(); ++i) {
             if (copier.get_keys()[i].empty()) continue;
