@@ -31,6 +31,7 @@ Only the last was built.
 - No row is locked, so the row cache cannot learn of the mutations in the usual way. They are treated as part of the load instead: an entry that
   applies the publish looks its key up in the corrections, and misses if they have been freed. Range reads already go to page servers after a publish.
 - Corrections add index entries and remove none, because a later round may need the entry again. Readers verify entries after any load.
+- Loaders check constraints at S, not at the seal. There a `CHECK` would combine an outdated loaded value with a row's newer columns, and could fail falsely.
 
 **Joins, subqueries and volatile functions** cannot be evaluated without workers. Their values stand if the columns that the statement reads
 from its target are those of S, which costs one read for each changed row. Otherwise the statement fails, as before.

@@ -125,6 +125,11 @@ def test_a_failed_recheck_writes_nothing(cluster, other, large_write, short_writ
         assert (read_bookings(scan) == rows) == bool(expected_sqlstate)
 
 
+def test_an_unchanged_row_can_violate_a_check(other):
+    other.execute("UPDATE bookings SET cap = price WHERE id = 2007")
+    assert run_simple_query(other, UPDATE).sqlstate == "23514"
+
+
 def test_parameters_and_settings_are_those_of_the_statement(cluster, other):
     with cluster.connect_primary() as large:
         large.execute("BEGIN; SET LOCAL TimeZone = 'Asia/Tokyo'")
@@ -136,6 +141,7 @@ def test_parameters_and_settings_are_those_of_the_statement(cluster, other):
 
 
 def test_a_change_before_the_seal_is_found_without_a_later_commit(cluster, other):
+    """The outdated price in the load exceeds the new cap."""
     loader_pids = [node["pid"] for node in cluster.list_nodes("loader")]
     with cluster.connect_primary() as large, ThreadPoolExecutor() as pool:
         for pid in loader_pids:
@@ -145,7 +151,7 @@ def test_a_change_before_the_seal_is_found_without_a_later_commit(cluster, other
             wait_until(
                 lambda: '"open"' in cluster.run_command("loads list", "--json").stdout, "the load is open", timeout=20
             )
-            other.execute("UPDATE bookings SET price = 1 WHERE id = 7")
+            other.execute("UPDATE bookings SET price = 1, cap = 2 WHERE id = 7")
         finally:
             for pid in loader_pids:
                 os.kill(pid, signal.SIGCONT)

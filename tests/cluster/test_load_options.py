@@ -327,6 +327,14 @@ def test_copy_on_the_scan_endpoint_reads_an_escaped_newline(cluster):
         assert scan.execute("SELECT * FROM addresses ORDER BY 1").fetchall() == [("a\nb",), ("c\n",)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaders list only the keys in the first MiB")
+def test_a_refresh_on_workers_accepts_a_late_json_key(cluster):
+    (cluster.import_directory / "late.jsonl").write_text(FIRST_MEBIBYTE + '{"id": 2, "note": "a"}')
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE late (id int PRIMARY KEY, note text)")
+    run_load(cluster, "--table=late", "--on-conflict=replace", "--duplicates=last", "--on-workers", "late.jsonl")
+
+
 def test_a_refresh_accepts_a_json_key_after_the_first_mebibyte(cluster, tmp_path):
     (tmp_path / "a.jsonl").write_text(FIRST_MEBIBYTE + '{"id": 2, "note": "a"}')
     with cluster.connect_primary() as primary:

@@ -106,7 +106,10 @@ Task<Result<std::vector<std::vector<PreviewRow>>>> list_differing_rows(
 PreviewSource choose_preview_source(const OpenLoad& load, const CheckConstraints& request) {
   const bool reads_whole_table = request.scanned_foreign_key || load.begin.mode == LoadMode::kReplaceTable;
   const bool is_small = !reads_whole_table && load.seal.row_count <= kMaximumSmallLoadRows;
-  return {load.id, request.seal_lsn, is_small ? PreviewPriority::kCached : PreviewPriority::kScan};
+  // The loaded values of a row that has changed since the snapshot are outdated, and the primary checks their
+  // correction.
+  const Lsn lsn = load.begin.is_corrected ? load.begin.snapshot_lsn : request.seal_lsn;
+  return {load.id, lsn, is_small ? PreviewPriority::kCached : PreviewPriority::kScan};
 }
 
 Task<Status> ConstraintChecker::run_task(const CheckConstraints& request) {
