@@ -14,9 +14,11 @@ SETUP = """DROP TABLE IF EXISTS tree_nodes; CREATE TABLE tree_nodes AS
         "c.status <> 's1'",
         "'2' = ANY (c.codes::text[]) AND c.id::oid > 9",
         "p.status IS NULL AND (c.id < 50 OR c.status = 's1')",
+        "(c.status = 's1' OR p.status = 's2')",
+        "(p.status <> 's1' OR c.id < 30 OR p.id IS NULL OR c.status IS NULL) AND (c.id > 9 OR p.id = 1)",
     ],
 )
-def test_outer_join_with_one_sided_condition_is_hashed(cluster, postgres, kind, condition):
+def test_outer_join_with_one_sided_conditions_is_hashed(cluster, postgres, kind, condition):
     join = f"tree_nodes c {kind} JOIN tree_nodes p ON p.id = c.parent_id AND {condition}"
     query = f"SELECT * FROM {join} ORDER BY c.id, p.id"
     with postgres.connect() as reference, cluster.connect_primary() as primary, cluster.connect_scan() as scan:
@@ -30,7 +32,7 @@ def test_outer_join_with_one_sided_condition_is_hashed(cluster, postgres, kind, 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB hashes an outer join only on comparisons")
 def test_outer_join_with_two_sided_condition_is_hashed(cluster):
-    condition = "p.id = c.parent_id AND (c.status = 's1' OR p.status = 's2')"
+    condition = "p.id = c.parent_id AND (c.status = 's1' OR p.status = c.status)"
     with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
         primary.execute(SETUP)
         plan = scan.execute(f"EXPLAIN SELECT * FROM tree_nodes c LEFT JOIN tree_nodes p ON {condition}").fetchall()

@@ -61,6 +61,31 @@ bool contains_fallible_operation(const ExpressionPointer& expression) {
          std::ranges::any_of(expression->arguments, contains_fallible_operation);
 }
 
+const Function& get_boolean_operator(std::string_view name) {
+  return *std::ranges::find(*FunctionRegistry::get_instance().find_overloads(name),
+                            std::vector{TypeId::kBoolean, TypeId::kBoolean}, &Function::parameter_types);
+}
+
+// `left OR right` is true if and only if `(left IS TRUE) >= (right IS NOT TRUE)`, which compares the two sides. Returns
+// null unless each operand reads one side, and both sides occur.
+ExpressionPointer convert_disjunction(const Expression& disjunction, const JoinSlots& slots) {
+  std::array<ExpressionList, 2> operands;
+  for (const ExpressionPointer& operand : disjunction.arguments) {
+    const std::optional<size_t> side = find_side(operand, slots);
+    if (!side) return nullptr;
+    operands[*side].push_back(operand);
+  }
+  if (operands[kLeftSide].empty() || operands[kRightSide].empty()) return nullptr;
+  const auto make_test = [&](size_t side, bool value_if_true) {
+    const auto make_boolean = [](bool value) { return make_constant({TypeId::kBoolean}, Value::make_boolean(value)); };
+    return make_expression({.kind = ExpressionKind::kCase,
+                            .type = {TypeId::kBoolean},
+                            .arguments = {make_logical_expression(ExpressionKind::kOr, operands[side]),
+                                          make_boolean(value_if_true), make_boolean(!value_if_true)}});
+  };
+  return make_call(get_boolean_operator(">="), {make_test(kLeftSide, true), make_test(kRightSide, false)});
+}
+
 }  // namespace
 
 ExpressionPointer make_hashable_condition(const ExpressionPointer& condition, JoinKind kind, const JoinSlots& slots) {
@@ -68,9 +93,12 @@ ExpressionPointer make_hashable_condition(const ExpressionPointer& condition, Jo
   const ExpressionList keys = find_join_keys(conjuncts, slots);
   if (keys.empty() || conjuncts.size() == 1) return condition;
   const FunctionRegistry& registry = FunctionRegistry::get_instance();
-  const Function& equality = *std::ranges::find(
-      *registry.find_overloads("="), std::vector{TypeId::kBoolean, TypeId::kBoolean}, &Function::parameter_types);
+  const Function& equality = get_boolean_operator("=");
   for (ExpressionPointer& conjunct : conjuncts) {
+    if (conjunct->kind == ExpressionKind::kOr && conjunct->volatility != Volatility::kVolatile &&
+        !contains_fallible_operation(conjunct)) {
+      if (ExpressionPointer comparison = convert_disjunction(*conjunct, slots)) conjunct = std::move(comparison);
+    }
     const std::optional<size_t> side = find_side(conjunct, slots);
     // DuckDB filters the right side of a left join beforehand. It computes a key also for rows without a match.
     if (!side || (*side == kRightSide && kind == JoinKind::kLeft) || contains_fallible_operation(conjunct)) continue;

@@ -13,7 +13,8 @@ struct JoinSlots {
 };
 
 // If condition has an equality of the two sides, returns an equivalent one in which the conjuncts that read one side
-// and cannot fail are such equalities too. condition may be null.
+// and cannot fail are such equalities too, and an OR of such conditions is an inequality.
+// condition may be null.
 ExpressionPointer make_hashable_condition(const ExpressionPointer& condition, JoinKind kind, const JoinSlots& slots);
 
 }  // namespace sidedb
