@@ -16,3 +16,6 @@ had the remaining nested loops too, and no document promises a hash join. `test_
 
 A second such tester found the same for `regexp_like` and `~ ANY`, and reading found it for a cast between arrays. They are in that list too.
 A third found the cast to `oid`, and that casts of arrays which cannot fail had become quadratic again. Both are corrected.
+
+**An `OR` of conditions on either side** is now written as `(left IS TRUE) >= (right IS NOT TRUE)`, which DuckDB checks on the matches of the hash join. On 1 million rows
+that took 0.02 CPU seconds instead of 0.42-0.49, in three alternating runs. The expected failure now has an operand that reads both sides.

@@ -149,20 +149,23 @@ Next, in order:
 
 ## The warehouse and the analysts
 
-One run at 22e884f6, on 2 million rows of 4 columns and a machine at load 70, so the times are only indications.
+Times are from `bench/measure_large_statements.py` at cdbf9376, on 2 million shipments and a machine at load 60 to 110. SideDB and PostgreSQL ran one after the other, so they are only indications.
 
 | Target | State |
 | --- | --- |
-| Queries over the row budget run on workers | Done; `count(*)` took 0.46 s |
-| `CREATE TABLE AS` and an `UPDATE` of a fifth of 20 million rows add under 64 KiB to the log | At 2 million rows: 827 bytes in 2.0 s, and 262 bytes in 0.67 s. `INSERT ... SELECT`: 525 bytes in 1.5 s |
-| Both are 10 times as fast as PostgreSQL | Not measured |
-| Both finish beside 30,000 bookings/s | Missed: the `UPDATE` gives `40001` if a booking changes one of its rows. Latency not measured |
-| `MERGE` as a load; DDL and writes on the scan endpoint; dbt; the history checker | Not built or not run |
-| Slow query shapes | Not started |
-| Warehouses' files | [Escapes, partition directories, `--max-errors` and `s3://`](warehouse-files.md) work, and are not timed. Missing: loaders that read S3 themselves, sparse JSON keys, typed Parquet |
-| `sidedb export` | Not started. It can be another `ResultWriter` of `QueryExecution` |
+| Queries over the row budget run on workers | Done |
+| `CREATE TABLE AS` and an `UPDATE` of a fifth of 20 million rows add under 64 KiB to the log | At 2 million rows: 1,801 and 263 bytes |
+| Both are 10 times as fast as PostgreSQL | **Missed.** `CREATE TABLE AS`: 7.1, 14.0 and 15.9 s against 1.3-1.4 s; the later two followed an `UPDATE`. `UPDATE`: 1.6-1.8 s against 3.4-8.0 s |
+| Both finish beside 30,000 bookings/s, within a ratio of 2 | An `UPDATE` or `DELETE` is [corrected](large-writes-beside-transactions.md) instead of failing. At 894cd2b4, beside 5,000 bookings/s, two took 4.5 and 15.4 s. The ratio is not measured |
+| `MERGE` | Runs on the primary, and workers find the rows of a large target. It does not run as a load |
+| DDL and writes on the scan endpoint; large statements in the history checker | Not built |
+| dbt | At 0cf2cb73, 13 of 15 nodes at 5,000 rows; the rest need temporary tables. With ordinary tables in their place, all steps passed at 1 million rows |
+| Slow query shapes within 1.25 times DuckDB's CPU | **Missed.** [Mixed scales](exact-numerics-in-scans.md) and [outer joins with `OR`](bug-scan-quadratic-outer-join.md) take a tenth of the CPU or less, and divisions a third to a half. Nested `EXISTS` and a subquery in `ON` still pass 8 s on 1 million rows. DuckDB was not run again, nor were untuned queries |
+| Warehouses' files | All seven open cases pass. **Not done:** loaders that read S3 themselves, and typed Parquet. A million shipments cost 7 to 8 CPU seconds as Parquet and 5 as CSV |
+| [`sidedb export`](export.md) | Done. A full export and six incremental ones rebuild a table in PostgreSQL, with a node down during five. 2 million shipments: 9.0 CPU s as Parquet, 16.2 as CSV; 2,000 changed rows: 0.14 s |
 
-Next: "Not done" in [large-statements.md](large-statements.md), then export and the rest of [warehouse-files.md](warehouse-files.md).
+Next: let loaders read the typed output of fragments and of Parquet, which removes the text stage of both `CREATE TABLE AS` and Parquet loads. Then a vectorized
+division, nested `EXISTS`, and "Not done" in [large-statements.md](large-statements.md) and [warehouse-files.md](warehouse-files.md).
 
 ## Independent checks and the manual
 
