@@ -107,17 +107,23 @@ The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, besid
 
 ## Backup, revert and history
 
-Only the foundations exist: the [object store](object-store.md) and [retention holds](retention-holds.md). Nothing is measured.
+[Backup and restore](backup-design.md) and [reverts and windows](load-revert.md) exist. The figures are from single runs of
+`bench/measure_backup.py` at 0add6d68, with a directory on the cluster's disk, no bookings, and other work on the machine. So the CPU times
+mean more than the durations.
 
 | Target, in the order of the next steps | State |
 | --- | --- |
-| Continuous backup: a commit is restorable within 10 s, and a load within 60 s | Not built; [designed](backup-design.md) |
-| Restore to any position and cluster shape, at 1 GB/s for each page server | Not built; designed |
-| Revert a load of the last 24 hours | Not built |
-| Read the past by time or by load | Only by the LSN of a hold that was created beforehand |
-| Staged loads with a preview | Not built |
-| Volume snapshots across a load recover to the position before its publish | Not built |
-| With backup on, the night keeps its latency and four fifths of its bulk rates; space levels off over 30 refreshes | Not measured |
+| Loads of the last 24 hours can be reverted by default | **Missed: `load_revert_seconds` is 0 by default.** With it set, all modes are tested. Measure the night with it, then change the default. Holds raised the page servers from 240 to 386-504 B/row |
+| With backup on, the night keeps its latency and four fifths of its bulk rates | **Not measured** |
+| Staged loads with a preview | **Not built.** `loads publish` needs `PublishStage` without a `BuildStage`, and a preview needs the staged run in scans and their caches |
+| Volume snapshots across a load recover to the position before its publish | **Not built**; it has an expected failure. The log nodes would have to discard committed records |
+| The history checker models backups, reverts and staged loads | **Not built.** `test_backup_faults.py` compares restores with scans of the source, under failures of five roles and of S3, with three seeds. Reverts have no test with a failure during them |
+| Restore at 1 GB/s for each page server | **Missed.** It is a load, bound by loaders: 5M rows, or 1.2 GB in all copies, took 2.9 s and 8.0 µs of CPU per row. Keys come sorted, so skipping the shuffle of table rows is the next step. A failover discards the finished tables |
+| Page servers and log nodes upload directly | Loaders and the archiver upload instead. A base costs 4.9 µs of CPU and 148 B per row. A backup needs a loader |
+| A commit is restorable within 10 s, and a load within 60 s | The log is copied every 2 s. A refresh of 1M rows was restorable after 2.8 s, at 7.2 µs per row; on an overloaded machine after 6.9 s. Not measured for larger loads or under bookings |
+| A revert is cheap, and a thousand small loads do not slow reads | 20 µs of CPU per row, with the backup's copy of it; each key takes two point reads. A table has at most 16 holds of loads. Reads were not measured |
+| Space levels off over 30 refreshes | With 2M rows and a retention of 15 s, from refresh 12 on the archive cycled between 296 and 650 B/row, and the page servers between 386 and 489. Memory and latency were not measured |
+| Read the past by time or by load | Built, with `holds create --window` as the retention of a table. `72000` names the page server's horizon, not the nearest held position |
 
 ## Applications
 

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import random
+import shutil
 import signal
 import subprocess
 import threading
@@ -257,3 +258,20 @@ def test_interrupted_restore_continues(create_cluster, tmp_path, failure):
     target.run_command("restore", "--from", url)
     assert read_all_tables(target)[1] == expected_tables
     assert count_mapped_rows() < 2900 if failure == "command" else count_mapped_rows() == 4700
+
+
+@pytest.mark.xfail(reason="accept-data-loss cannot end the log before a publish whose files no page server has")
+def test_volume_snapshots_across_a_load_keep_the_earlier_rows(create_cluster, tmp_path):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    execute_sql(cluster, "CREATE TABLE items (k int PRIMARY KEY); INSERT INTO items VALUES (1)")
+    cluster.stop()
+    shutil.copytree(cluster.directory / "data/page-1", tmp_path / "snapshot")
+    cluster.start()
+    load_csv(cluster, "items", "k", [(2,)])
+    cluster.kill_node("page-1")
+    shutil.rmtree(cluster.directory / "data/page-1")
+    shutil.copytree(tmp_path / "snapshot", cluster.directory / "data/page-1")
+    cluster.start_node("page-1")
+    cluster.run_command("log accept-data-loss", "--force")
+    with cluster.connect_scan(options="-c statement_timeout=3s") as connection:
+        assert connection.execute("TABLE items").fetchall() == [(1,)]
