@@ -86,10 +86,10 @@ TypeAnnotation choose_annotation(SqlType type) {
 
 }  // namespace
 
-ParquetColumn::ParquetColumn(ResultColumn column, ZSTD_CCtx& compressor)
+ExportedParquetColumn::ExportedParquetColumn(ResultColumn column, ZSTD_CCtx& compressor)
     : column_(std::move(column)), physical_type_(choose_physical_type(column_.type)), compressor_(compressor) {}
 
-ParquetColumn::PhysicalType ParquetColumn::choose_physical_type(SqlType type) {
+ExportedParquetColumn::PhysicalType ExportedParquetColumn::choose_physical_type(SqlType type) {
   const TypeId id = type.id;
   if (id == TypeId::kBoolean) return PhysicalType::kBoolean;
   if (id == TypeId::kSmallint || id == TypeId::kInteger || id == TypeId::kDate) return PhysicalType::kInt32;
@@ -100,7 +100,7 @@ ParquetColumn::PhysicalType ParquetColumn::choose_physical_type(SqlType type) {
   return id == TypeId::kUuid || is_parquet_decimal(type) ? PhysicalType::kFixedBytes : PhysicalType::kBytes;
 }
 
-Status ParquetColumn::append_value(const Value& value) {
+Status ExportedParquetColumn::append_value(const Value& value) {
   append_bit(levels_, row_count_++, !value.is_null());
   if (!value.is_null()) {
     SIDEDB_TRY(append_present_value(value));
@@ -111,7 +111,7 @@ Status ParquetColumn::append_value(const Value& value) {
 }
 
 // Infinities are the greatest integer and its negation, as in DuckDB's files.
-Status ParquetColumn::append_present_value(const Value& value) {
+Status ExportedParquetColumn::append_present_value(const Value& value) {
   const TypeId type = column_.type.id;
   if (physical_type_ == PhysicalType::kBytes) {
     const size_t offset = values_.size();
@@ -146,7 +146,7 @@ Status ParquetColumn::append_present_value(const Value& value) {
   return Ok{};
 }
 
-Status ParquetColumn::append_decimal(const Value& value) {
+Status ExportedParquetColumn::append_decimal(const Value& value) {
   const Numeric& number = value.get_numeric();
   if (number.is_nan()) return make_range_error(value);
   const int32_t scale = get_numeric_scale(column_.type);
@@ -167,14 +167,14 @@ Status ParquetColumn::append_decimal(const Value& value) {
   return Ok{};
 }
 
-void ParquetColumn::append_integer(int64_t integer) {
+void ExportedParquetColumn::append_integer(int64_t integer) {
   chunk_.minimum = std::min(chunk_.minimum, integer);
   chunk_.maximum = std::max(chunk_.maximum, integer);
   if (physical_type_ == PhysicalType::kInt32) return append_fixed(values_, static_cast<int32_t>(integer));
   append_fixed(values_, integer);
 }
 
-Error ParquetColumn::make_range_error(const Value& value) const {
+Error ExportedParquetColumn::make_range_error(const Value& value) const {
   std::string text;
   append_text_value(text, column_.type.id, value, {});
   return {ErrorCode::kDataException,
@@ -182,7 +182,7 @@ Error ParquetColumn::make_range_error(const Value& value) const {
           "Pass --format csv, or cast the column to text in --query."};
 }
 
-Status ParquetColumn::finish_page() {
+Status ExportedParquetColumn::finish_page() {
   if (row_count_ == 0) return Ok{};
   // The definition levels are one bit-packed run.
   std::string run_header;
@@ -221,7 +221,7 @@ Status ParquetColumn::finish_page() {
   return Ok{};
 }
 
-std::string ParquetColumn::encode_statistics() const {
+std::string ExportedParquetColumn::encode_statistics() const {
   std::string fields;
   append_thrift_integer(fields, /*null_count*/ 3, ThriftType::kInt64, chunk_.null_count);
   if (chunk_.minimum > chunk_.maximum) return fields;
@@ -234,7 +234,7 @@ std::string ParquetColumn::encode_statistics() const {
   return fields;
 }
 
-Result<uint64_t> ParquetColumn::finish_chunk(std::string& file, std::string& chunks) {
+Result<uint64_t> ExportedParquetColumn::finish_chunk(std::string& file, std::string& chunks) {
   SIDEDB_TRY(finish_page());
   std::string encodings;
   for (const int64_t encoding : {kPlainEncoding, kRunLengthEncoding}) append_varint(encodings, encode_zigzag(encoding));
@@ -257,7 +257,7 @@ Result<uint64_t> ParquetColumn::finish_chunk(std::string& file, std::string& chu
   return std::exchange(chunk_, {}).uncompressed_bytes;
 }
 
-std::string ParquetColumn::encode_schema_element() const {
+std::string ExportedParquetColumn::encode_schema_element() const {
   const TypeAnnotation annotation = choose_annotation(column_.type);
   std::string element;
   append_thrift_integer(element, /*type*/ 1, ThriftType::kInt32, fmt::underlying(physical_type_));

@@ -9,10 +9,10 @@
 
 namespace sidedb {
 
-class ParquetColumn {
+class ExportedParquetColumn {
  public:
   // compressor outlives the object.
-  ParquetColumn(ResultColumn column, ZSTD_CCtx& compressor);
+  ExportedParquetColumn(ResultColumn column, ZSTD_CCtx& compressor);
 
   // kDataException for a value that the Parquet type cannot hold.
   Status append_value(const Value& value);

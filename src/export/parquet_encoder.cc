@@ -19,14 +19,14 @@ class ParquetEncoder final : public FileEncoder {
   }
 
   Status append_row(std::span<const Value> values) override {
-    for (size_t i = 0; ParquetColumn& column : columns_) SIDEDB_TRY(column.append_value(values[i++]));
+    for (size_t i = 0; ExportedParquetColumn& column : columns_) SIDEDB_TRY(column.append_value(values[i++]));
     if (++group_row_count_ < kMaximumGroupRowCount) return Ok{};
     return finish_row_group();
   }
 
   uint64_t get_encoded_bytes() const override {
     uint64_t size_bytes = file_.size();
-    for (const ParquetColumn& column : columns_) size_bytes += column.get_buffered_bytes();
+    for (const ExportedParquetColumn& column : columns_) size_bytes += column.get_buffered_bytes();
     return size_bytes;
   }
   uint64_t get_memory_bytes() const override { return 2 * get_encoded_bytes(); }
@@ -38,7 +38,7 @@ class ParquetEncoder final : public FileEncoder {
     append_thrift_integer(schema, /*num_children*/ 5, ThriftType::kInt32, std::ssize(columns_));
     end_thrift_struct(schema);
     std::string column_orders;
-    for (const ParquetColumn& column : columns_) {
+    for (const ExportedParquetColumn& column : columns_) {
       schema += column.encode_schema_element();
       append_thrift_struct(column_orders, /*TYPE_ORDER*/ 1, "");
       end_thrift_struct(column_orders);
@@ -60,7 +60,7 @@ class ParquetEncoder final : public FileEncoder {
     if (group_row_count_ == 0) return Ok{};
     std::string chunks;
     uint64_t group_bytes = 0;
-    for (ParquetColumn& column : columns_) {
+    for (ExportedParquetColumn& column : columns_) {
       SIDEDB_ASSIGN(const uint64_t chunk_bytes, column.finish_chunk(file_, chunks));
       group_bytes += chunk_bytes;
     }
@@ -74,7 +74,7 @@ class ParquetEncoder final : public FileEncoder {
   }
 
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor_{ZSTD_createCCtx(), &ZSTD_freeCCtx};
-  std::deque<ParquetColumn> columns_;
+  std::deque<ExportedParquetColumn> columns_;
   std::string file_{kParquetSignature};
   std::string groups_;
   size_t group_count_ = 0;

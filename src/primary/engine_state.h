@@ -40,7 +40,7 @@ struct SharedState {
   RowRelocations relocations;
   LoadCorrectors load_correctors;
   MemoryQuota transaction_memory{settings.memory_bytes};  // the writes and row locks of large open transactions
-  Semaphore part_permits{1};                              // for PartWriter
+  Semaphore part_permits{1};                              // for CommitPartWriter
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
   NotificationHub notifications;

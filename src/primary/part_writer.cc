@@ -19,7 +19,7 @@ std::string build_part_record(const TransactionPart& part) {
 
 }  // namespace
 
-size_t PartWriter::compute_part_bytes(const Settings& settings) {
+size_t CommitPartWriter::compute_part_bytes(const Settings& settings) {
   // With its header, the largest part fits one log entry.
   constexpr uint64_t kMaximumPartBytes = uint64_t{255} << 10;
   constexpr uint64_t kMinimumPartBytes = 256;
@@ -27,7 +27,7 @@ size_t PartWriter::compute_part_bytes(const Settings& settings) {
   return std::clamp(settings.log_file_bytes / kPartsPerLogFile, kMinimumPartBytes, kMaximumPartBytes);
 }
 
-Task<Status> PartWriter::write_parts(const WriteSet& writes) {
+Task<Status> CommitPartWriter::write_parts(const WriteSet& writes) {
   const size_t part_bytes = compute_part_bytes(shared_.settings);
   std::string pending;
   for (const auto& [map, versions] : writes.get_maps()) {
@@ -48,7 +48,7 @@ Task<Status> PartWriter::write_parts(const WriteSet& writes) {
   co_return co_await write_part(pending);
 }
 
-Task<Status> PartWriter::write_part(std::string_view bytes) {
+Task<Status> CommitPartWriter::write_part(std::string_view bytes) {
   // The parts of the transactions that wait for their turn come first.
   const uint64_t queued_bytes = shared_.part_permits.get_waiter_count() * compute_part_bytes(shared_.settings);
   SIDEDB_CO_TRY(co_await wait_for_log_space(shared_, owner_, queued_bytes + bytes.size()));
@@ -60,7 +60,7 @@ Task<Status> PartWriter::write_part(std::string_view bytes) {
   co_return make_error(ErrorCode::kUnavailable, "the transaction was rolled back: {}", status.get_error().message);
 }
 
-Result<Lsn> PartWriter::append_part(std::string_view bytes) {
+Result<Lsn> CommitPartWriter::append_part(std::string_view bytes) {
   std::string record = build_part_record({.start_lsn = start_lsn_, .offset = size_bytes_, .bytes = bytes});
   SIDEDB_ASSIGN(const Lsn lsn, shared_.sequencer.append_record({.record = record}));
   if (!start_lsn_) start_lsn_ = Lsn(lsn.value - record.size());
@@ -68,11 +68,11 @@ Result<Lsn> PartWriter::append_part(std::string_view bytes) {
   return lsn;
 }
 
-void PartWriter::append_final_part(std::string& record) const {
+void CommitPartWriter::append_final_part(std::string& record) const {
   if (start_lsn_) append_transaction_part(record, {.start_lsn = start_lsn_, .offset = size_bytes_, .is_final = true});
 }
 
-void PartWriter::discard_parts() {
+void CommitPartWriter::discard_parts() {
   if (!start_lsn_) return;
   std::string record = build_part_record({.start_lsn = start_lsn_, .is_final = true});
   SIDEDB_CHECK(shared_.sequencer.append_record({.record = record}));

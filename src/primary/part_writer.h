@@ -7,12 +7,13 @@
 namespace sidedb {
 
 // For one commit, on its session's event loop. The constructor's arguments outlive it.
-class PartWriter {
+class CommitPartWriter {
  public:
   // A transaction whose keys and rows are larger is written in parts.
   static size_t compute_part_bytes(const Settings& settings);
 
-  PartWriter(SharedState& shared, LoopState& loop, LockOwner& owner) : shared_(shared), loop_(loop), owner_(owner) {}
+  CommitPartWriter(SharedState& shared, LoopState& loop, LockOwner& owner)
+      : shared_(shared), loop_(loop), owner_(owner) {}
 
   // Returns once all parts are durable. They have no effect yet.
   Task<Status> write_parts(const WriteSet& writes);

@@ -265,7 +265,7 @@ bool Session::is_log_backlogged() const {
 
 bool Session::needs_parts() const {
   return transaction_.writes &&
-         transaction_.writes->get_payload_bytes() > PartWriter::compute_part_bytes(shared_.settings);
+         transaction_.writes->get_payload_bytes() > CommitPartWriter::compute_part_bytes(shared_.settings);
 }
 
 Task<Status> Session::wait_for_log_backlog() {
@@ -302,7 +302,7 @@ Task<Status> Session::append_commit_record_in_steps() {
   const auto removal_guard = catalog_.has_changes() ? shared_.sequencer.defer_server_removals() : nullptr;
   std::string record;
   const CatalogCommit catalog_commit = begin_commit_record(record);
-  PartWriter parts(shared_, loop_, owner_);
+  CommitPartWriter parts(shared_, loop_, owner_);
   const bool has_parts = needs_parts();
   if (has_parts) {
     const Status status = co_await parts.write_parts(*writes);

@@ -12,7 +12,7 @@ CorrectionWriter::CorrectionWriter(SharedState& shared, LoopState& loop, LockOwn
                                    std::shared_ptr<LoadCorrector> corrector)
     : shared_(shared),
       corrector_(std::move(corrector)),
-      part_bytes_(PartWriter::compute_part_bytes(shared.settings)),
+      part_bytes_(CommitPartWriter::compute_part_bytes(shared.settings)),
       parts_(shared, loop, owner) {
   corrector_->reset_mutations();
 }

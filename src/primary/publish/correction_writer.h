@@ -25,7 +25,7 @@ class CorrectionWriter {
   SharedState& shared_;
   const std::shared_ptr<LoadCorrector> corrector_;
   const size_t part_bytes_;
-  PartWriter parts_;
+  CommitPartWriter parts_;
   std::string mutations_;  // not yet in a part
   bool is_published_ = false;
 };
