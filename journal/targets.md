@@ -155,20 +155,20 @@ Next, in order:
 
 ## The warehouse and the analysts
 
-Times are from `bench/measure_large_statements.py` at cdbf9376, on 2 million shipments and a machine at load 60 to 110. SideDB and PostgreSQL ran one after the other, so they are only indications.
+Times are from `bench/measure_large_statements.py` at e5ff458a, on 2 million shipments unless noted, and a machine at load 15 to 50. SideDB and PostgreSQL ran one after the other, so they are only indications.
 
 | Target | State |
 | --- | --- |
 | Queries over the row budget run on workers | Done |
-| `CREATE TABLE AS` and an `UPDATE` of a fifth of 20 million rows add under 64 KiB to the log | At 2 million rows: 1,801 and 263 bytes |
-| Both are 10 times as fast as PostgreSQL | **Missed.** `CREATE TABLE AS`: 7.1, 14.0 and 15.9 s against 1.3-1.4 s; the later two followed an `UPDATE`. `UPDATE`: 1.6-1.8 s against 3.4-8.0 s |
-| Both finish beside 30,000 bookings/s, within a ratio of 2 | An `UPDATE` or `DELETE` is [corrected](large-writes-beside-transactions.md) instead of failing. At 894cd2b4, beside 5,000 bookings/s, two took 4.5 and 15.4 s. The ratio is not measured |
+| `CREATE TABLE AS` and an `UPDATE` of a fifth of 20 million rows add under 64 KiB to the log | At 2 million rows: 1,813 and 279 bytes |
+| Both are 10 times as fast as PostgreSQL | **Missed.** `CREATE TABLE AS`: 2.6, 6.5 and 6.2 s against 1.0-1.1 s; the later two followed an `UPDATE`, whose rows are merged on each read at first. `UPDATE`: 0.9-2.0 s against 4.6-8.9 s. At load 60 to 110, `CREATE TABLE AS` took 7-16 s |
+| Both finish beside 30,000 bookings/s, within a ratio of 2 | An `UPDATE` or `DELETE` is [corrected](large-writes-beside-transactions.md) instead of failing. In one run on 4 million rows beside 30,000 bookings/s, four in a row took 1.5, 6.8, 4.4 and 11.2 s, and the p99 rose from 2.90 to 4.17 ms (1.44); the p99.9 rose from 5.8 to 42 ms, for an unknown cause. `CREATE TABLE AS` was not run beside bookings |
 | `MERGE` | Runs on the primary, and workers find the rows of a large target. It does not run as a load |
 | DDL and writes on the scan endpoint; large statements in the history checker | Not built |
 | dbt | At 0cf2cb73, 13 of 15 nodes at 5,000 rows; the rest need temporary tables. With ordinary tables in their place, all steps passed at 1 million rows |
 | Slow query shapes within 1.25 times DuckDB's CPU | **Missed.** [Mixed scales](exact-numerics-in-scans.md) and [outer joins with `OR`](bug-scan-quadratic-outer-join.md) take a tenth of the CPU or less, and divisions a third to a half. Nested `EXISTS` and a subquery in `ON` still pass 8 s on 1 million rows. DuckDB was not run again, nor were untuned queries |
 | Warehouses' files | All seven open cases pass. **Not done:** loaders that read S3 themselves, and typed Parquet. A million shipments cost 7 to 8 CPU seconds as Parquet and 5 as CSV |
-| [`sidedb export`](export.md) | Done. A full export and six incremental ones rebuild a table in PostgreSQL, with a node down during five. 2 million shipments: 9.0 CPU s as Parquet, 16.2 as CSV; 2,000 changed rows: 0.14 s |
+| [`sidedb export`](export.md) | Done. A full export and six incremental ones rebuild a table in PostgreSQL, with a node down during five. 2 million shipments: 4.7 s and 13.9 CPU s as Parquet, 8.0 s and 23.8 CPU s as CSV; 2,000 changed rows: 0.16 s |
 
 Next: let loaders read the typed output of fragments and of Parquet, which removes the text stage of both `CREATE TABLE AS` and Parquet loads. Then a vectorized
 division, nested `EXISTS`, and "Not done" in [large-statements.md](large-statements.md) and [warehouse-files.md](warehouse-files.md).
