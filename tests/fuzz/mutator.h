@@ -90,12 +90,14 @@ class Mutator {
     container = Container(elements.begin(), elements.end());
   }
 
-  // Unlike T{}, it has no null pointer at the top.
+  // Unlike T{}, it has no null pointer at the top, or as the value of a map entry.
   template <typename T>
   static T make_default() {
     T value{};
     if constexpr (serialization_detail::kIsInstance<T, std::shared_ptr>) {
       value = std::make_shared<std::remove_const_t<typename T::element_type>>();
+    } else if constexpr (serialization_detail::kIsInstance<T, std::pair>) {
+      value.second = make_default<typename T::second_type>();
     }
     return value;
   }
