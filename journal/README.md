@@ -120,6 +120,11 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [A load's bookkeeping at 1.2 billion rows](shuffle-bookkeeping.md)
 - [Targets and measured state](targets.md)
 - [Write flow control](write-flow-control.md)
+- [Polling instead of sleeping](busy-polling.md)
+- [Reverting a load, and reading the past](load-revert.md)
+- [Joining a large table with a small one on many workers](lookup-join.md)
+- [Caching key ranges on the primary](range-cache.md)
+- [The night at real size](real-size-night.md)
 
 ## Bugs
 
@@ -130,6 +135,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`node add --dir` ignored the cluster's port range](bug-added-node-ports.md)
 - [Advisory locks were outside the memory budget](bug-advisory-lock-memory.md)
 - [Concurrent groupings returned a group twice, crashed, or did not spill](bug-aggregate-partition-counts.md)
+- [Case mapping knew only ASCII letters](bug-ascii-only-case.md)
 - [A backup that was copied over the directories was not restored](bug-backup-copied-over-directories.md)
 - [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
 - [A canceled unique index kept rejecting rows](bug-canceled-index-rejects-rows.md)
@@ -172,6 +178,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [An eviction just before the loss of a disk loses shards](bug-eviction-leaves-one-copy.md)
 - [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
 - [`--since TIMESTAMP` undid the last commits of a term](bug-extract-during-last-commit.md)
+- [An earlier extract inserted a key that a later update had ignored](bug-extract-inserts-ignored-key.md)
 - [`--since TIMESTAMP` undid commits that were not yet durable at that time](bug-extract-misses-undurable-commit.md)
 - [`--since` refused every time in the outage of a busy primary](bug-extract-refused-after-failover.md)
 - [`keep-newer` skipped a row whose commit was acknowledged before `--since`](bug-extract-skips-acknowledged-commit.md)
@@ -194,6 +201,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [An online index build beside TRUNCATE reported an internal id](bug-index-build-of-dropped-rows.md)
 - [A repeated `accept-data-loss --force` omitted its warning](bug-interrupted-force-warning.md)
 - [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
+- [DDL of a large table ignored IntervalStyle](bug-interval-style-in-large-ddl.md)
 - [The recheck after a lock wait did not read a joined `UNION ALL` again](bug-joined-union-recheck.md)
 - [keep-newer overwrote the commits during a stream](bug-keep-newer-stream.md)
 - [Can a role make another role's load be skipped?](bug-label-of-another-role.md)
