@@ -41,3 +41,14 @@ An insert into a memtable takes 1.3-1.8 µs, so one thread applied about 550,000
 replica, and the apply loop and a pool take groups from one counter. The loop does not suspend meanwhile: flushes, splits and copies all
 rely on seeing exactly the applied position, and each would otherwise need a lock. A batch of under 2,048 mutations wakes no thread.
 One shard is still applied by one thread, until the controller splits it.
+
+## Dropping versions stalled new connections
+
+`measure_capacity.py --insert-sessions 16` starts 512 booking clients beside such inserts. On a busy machine they got 3,443 of 30,000 bookings/s in one run,
+and none in 6 s in another.
+
+**Wrong guess:** that the inserts had saturated the SQL loops. The log of slow transactions had only inserts. The maintenance loop dropped 32 commits
+in a step, here 112,000 versions, and it also accepts connections, one for each step. The clients had not finished connecting.
+
+A step now ends after 128 KiB. In one run at load 22-33, 19,975 of 20,000 bookings/s had a p50 of 2.1 ms and a p99 of 13 ms, beside 151,000 inserted rows/s.
+One very large commit is still dropped in one step.

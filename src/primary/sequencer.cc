@@ -257,10 +257,14 @@ size_t Sequencer::drop_commits_until(Lsn lsn, size_t limit) {
   dropped.reserve(limit);
   {
     const std::scoped_lock lock(append_mutex_);
-    while (dropped.size() < limit && !commits_.empty() && commits_.front()->get_commit_lsn() <= lsn) {
+    // The caller's loop also accepts connections, and removing this much takes about 0.3 ms.
+    constexpr uint64_t kMaximumDroppedBytes = uint64_t{128} << 10;
+    uint64_t dropped_bytes = 0;
+    while (dropped.size() < limit && dropped_bytes < kMaximumDroppedBytes && !commits_.empty() &&
+           commits_.front()->get_commit_lsn() <= lsn) {
       dropped.push_back(std::move(commits_.front()));
       commits_.pop_front();
-      if (is_large_commit(*dropped.back())) break;
+      dropped_bytes += dropped.back()->estimate_memory_bytes();
     }
     // Under the mutex, so that whoever lists the commits and then reads it notices a gap.
     if (!dropped.empty()) dropped_lsn_ = dropped.back()->get_commit_lsn();

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "primary/engine_state.h"
 #include "unit/primary/engine_fixture.h"
 
 namespace sidedb {
@@ -175,6 +176,19 @@ TEST(RetentionTest, ReadLeaseAndTruncationResumeAfterAServerWasAheadDuringALapse
     co_await write_kilobytes(fixture, 1);
     EXPECT_EQ(cluster.read_lease_lsn.load(), cluster.get_end_lsn());
     EXPECT_EQ(cluster.truncation_lsn.load(), cluster.get_end_lsn());
+  });
+}
+
+TEST(RetentionTest, OneStepDropsOneCommitOfManyRows) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    Sequencer& sequencer = fixture.get_engine().get_shared_state().sequencer;
+    const auto pin = sequencer.pin_commits();  // keeps Retention from dropping them
+    for (int commit_index = 0; commit_index < 3; ++commit_index) {
+      const SessionPointer writer = fixture.begin_session();
+      for (int key = 0; key < 1000; ++key) co_await write_text(*writer, std::to_string(key), "row");
+      co_await commit_durably(*writer);
+    }
+    EXPECT_EQ(sequencer.drop_commits_until(sequencer.get_visible_lsn(), 32), 1);
   });
 }
 
