@@ -8,7 +8,7 @@ Each section has the targets of one area of work, what was last measured and on 
 | --- | --- |
 | The 18 known bugs in data, results and privileges | Each has a fix and a test. A second model tried to break all but the time zone and build fixes, and found four gaps, which are closed |
 | What remained of them | Three `keep-newer` bugs, now fixed. A retry on another host still takes a new position if its first run reached no node and its input is a pipe or a new copy ([why](bug-keep-newer-retry.md)) |
-| Closed up to 1a20ce81 | Mixed LF and CRLF in CSV; staged segments overwritten before a publish; a `delete` extract lost to a later `update`; a cursor that omitted a loaded row, which now gets `40001` although a load should never cause that |
+| Closed up to 1a20ce81 | Mixed LF and CRLF in CSV; staged segments overwritten before a publish; a `delete` extract lost to a later `update`; a cursor that omitted a loaded row |
 | Data of all three releases opens | Tested in CI |
 | Cluster version; retention holds | Landed. Holds have had no independent test |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
@@ -38,28 +38,38 @@ Not run: interactive nights (1.5; 9 ms; half the bulk rates); the ratio of 2 wit
 
 ## Transactions
 
-**No target is shown to be met.** The changes up to 773ee9df were not timed on a quiet machine.
+**No target is shown to be met in three runs.** The quiet figures are single short runs of 91643b09, on a table of 1 million rows with a cold cache. That commit has the
+[range cache](range-cache.md), but neither [polling](busy-polling.md) nor the [cheaper executor](transaction-cpu.md#rows-and-expressions).
 
-| With the primary on 8 cores | a3b7a83 | Required | Goal |
+| With the primary on 8 cores | a3b7a83 | Required | Goal | Measured |
+| --- | --- | --- | --- | --- |
+| Idle commit p99 at 30,000/s, ms | 2.4 | 1.8 | 1.4 | Not measured; 2.6 for the whole transaction. Shorter append intervals raise it |
+| Idle interactive p99 at 30,000/s, ms | 8-12 | 6 | 4 | Missed: 7.7, and 6.2 without any confirmation |
+| Pipelined rate within a p99 of 5 ms | under 70,000/s | 100,000 | 150,000 | Not measured |
+| Maximum: pipelined; interactive | 97,000; 51,000 | 120,000; 70,000 | 180,000; 100,000 | Not measured; missed: 39,000 in one period of 0.4 s |
+| sysbench over PostgreSQL: 16; 64; 256 threads | 0.44; 0.89; 1.5 | 1; 1.5; 2 | 2 at each | 0.63; not measured; 2.01. A prototype of polling made 16 threads 1.9 times as fast |
+| Bookings' p99 beside unlimited inserts | They fail | Twice idle | 1.25 times | Probably missed: [13 ms](write-flow-control.md#dropping-versions-stalled-new-connections) at 20,000/s, on a busy machine at 531041e7 |
+
+In the same quiet run, at 16 and 256 clients, pgbench's prepared script had ratios of 0.86 and 3.08, and the order-entry mix 0.55 and 1.89.
+cdbf9376 has all three. Two runs of 2 s on a machine at load 45-55 gave:
+
+| Transactions/s | SideDB | Through the gateway | PostgreSQL |
 | --- | --- | --- | --- |
-| Idle commit p99 at 30,000/s, ms | 2.4 | 1.8 | 1.4 |
-| Idle interactive p99 at 30,000/s, ms | 8-12 | 6 | 4 |
-| Pipelined rate within a p99 of 5 ms | under 70,000/s | 100,000 | 150,000 |
-| Maximum: pipelined; interactive | 97,000; 51,000 | 120,000; 70,000 | 180,000; 100,000 |
-| sysbench over PostgreSQL: 16; 64; 256 threads | 0.44; 0.89; 1.5 | 1; 1.5; 2 | 2 at each |
-| Bookings' p99 beside unlimited inserts | They fail | Twice idle | 1.25 times |
+| sysbench, 16 threads | 3,300, 2,684 | 2,413, 1,750 | 3,455, 2,916 |
+| sysbench, 64 threads | 5,379, 3,236 | 3,448, 4,014 | 4,246, 4,064 |
+| Order entry, 16 clients | 2,755, 3,314 | 3,278, 2,826 | 5,178, 5,039 |
+| Order entry, 64 clients | 5,616, 9,214 | 4,321, 5,931 | 6,567, 6,374 |
 
-Under [flow control](write-flow-control.md), updates beside unlimited inserts no longer fail; their p99 at 30,000/s was not measured.
-`bench/compare_transactions.py` times other workloads beside PostgreSQL. One run of 2 s with 16 clients on a busy machine, before the changes of the
-[log path](log-path-latency.md), gave ratios of 0.31 for sysbench, 0.74-0.77 for pgbench's three protocols, and 0.51 for an order-entry mix like TPC-C's.
+A pipeline now continues after a Sync whose reply waits for the log. One connection that sent 100 independent inserts at a time went from 1,800-2,100/s to 38,000-49,000/s.
 
 Next steps:
 
-1. Run the log path's sweep on a quiet machine, and build the best variant.
-2. Cache key ranges on the primary, or return rows with their index entries. sysbench and listings both wait for those round trips.
-3. Decode only the columns in use, and cut the coroutine frames of a statement.
-4. Let a pipeline continue after a Sync whose reply waits for the log.
-5. Repeat the comparison through the gateway, and build with link-time optimization.
+1. Time the committed polling on a quiet machine, with and without it, and in an interactive night. Then `measure_capacity.py --insert-sessions 16` and `compare_transactions.py --gateway`.
+2. The commit's tail is the one disk that three logs share. Try fewer, larger appends to the third log node.
+3. Order entry at 16 clients: about three first reads of rows remain in each transaction. Ranges of a few rows still change threads on a page server.
+4. Wide rows: a range read and a miss still transfer whole rows, and an update logs one. Not measured again.
+5. Confirm a `REPEATABLE READ` snapshot once. Drop a very large commit's versions in steps.
+6. Build with link-time optimization. Two more class names occurred twice and are renamed; lint should check for that.
 
 ## Failures and maintenance
 

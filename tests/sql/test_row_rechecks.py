@@ -274,6 +274,13 @@ def test_cursor_that_cannot_restart_gives_the_rows_of_a_later_run(sessions, clau
         assert sorted(rows, key=repr) == sorted(expected_rows, key=repr)
 
 
+@pytest.mark.xfail(raises=errors.SerializationFailure, strict=True, reason="a volatile query cannot run again")
+def test_load_does_not_fail_a_cursor_with_a_volatile_condition(cluster, sessions):
+    reader = open_cursor_at_second_row(sessions, f"WHERE random() < 2 AND {MEMBERSHIP}")
+    load_cell(cluster, "2,10,0")
+    assert reader.execute("FETCH ALL c").fetchall() == [(2, 10, 0), (3, 10, 0)]
+
+
 @pytest.mark.parametrize("key_condition", ["id IN (1, 2)", "id > 0", "revision = 0"])
 def test_reevaluation_reads_the_changed_row_through_each_access_path(sessions, key_condition):
     sessions[0].execute("CREATE INDEX cells_revision ON cells (revision)")
