@@ -1,6 +1,6 @@
 # The disk reads of scans and merges in the night
 
-A diagnosis and a design. Nothing here is built yet.
+A diagnosis and a design, followed by [what was built](#what-was-built).
 
 The targets are 25 ns and 1 disk byte per scanned row, and 5 µs and 600 disk bytes per refreshed row with its merges.
 
@@ -49,3 +49,44 @@ moves the work to the next night.
 
 One part is avoidable. With about four shards of a table on each server, each server needs to merge three to meet its own budget, and a merge serves both replicas. So nearly all shards are merged
 where 58% would do. An order of shards on which all servers agree, with a budget for the whole table, would reach the second row.
+
+## What was built
+
+**Set-up.** Nights with `disable_isolation=1` and their data on tmpfs, on a 32-core machine with a load average of 30 to 150, one run each. Full size is 20 million rows, 12 page
+servers, 40 workers and 12,000 transactions/s; quarter size is 5 million, 3, 10 and 6,000. A preloaded library logged each read. The `scanned_rows` metric, which is the divisor
+here, leaves out the rows that page servers filter, so all of query 5's. Only bytes and counts are reliable.
+
+**Wrong guess: bytes.** Unpaced, scans read 0.9 to 1.1 bytes a row before any change to their reads. But on a quiet machine the transactions' p99 follows the number of disk requests,
+and four fifths of the scans' requests were below 32 KiB. Query 5's wide columns fill the cache, so each pass reads the narrow columns again, one request for each column and segment.
+
+| Quarter size | Requests per million scanned rows | Disk bytes a row |
+| --- | --- | --- |
+| One request for each column | About 20, in a run that took twice as long as the others | 0.86 |
+| **One request for the required copies within 128 KiB of each other** | 10.1 | 0.59 |
+| Also extending each request to 256 KiB, over the columns of other running scans | About 7.6 | 1.63 |
+| The second row, with high cache priority for the narrow columns of small segments | 8.9 | 0.73 |
+| Both additions | 9.3 | 2.03 |
+
+A full cache drops the extra columns before their scans arrive, so the third row mostly reads bytes twice. The priority only moves the misses to the wide columns. The second row
+is a prototype of the committed code, which was not measured again. A faster run shares more passes, so a part of its gain over the first row is not its own.
+
+**Filling the cache from uploads and merges was not built.** The cache is full throughout, and the old segments are in use until the publish or the end of the merge. New columns would
+displace columns that are needed sooner.
+
+**CPU.** Profile samples of 5 ms per billion scanned rows, at full size. Unchanged functions took about 15% less in the second run, so smaller differences are noise.
+
+| Change | Functions | Before | After |
+| --- | --- | --- | --- |
+| A memtable's keys are looked up in the key filters and pages of settled runs, instead of merging each page that they may touch | The key merge on page servers | 290 | About 110 |
+| `LIKE` runs shift-and on symbol codes instead of decompressing its candidates, and a thread keeps the tables between batches | String filters on page servers | 520 | 430: no clear gain |
+| One AVX-512 kernel unpacks, selects and widens integers | Unpacking on workers | 400 | 280 |
+| [The lookup join](lookup-join.md), in a third run | The exchange and the join | 590 | 420 |
+
+Page servers went from about 11 to 8.5 ns a row on their scan threads. The workers remain at 30 to 33, so **25 ns for both is missed.** The `LIKE` change was expected to save three quarters.
+Its loop over a string's few codes costs about 15 ns, probably in one mispredicted exit and one cache miss, which decompression also paid. Testing 16 strings at once is the next step.
+After that the workers' largest costs are the cache misses of query 3's 100,000 groups, and the event loop that parses batches, at a sixth of their CPU.
+
+**A space budget for the whole table gained nothing.** In `bench/experiments/table_wide_merge_budget.patch`, a server asks the table's other servers before a reclamation, and defers it if the
+table meets its budget without it. In one night each, at full size with one analyst, merges wrote 1.82 GB with it and 1.72 GB without, and a row finally took 149 bytes against 143. The estimate
+above was too high: the existing policy rewrote at most three quarters of the table there. The first night also took 85 s against 53, which may have caused more small merges; that was not traced.
+The patch's cluster test passes without the patch too. So a refreshed row still costs about 900 disk bytes with its merges.

@@ -36,6 +36,20 @@ Not run: interactive nights (1.5; 9 ms; half the bulk rates); the ratio of 2 wit
 
 `run_night.py --timeout` now keeps a stopped night's figures. Next: the steps of [bulk scheduling](bulk-scheduling.md), then those of [cheaper scans and refreshes](night-scan-reads.md).
 
+### The cost of scans and refreshes
+
+**The targets are not met.** These are single unpaced nights on a busy machine, with their data on tmpfs ([method and each change's gain](night-scan-reads.md#what-was-built)).
+
+| | Target | Measured |
+| --- | --- | --- |
+| CPU per scanned row | 25 ns | 40 ns with the code of 367a13d4, and 45 with that of cb20b2ce under a higher load average. The divisor leaves out query 5's rows |
+| Disk bytes per scanned row | 1 | 0.9 and 1.1 in those nights. 0.6 at a quarter of the size, with a prototype of eac12240, which halved the requests. Paced nights share fewer passes |
+| CPU per refreshed row, with merges | 5 µs | About 6 with the code of 367a13d4; nothing was changed |
+| Disk bytes per refreshed row, with merges | 600 | About 900; nothing was changed |
+
+Next: test `LIKE` on 16 strings at once; a dictionary in the broadcast of query 4; fewer cache misses in query 3's groups. `SELECT *` of a large key range is distributed and exchanges every row,
+which gave only 1.1 million rows/s on separate machines.
+
 ## Transactions
 
 **No target is shown to be met in three runs.** The quiet figures are single short runs of 91643b09, on a table of 1 million rows with a cold cache. That commit has the
