@@ -6,6 +6,7 @@ namespace sidedb {
 
 PlacementSummary summarize_placement(const Catalog& catalog, const std::map<NodeName, IncompleteReplicas>& servers) {
   PlacementSummary summary{catalog.lsn, catalog.primary};
+  summary.backup_error = catalog.backup->error;
   summary.replica_counts = count_replicas_by_server(catalog);
   for (const auto& [id, map] : catalog.maps) {
     summary.shard_count += map->shards.size();

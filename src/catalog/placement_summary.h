@@ -20,6 +20,7 @@ struct PlacementSummary {
   uint64_t shard_count = 0;
   uint64_t under_replicated_shard_count = 0;
   ReplicaCounts replica_counts;
+  std::string backup_error;  // see BackupState
 };
 
 // A page server that is not in servers has no complete replica.

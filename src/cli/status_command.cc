@@ -80,6 +80,7 @@ std::vector<std::string> list_problems(const ClusterSummary& summary, const Node
   }
   for (const auto& [name, condition] : conditions)
     problems.push_back(fmt::format("{} is {}: {}", name, condition.state, condition.reason));
+  if (!summary.backup_error.empty()) problems.push_back(fmt::format("the backup is failing: {}", summary.backup_error));
   if (summary.under_replicated_shard_count > 0) {
     problems.push_back(fmt::format("shards with too few replicas: {}", summary.under_replicated_shard_count));
   }

@@ -100,6 +100,7 @@ Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& 
   if (Result<PlacementSummary> placement = co_await count_shards(summary, log_reader)) {
     summary.primary = placement->primary;
     summary.shard_count = placement->shard_count;
+    summary.backup_error = placement->backup_error;
     summary.under_replicated_shard_count = placement->under_replicated_shard_count;
     summary.replica_counts = std::move(placement->replica_counts);
   }

@@ -33,6 +33,7 @@ struct ClusterSummary {
   std::optional<size_t> shard_count;  // nullopt if no log node answers
   // Those with too few complete replicas on page servers that answer, and dropped ones that a snapshot needs.
   size_t under_replicated_shard_count = 0;
+  std::string backup_error;
   ReplicaCounts replica_counts;
 };
 

@@ -1,5 +1,6 @@
 """`sidedb loads revert`, and scans of the position before a load or at a time."""
 
+import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +56,10 @@ def wait_for_collection(cluster):
         return all(node["metrics"]["history_horizon_lsn"] > lsn for node in cluster.list_nodes("page_server"))
 
     wait_until(is_collected, f"the history horizon has passed {lsn}")
+
+
+def has_sealed_revert(cluster, label):
+    return [load["state"] for load in run_json_command(cluster, "loads list", f"revert:{label}")] == ["sealed"]
 
 
 def run_failing_revert(cluster, label):
@@ -141,10 +146,7 @@ def test_reference_that_commits_during_a_revert_stops_it(source):
     with source.connect_primary(autocommit=False) as connection, ThreadPoolExecutor() as executor:
         connection.execute("INSERT INTO ships VALUES (1)")
         revert = executor.submit(run_failing_revert, source, "ports")
-        wait_until(
-            lambda: [load["state"] for load in run_json_command(source, "loads list", "revert:ports")] == ["sealed"],
-            "the revert is sealed",
-        )
+        wait_until(lambda: has_sealed_revert(source, "ports"), "the revert is sealed")
         time.sleep(0.5)
         connection.commit()
         assert "ships_port_fkey" in revert.result()
@@ -175,6 +177,36 @@ def test_revert_after_a_restart_loses_no_concurrent_write(source, table):
         is_stopped.set()
         updates.result()
     assert_rows_equal(source, table, expected_rows)
+
+
+@pytest.mark.parametrize("node", ["primary-1", "page-1", "loader-1"])
+def test_sealed_revert_survives_a_failure(source, table, node):
+    rows = [(k, -1, "") for k in range(ROW_COUNT + 2)]
+    load_csv(source, table, "k,v,note", rows, f"--label={table}", "--on-conflict=replace")
+    with contextlib.closing(source.connect_primary(autocommit=False)) as connection, ThreadPoolExecutor() as executor:
+        connection.execute(f"SELECT 1 FROM {table} WHERE k = 1 FOR UPDATE")  # delays the publish
+        revert = executor.submit(run_json_command, source, "loads revert", table)
+        wait_until(lambda: has_sealed_revert(source, table), "the revert is sealed")
+        execute_sql(source, f"UPDATE {table} SET v = -2 WHERE k IN (2, {ROW_COUNT})")
+        source.kill_node(node)
+        source.start_node(node)
+        connection.close()
+        assert revert.result()["state"] == "reverted"
+    assert_rows_equal(source, table, {k: k for k in range(ROW_COUNT)} | {2: -2, ROW_COUNT: -2})
+
+
+def test_load_at_the_same_position_aborts_an_open_revert(source, table):
+    options = ["--on-conflict=keep-newer", f"--since={source.get_status()['commit_lsn']}"]
+    load_csv(source, table, "k,v,note", [(1, -1, ""), (2, -2, "")], f"--label={table}", *options)
+    with source.connect_primary(autocommit=False) as connection, ThreadPoolExecutor() as executor:
+        connection.execute(f"SELECT 1 FROM {table} WHERE k = 1 FOR UPDATE")
+        revert = executor.submit(source.run_command, "loads revert", table, check=False)
+        wait_until(lambda: has_sealed_revert(source, table), "the revert is sealed")
+        load_csv(source, table, "k,v,note", [(2, 22, "")], *options)
+        connection.commit()
+        assert revert.result().returncode == 75
+    source.run_command("loads revert", table)
+    assert_rows_equal(source, table, {k: k for k in range(ROW_COUNT)} | {2: 22})
 
 
 def test_holds_of_loads_are_bounded(source, table):

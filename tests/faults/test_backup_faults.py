@@ -145,10 +145,15 @@ def test_unreachable_archive_delays_nothing_and_then_gets_a_gap(store_faults, tm
         source.run_command("backup start", "--to", url)
         generations = itertools.count(1)
 
+        def is_failure_reported():
+            check = source.run_command("status", "--check", check=False)
+            return check.returncode == 1 and "the backup is failing" in check.stdout + check.stderr
+
         def write_during_outage(megabyte_count):
             store_faults[:] = [403]
             load_csv(source, "items", "k,note", [(next(generations), "loaded")])
             wait_until(lambda: run_json_command(source, "backup status")["state"] == "failing", "the backup fails")
+            wait_until(is_failure_reported, "the archiver has recorded its error")
             state = read_all_tables(source)
             for _ in range(megabyte_count):
                 execute_sql(source, f"UPDATE items SET note = repeat('{next(generations):04}', 262144) WHERE k = 0")
