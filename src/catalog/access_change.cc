@@ -14,6 +14,7 @@ absl::flat_hash_set<ObjectId> list_object_ids(const Catalog& catalog) {
   for (const Schema& schema : catalog.schemas) ids.insert(schema.id);
   for (const auto& [id, table] : catalog.tables) ids.insert(table->get_object_id());
   for (const auto& [id, view] : catalog.views) ids.insert(id);
+  for (const auto& [id, object] : catalog.user_objects) ids.insert(id);
   for (const auto& [id, sequence] : catalog.sequences) ids.insert(sequence.get_object_id());
   return ids;
 }

@@ -39,12 +39,13 @@ constexpr PrivilegeSet kCreatePrivilege = 1 << 8;
 constexpr PrivilegeSet kTemporaryPrivilege = 1 << 9;
 constexpr PrivilegeSet kConnectPrivilege = 1 << 10;
 constexpr PrivilegeSet kMaintainPrivilege = 1 << 11;
+constexpr PrivilegeSet kExecutePrivilege = 1 << 12;
 
 // No value is zero.
 using Grants = std::map<RoleId, PrivilegeSet>;
 
 // The kinds of objects that have an owner and privileges.
-enum class ObjectKind : uint8_t { kTable, kView, kSequence, kSchema, kDatabase };
+enum class ObjectKind : uint8_t { kTable, kView, kSequence, kSchema, kDatabase, kType, kFunction };
 
 struct DatabaseRole {
   std::string name;
@@ -58,7 +59,7 @@ struct DatabaseRole {
 
 struct ObjectAccess {
   RoleId owner = kAdministratorRole;
-  std::optional<Grants> grants;  // nullopt: the owner has all privileges, and no other role has any
+  std::optional<Grants> grants;  // nullopt: the owner has all privileges, and only types and functions are public
 };
 
 // Selects the new objects that ALTER DEFAULT PRIVILEGES applies to.

@@ -232,10 +232,11 @@ struct ChangeReplicaCount {
   uint32_t replica_count = 0;
 };
 
-using CatalogChange = std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues,
-                                   ClaimController, SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad,
-                                   PublishLoad, AbortLoad, PutSchema, DropSchema, PutView, DropView, PutMember,
-                                   ResumeLoad, ChangeAccess, RaiseClusterVersion, RecordDefaultPosition, CreateHold,
-                                   ReleaseHold, OverrideSetting, ChangeReplicaCount, ChangeBackup, RestoreCatalog>;
+using CatalogChange =
+    std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
+                 SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
+                 DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess, RaiseClusterVersion,
+                 RecordDefaultPosition, CreateHold, ReleaseHold, OverrideSetting, ChangeReplicaCount, ChangeBackup,
+                 RestoreCatalog, PutUserObject, DropUserObject>;
 
 }  // namespace sidedb

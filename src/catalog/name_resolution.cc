@@ -97,7 +97,8 @@ QualifiedName CatalogRelation::get_qualified_name() const {
 }
 
 CatalogRelation find_relation(const Catalog& catalog, const QualifiedName& name, const SearchPath& search_path) {
-  if (!name.schema_name.empty()) return find_relation_in_schema(catalog, name.schema_name, name.name);
+  if (!name.schema_name.empty())
+    return find_relation_in_schema(catalog, resolve_schema_alias(name.schema_name, search_path), name.name);
   for (const std::string& schema_name : search_path) {
     if (catalog.find_schema(schema_name) == nullptr) continue;
     if (CatalogRelation relation = find_relation_in_schema(catalog, schema_name, name.name)) return relation;
@@ -126,8 +127,15 @@ CatalogRelation find_relation(const Catalog& catalog, ObjectId id) {
   return {.kind = RelationKind::kSequence, .sequence = &sequence->second};
 }
 
+std::string_view resolve_schema_alias(std::string_view schema_name, const SearchPath& search_path) {
+  if (schema_name != "pg_temp") return schema_name;
+  const auto temporary_schema = std::ranges::find_if(search_path, is_temporary_schema);
+  return temporary_schema == search_path.end() ? schema_name : *temporary_schema;
+}
+
 const Schema* find_current_schema(const Catalog& catalog, const SearchPath& search_path) {
   for (const std::string& schema_name : search_path) {
+    if (is_temporary_schema(schema_name)) continue;
     if (const Schema* schema = catalog.find_schema(schema_name)) return schema;
   }
   return nullptr;

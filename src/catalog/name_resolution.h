@@ -57,7 +57,10 @@ Result<std::shared_ptr<const Table>> resolve_table(const Catalog& catalog, const
 // The table, view or sequence with this id, or kNone.
 CatalogRelation find_relation(const Catalog& catalog, ObjectId id);
 
-// The first schema of search_path that exists, as current_schema(); null if there is none.
+// For pg_temp, the temporary schema in search_path, if it has one; otherwise schema_name.
+std::string_view resolve_schema_alias(std::string_view schema_name, const SearchPath& search_path);
+
+// The first permanent schema of search_path that exists, as current_schema(); null if there is none.
 const Schema* find_current_schema(const Catalog& catalog, const SearchPath& search_path);
 
 }  // namespace sidedb

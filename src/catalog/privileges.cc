@@ -22,6 +22,7 @@ constexpr auto kPrivilegeNames = std::to_array<PrivilegeName>({{kInsertPrivilege
                                                                {kTruncatePrivilege, "truncate", 'D'},
                                                                {kReferencesPrivilege, "references", 'x'},
                                                                {kTriggerPrivilege, "trigger", 't'},
+                                                               {kExecutePrivilege, "execute", 'X'},
                                                                {kUsagePrivilege, "usage", 'U'},
                                                                {kCreatePrivilege, "create", 'C'},
                                                                {kTemporaryPrivilege, "temporary", 'T'},
@@ -29,7 +30,10 @@ constexpr auto kPrivilegeNames = std::to_array<PrivilegeName>({{kInsertPrivilege
                                                                {kMaintainPrivilege, "maintain", 'm'}});
 
 // Indexed by ObjectKind.
-constexpr auto kObjectNouns = std::to_array<std::string_view>({"table", "view", "sequence", "schema", "database"});
+constexpr auto kObjectNouns =
+    std::to_array<std::string_view>({"table", "view", "sequence", "schema", "database", "type", "function"});
+
+bool is_public_by_default(ObjectKind kind) { return kind == ObjectKind::kType || kind == ObjectKind::kFunction; }
 
 enum class MembershipFilter : uint8_t { kAll, kInherited };
 
@@ -118,12 +122,17 @@ const ObjectAccess& get_object_access(const AccessControl& access, ObjectId obje
 }
 
 Grants get_grants(const ObjectAccess& object, ObjectKind kind) {
-  return object.grants.value_or(Grants{{object.owner, get_all_privileges(kind)}});
+  if (object.grants) return *object.grants;
+  Grants grants{{object.owner, get_all_privileges(kind)}};
+  if (is_public_by_default(kind)) grants[kPublicRole] = get_all_privileges(kind);
+  return grants;
 }
 
 PrivilegeSet get_all_privileges(ObjectKind kind) {
   if (kind == ObjectKind::kSequence) return kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
   if (kind == ObjectKind::kSchema) return kUsagePrivilege | kCreatePrivilege;
+  if (kind == ObjectKind::kType) return kUsagePrivilege;
+  if (kind == ObjectKind::kFunction) return kExecutePrivilege;
   if (kind == ObjectKind::kDatabase) return kCreatePrivilege | kTemporaryPrivilege | kConnectPrivilege;
   return kInsertPrivilege | kSelectPrivilege | kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege |
          kReferencesPrivilege | kTriggerPrivilege | kMaintainPrivilege;
@@ -137,7 +146,7 @@ PrivilegeSet get_privileges(const AccessControl& access, const EffectiveRoles& r
   for (const RoleId role : roles.inherited_roles) {
     privileges |= get_predefined_privileges(role, kind);
     if (!grants) {
-      if (role == owner) privileges |= get_all_privileges(kind);
+      if (role == owner || is_public_by_default(kind)) privileges |= get_all_privileges(kind);
     } else if (const auto grant = grants->find(role); grant != grants->end()) {
       privileges |= grant->second;
     }

@@ -44,6 +44,11 @@ void SessionAuthorization::select_roles(std::string_view session_user_name, std:
   resolve_roles();
 }
 
+void SessionAuthorization::set_definer_role(RoleId role) {
+  definer_role_ = role;
+  resolve_roles();
+}
+
 Status SessionAuthorization::bind_session_user(std::string_view session_user_name) {
   if (session_user_name == login_name_) return Ok{};
   SIDEDB_ASSIGN(const RoleId role, resolve_parameter_value(*access_, session_user_name));
@@ -76,6 +81,8 @@ const std::string& SessionAuthorization::get_session_user_name() const {
 }
 
 const std::string& SessionAuthorization::get_current_user_name() const {
+  if (const auto definer = access_->roles.find(definer_role_); definer != access_->roles.end())
+    return definer->second.name;
   return role_name_ == kNoRoleName ? get_session_user_name()
                                    : get_user_name(get_bound_role(role_ids_, role_name_), role_name_);
 }
@@ -97,7 +104,7 @@ Status SessionAuthorization::check_requirements(std::span<const PrivilegeRequire
 
 std::optional<EffectiveRoles> SessionAuthorization::get_earlier_roles() const {
   if (!earlier_access_ || current_roles_.is_superuser) return std::nullopt;
-  const bool had_role = can_set_role(*earlier_access_, session_role_, current_roles_.role);
+  const bool had_role = definer_role_ || can_set_role(*earlier_access_, session_role_, current_roles_.role);
   return get_effective_roles(*earlier_access_, had_role ? current_roles_.role : kInvalidRole);
 }
 
@@ -119,7 +126,7 @@ void SessionAuthorization::resolve_roles() {
     session_role_ = kInvalidRole;
   const RoleId role = role_name_ == kNoRoleName ? session_role_ : get_bound_role(role_ids_, role_name_);
   const bool is_permitted = role == session_role_ || can_set_role(*access_, session_role_, role);
-  current_roles_ = get_effective_roles(*access_, is_permitted ? role : kInvalidRole);
+  current_roles_ = get_effective_roles(*access_, definer_role_ ? definer_role_ : is_permitted ? role : kInvalidRole);
 }
 
 }  // namespace sidedb

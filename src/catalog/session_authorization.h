@@ -39,6 +39,10 @@ class SessionAuthorization {
   Status bind_session_user(std::string_view session_user_name);
   Status bind_current_user(std::string_view role_name);
 
+  // The current user while a SECURITY DEFINER function runs; otherwise zero.
+  RoleId get_definer_role() const { return definer_role_; }
+  void set_definer_role(RoleId role);
+
   const AccessControl& get_access() const { return *access_; }
   const EffectiveRoles& get_current_roles() const { return current_roles_; }
   RoleId get_login_role() const { return login_role_; }
@@ -66,6 +70,7 @@ class SessionAuthorization {
   AccessPointer earlier_access_;
   EffectiveRoles current_roles_;
   RoleId session_role_;
+  RoleId definer_role_;
   RoleId login_role_;
   std::string login_name_;
   std::string session_user_name_;

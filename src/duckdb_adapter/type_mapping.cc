@@ -134,7 +134,8 @@ LogicalType get_logical_type(SqlType type) {
   if (is_scaled_numeric(type)) return LogicalType::DECIMAL(get_numeric_precision(type), get_numeric_scale(type));
   if (type.id == TypeId::kNumeric) return get_exact_numeric_type();
   if (type.id == TypeId::kInterval) return get_interval_type();
-  if (is_array_type(type.id) || type.id == TypeId::kRecord || is_object_reference_type(type.id))
+  if (is_array_type(type.id) || type.id == TypeId::kRecord || is_object_reference_type(type.id) ||
+      is_enum_type(type.id) || is_network_type(type.id))
     return LogicalType::BLOB;
   const auto* pair = std::ranges::find(kPlainTypes, type.id, &std::pair<TypeId, LogicalTypeId>::first);
   if (pair == std::end(kPlainTypes)) {

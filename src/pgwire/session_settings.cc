@@ -79,6 +79,16 @@ void SessionSettings::copy_values(const SessionSettings& source) {
   update_parsed_values();
 }
 
+void SessionSettings::set_definer_role(RoleId role) {
+  authorization_.set_definer_role(role);
+  update_parsed_values();
+}
+
+void SessionSettings::set_temporary_schema(std::string name) {
+  temporary_schema_ = std::move(name);
+  update_parsed_values();
+}
+
 void SessionSettings::update_access(const AccessPointer& access) {
   if (access.get() == &authorization_.get_access()) return;
   const std::string user_name = authorization_.get_current_user_name();
@@ -214,6 +224,9 @@ SessionSettings::Entry& SessionSettings::add_entry(const SettingDefinition& defi
 }
 
 Result<SessionSettings::Entry*> SessionSettings::find_writable_entry(std::string_view name) {
+  if (authorization_.get_definer_role() && is_role_setting(name))
+    return make_error(ErrorCode::kInsufficientPrivilege, "cannot set parameter \"{}\" within security-definer function",
+                      name);
   const Entry* entry = find_entry(name);
   if (const SettingDefinition* definition = entry == nullptr ? find_common_definition(name) : nullptr) {
     entry = &add_entry(*definition);
@@ -272,6 +285,11 @@ void SessionSettings::update_parsed_values() {
   std::ranges::find(entries_, "is_superuser", &Entry::name)
       ->set_initial_value(authorization_.get_current_roles().is_superuser ? "on" : "off");
   search_path_ = *parse_search_path(get_value("search_path"), authorization_.get_current_user_name());
+  std::erase_if(search_path_, is_temporary_schema);  // of another session
+  if (!temporary_schema_.empty()) {
+    if (std::ranges::count(search_path_, "pg_temp") == 0) search_path_.insert(search_path_.begin(), "pg_temp");
+    std::ranges::replace(search_path_, std::string("pg_temp"), temporary_schema_);
+  }
   search_path_hash_ = 0;
   for (const std::string& schema_name : search_path_)
     search_path_hash_ = compute_checksum(schema_name, search_path_hash_);

@@ -111,6 +111,11 @@ class SessionSettings {
   bool is_default_deferrable() const { return is_default_deferrable_; }
   // As SessionAuthorization::update_access(). "$user" in the search path follows a new name of the current user.
   void update_access(const AccessPointer& access);
+  // As in SessionAuthorization. Meanwhile no role can be selected.
+  void set_definer_role(RoleId role);
+  // The schema for which pg_temp stands, which need not exist. It starts the search path, unless that names pg_temp.
+  const std::string& get_temporary_schema() const { return temporary_schema_; }
+  void set_temporary_schema(std::string name);
   // It follows the parameters role and session_authorization.
   SessionAuthorization& get_authorization() { return authorization_; }
   const SessionAuthorization& get_authorization() const { return authorization_; }
@@ -161,6 +166,7 @@ class SessionSettings {
   std::atomic<Duration> idle_session_timeout_{};
   std::atomic<Duration> transaction_timeout_{};
   uint64_t row_budget_ = 0;
+  std::string temporary_schema_;
   SearchPath search_path_;
   uint64_t search_path_hash_ = 0;
   std::string default_isolation_;

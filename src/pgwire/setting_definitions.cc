@@ -222,7 +222,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
 
     {"array_nulls", "on", validate_enabled_setting, false, kWithoutEffect},
     {"backslash_quote", "safe_encoding", validate_text_setting, false, kWithoutEffect},
-    {"check_function_bodies", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"check_function_bodies", "on", validate_boolean_setting},
     {"cpu_index_tuple_cost", "0.005", validate_real_setting, false, kWithoutEffect},
     {"cpu_operator_cost", "0.0025", validate_real_setting, false, kWithoutEffect},
     {"cpu_tuple_cost", "0.01", validate_real_setting, false, kWithoutEffect},

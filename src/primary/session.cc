@@ -114,6 +114,13 @@ std::shared_ptr<StatementView> Session::retain_statement_view() {
   return views_->create_view();
 }
 
+std::shared_ptr<StatementView> Session::retain_snapshot() {
+  if (!views_) views_ = std::make_unique<StatementViews>(transaction_.writes, snapshot_);
+  return views_->create_snapshot_view();
+}
+
+size_t Session::get_savepoint_count() const { return savepoints_ ? savepoints_->stack.size() : 0; }
+
 Status Session::enter_statement_view(StatementView& view) {
   if (views_ && views_->try_enter_view(view)) return Ok{};
   return Error{ErrorCode::kInvalidCursorName, "the portal's transaction has ended"};

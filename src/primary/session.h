@@ -32,6 +32,9 @@ class Session final : public EngineSession {
   std::shared_ptr<StatementView> retain_statement_view() override;
   Status enter_statement_view(StatementView& view) override;
   void leave_statement_view() override { views_->leave_view(); }
+  std::shared_ptr<StatementView> retain_snapshot() override;
+  void restore_snapshot(const StatementView& snapshot) override { snapshot_ = StatementViews::get_snapshot(snapshot); }
+  size_t get_savepoint_count() const override;
   Task<Status> commit() override;
   void rollback() override;
   void create_savepoint() override;

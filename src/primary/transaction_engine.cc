@@ -18,7 +18,8 @@ constexpr bool kIsReservedChange =
     std::is_same_v<Change, StartTerm> || std::is_same_v<Change, PutTable> || std::is_same_v<Change, DropTable> ||
     std::is_same_v<Change, PutSequence> || std::is_same_v<Change, DropSequence> || std::is_same_v<Change, PutSchema> ||
     std::is_same_v<Change, DropSchema> || std::is_same_v<Change, PutView> || std::is_same_v<Change, DropView> ||
-    std::is_same_v<Change, ChangeAccess> || std::is_same_v<Change, RestoreCatalog>;
+    std::is_same_v<Change, ChangeAccess> || std::is_same_v<Change, RestoreCatalog> ||
+    std::is_same_v<Change, PutUserObject> || std::is_same_v<Change, DropUserObject>;
 
 // Returns the newest catalog through a pointer with a reference count of its own, so that the cache misses of different
 // loops write to no shared memory.

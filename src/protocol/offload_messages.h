@@ -38,6 +38,7 @@ struct SessionDescription {
   bool is_deferrable = false;
   int64_t transaction_timestamp = 0;
   int64_t statement_timestamp = 0;
+  std::string temporary_schema;
 };
 
 struct OffloadedQuery {

@@ -229,11 +229,16 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   // Between these two calls, reads use view, and lock_row() returns null for a row that a later statement has written.
   virtual Status enter_statement_view(StatementView& /*view*/) { return Ok{}; }
   virtual void leave_statement_view() {}
+  // For a statement that calls a function, whose statements take snapshots of their own. The present one stays readable
+  // while the result exists, and restore_snapshot() returns to it. Null if the engine has only one snapshot.
+  virtual std::shared_ptr<StatementView> retain_snapshot() { return nullptr; }
+  virtual void restore_snapshot(const StatementView& /*snapshot*/) {}
   // Buffers the commit record and releases the locks. The transaction has ended, whatever the result.
   virtual Task<Status> commit() = 0;
   virtual void rollback() = 0;
   // Savepoints form a stack, in which the oldest has index 0.
   virtual void create_savepoint() = 0;
+  virtual size_t get_savepoint_count() const { return 0; }
   // Undoes the writes and catalog changes since the savepoint and releases the transaction's locks since then. The
   // savepoint stays; later ones are destroyed.
   virtual void roll_back_to_savepoint(size_t index) = 0;

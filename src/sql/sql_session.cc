@@ -5,6 +5,7 @@
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/copy/copy_from.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/temporary_objects.h"
 #include "sql/notifications.h"
 #include "sql/session/lock_statement.h"
 #include "sql/session/notification_statements.h"
@@ -43,6 +44,12 @@ class SqlSession final : public BaseSession, public RestorableSession {
         engine_(std::move(engine)),
         statement_cache_(statement_cache),
         state_{*engine_, connection, settings, get_transaction()} {}
+
+  ~SqlSession() override {
+    if (temporary_schema_.empty() || engine_->get_catalog()->find_schema(temporary_schema_) == nullptr) return;
+    if (get_transaction_start()) engine_->rollback();
+    spawn(drop_objects_of_ended_session(std::move(engine_), std::move(temporary_schema_)));
+  }
 
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql,
                                                        std::span<const TypeId> parameter_types) override {
@@ -91,6 +98,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
 
   std::string_view find_unrestorable_state() const override {
     if (is_listening()) return "a LISTEN";  // its client must learn that it may have missed notifications
+    if (has_temporary_objects(*engine_->get_catalog(), temporary_schema_)) return "a temporary object";
     return engine_->has_session_locks() ? "an advisory lock" : "";
   }
 
@@ -203,6 +211,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
       if (!created) return nullptr;
       shared_statement = *created;
     }
+    if (!shared_statement->plan) return nullptr;  // SELECT INTO takes no parameters
     auto statement = std::make_shared<SqlStatement>(*shared_statement);
     for (size_t i = 0; i < types.size(); ++i) {
       Result<Value> value =
@@ -262,27 +271,22 @@ class SqlSession final : public BaseSession, public RestorableSession {
     co_return Ok{};
   }
 
-  // Their ids will be those of other sequences.
-  void forget_rolled_back_sequences() {
-    if (state_.current_sequence_values.empty()) return;
-    const uint32_t last_id = engine_->get_catalog()->last_object_id;
-    absl::erase_if(state_.current_sequence_values, [&](const auto& entry) { return entry.first.value > last_id; });
-  }
-
   void begin_transaction() override { engine_->begin_transaction(); }
   Task<Status> commit_transaction() override {
+    temporary_schema_ = get_connection().get_settings().get_temporary_schema();
+    if (!state_.commit_actions.empty()) return run_commit_actions_and_commit(state_);
     // An interrupt may have arrived during the last row of a held cursor.
     const bool needs_checks = state_.transaction.foreign_key_queue || state_.interruption;
     return needs_checks ? check_foreign_keys_and_commit(state_) : engine_->commit();
   }
   void roll_back_transaction() override {
     engine_->rollback();
-    forget_rolled_back_sequences();
+    state_.forget_rolled_back_sequences();
   }
   void create_savepoint() override { engine_->create_savepoint(); }
   void roll_back_to_savepoint(size_t index) override {
     engine_->roll_back_to_savepoint(index);
-    forget_rolled_back_sequences();
+    state_.forget_rolled_back_sequences();
   }
   void release_savepoint(size_t index) override { engine_->release_savepoint(index); }
   void release_advisory_locks() override { engine_->release_advisory_locks(); }
@@ -290,11 +294,19 @@ class SqlSession final : public BaseSession, public RestorableSession {
     NotificationAccess* access = engine_->find_notifications();
     return access == nullptr ? Ok{} : access->unlisten(std::string(channel));
   }
+  Task<Status> discard_temporary_objects() override {
+    const LockTimeoutScope timeout(state_);
+    co_return co_await drop_temporary_objects(*engine_, get_connection().get_settings().get_temporary_schema());
+  }
+  Result<SqlType> resolve_type_name(const PgQuery__TypeName& type_name) override {
+    return resolve_type(type_name, *engine_->get_catalog(), get_connection().get_settings().get_search_path());
+  }
   void discard_sequence_values() override { state_.current_sequence_values.clear(); }
 
   std::unique_ptr<EngineSession> engine_;
   StatementCache& statement_cache_;
   SessionState state_;
+  std::string temporary_schema_;  // at the last commit; the connection may be destroyed first
 };
 
 }  // namespace

@@ -2,8 +2,10 @@
 
 #include "types/array_format.h"
 #include "types/big_endian.h"
+#include "types/enum_value.h"
 #include "types/input_error.h"
 #include "types/interruptible_printing.h"
+#include "types/network_address.h"
 #include "types/object_reference.h"
 #include "types/record.h"
 #include "types/text_format.h"
@@ -101,13 +103,14 @@ bool has_complete_binary_format(TypeId type) {
 
 Result<Value> parse_binary_value(TypeId type, std::string_view bytes) {
   if (const int16_t size = get_type_size(type);
-      size > 0 && type != TypeId::kName && type != TypeId::kVoid && type != TypeId::kAclItem) {
+      size > 0 && type != TypeId::kName && type != TypeId::kVoid && type != TypeId::kAclItem && !is_enum_type(type)) {
     if (bytes.size() != static_cast<size_t>(size)) return make_binary_error(type);
     return parse_fixed_size_value(type, bytes);
   }
   SIDEDB_TRY(check_binary_format_support(type));
   if (type == TypeId::kNumeric) return parse_binary_numeric(ByteReader(bytes));
   if (is_array_type(type)) return parse_binary_array(type, bytes);
+  if (is_network_type(type)) return parse_binary_network(type, bytes);
   if (type == TypeId::kBytea) {
     SIDEDB_TRY(check_value_size(bytes.size()));
     return Value::make_string(std::string(bytes));
@@ -153,6 +156,9 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
       append_big_endian(output, value.get_interval().microseconds);
       append_big_endian(output, value.get_interval().days);
       return append_big_endian(output, value.get_interval().months);
+    case TypeId::kInet:
+    case TypeId::kCidr:
+      return append_binary_network(output, type, value);
     case TypeId::kRecord:
       return append_binary_record(output, value);
     case TypeId::kJsonb:
@@ -161,7 +167,7 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
     default:
       if (is_array_type(type)) return append_binary_array(output, type, value.get_string());
       if (is_object_reference_type(type)) return append_big_endian(output, get_object_reference(value).oid);
-      output += value.get_string();
+      output += is_enum_type(type) ? get_enum_label(value.get_string()) : value.get_string();
   }
 }
 

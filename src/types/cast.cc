@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "types/array.h"
+#include "types/network_address.h"
 #include "types/object_reference.h"
 #include "types/utf8.h"
 
@@ -37,6 +38,8 @@ constexpr CastDefinition kIndividualCasts[] = {
     {TypeId::kText, TypeId::kRegclass, CastContext::kImplicit},
     {TypeId::kVarchar, TypeId::kRegclass, CastContext::kImplicit},
     {TypeId::kNodeTree, TypeId::kText, CastContext::kImplicit},
+    {TypeId::kCidr, TypeId::kInet, CastContext::kImplicit},
+    {TypeId::kInet, TypeId::kCidr, CastContext::kAssignment},
     {TypeId::kJson, TypeId::kJsonb, CastContext::kAssignment},
     {TypeId::kJsonb, TypeId::kJson, CastContext::kAssignment},
     {TypeId::kTime, TypeId::kInterval, CastContext::kImplicit},
@@ -151,6 +154,8 @@ Value convert_to_string(TypeId source, Value value, const TextOptions& options) 
   if (source == TypeId::kBoolean) return Value::make_string(value.get_boolean() ? "true" : "false");
   if (source == TypeId::kChar) return Value::make_string(std::string(strip_trailing_spaces(value.get_string())));
   if (is_string_type(source)) return value;
+  if (source == TypeId::kInet)
+    return Value::make_string(NetworkAddress::decode_value(value.get_string()).format_text(true));
   return Value::make_string(format_value(source, value, options));
 }
 
@@ -173,6 +178,9 @@ Result<Value> convert_value(TypeId source, TypeId target, Value value, const Tex
       return convert_value(source_element, target_element, std::move(element), options);
     });
   }
+  if (target == TypeId::kInet) return value;
+  if (target == TypeId::kCidr)
+    return NetworkAddress::decode_value(value.get_string()).fill_host_bits(false).encode_value();
   if (is_oid_type(source) || is_oid_type(target)) return convert_oid(source, target, value);
   if (target == TypeId::kInternalChar) return convert_to_internal_char(value.get_integer());
   if (source == TypeId::kInternalChar) return Value::make_integer(static_cast<int8_t>(value.get_string()[0]));

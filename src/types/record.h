@@ -8,11 +8,12 @@
 namespace sidedb {
 
 // The type of the whole row of a table or view is a record whose modifier is the negated OID of the row type.
+// That of a function's OUT parameters has the negated OID of the function.
 constexpr SqlType make_row_type(uint32_t oid) { return {TypeId::kRecord, -static_cast<int32_t>(oid)}; }
 constexpr bool is_row_type(SqlType type) { return type.id == TypeId::kRecord && type.modifier < -1; }
 // The OID and the modifier that clients see. The modifier of a record is internal.
 constexpr SqlType get_external_type(SqlType type) {
-  if (is_row_type(type)) return {static_cast<TypeId>(-type.modifier)};
+  if (is_row_type(type) && -type.modifier % kOidsPerObject != 0) return {static_cast<TypeId>(-type.modifier)};
   return type.id == TypeId::kRecord || type.modifier < -1 ? SqlType{type.id} : type;
 }
 

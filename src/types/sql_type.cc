@@ -1,4 +1,5 @@
 #include "types/sql_type.h"
+#include "types/oid_qualifier.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
@@ -40,6 +41,8 @@ constexpr auto kTypeDescriptors = std::to_array<TypeDescriptor>({
     {TypeId::kName, "name", "name", "", 64, 1003},
     {TypeId::kJson, "json", "json", "", -1, 199},
     {TypeId::kTime, "time without time zone", "time", "", 8, 1183},
+    {TypeId::kInet, "inet", "inet", "", -1, 1041},
+    {TypeId::kCidr, "cidr", "cidr", "", -1, 651},
     {TypeId::kOid, "oid", "oid", "", 4, 1028},
     {TypeId::kXid, "xid", "xid", "", 4, 1011},
     {TypeId::kInternalChar, "\"char\"", "char", "", 1, 1002},
@@ -61,8 +64,8 @@ constexpr auto kTypeDescriptors = std::to_array<TypeDescriptor>({
 // PostgreSQL's other built-in types, separated by spaces.
 constexpr std::string_view kUnsupportedTypeNames =
     "any anyarray anycompatible anycompatiblearray anycompatiblemultirange anycompatiblenonarray anycompatiblerange "
-    "anyelement anyenum anymultirange anynonarray anyrange bit box cid cidr circle cstring datemultirange daterange "
-    "event_trigger fdw_handler gtsvector index_am_handler inet int4multirange int4range int8multirange int8range "
+    "anyelement anyenum anymultirange anynonarray anyrange bit box cid circle cstring datemultirange daterange "
+    "event_trigger fdw_handler gtsvector index_am_handler int4multirange int4range int8multirange int8range "
     "internal jsonpath language_handler line lseg macaddr macaddr8 money nummultirange numrange path "
     "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_lsn pg_mcv_list "
     "pg_ndistinct pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper regoperator "
@@ -128,7 +131,7 @@ Result<SqlType> resolve_modifier(const TypeDescriptor& type, std::span<const int
 }  // namespace
 
 bool is_supported_type(TypeId id) {
-  return id != TypeId::kVoid && (find_descriptor(id) != nullptr || is_array_type(id));
+  return id != TypeId::kVoid && (find_descriptor(id) != nullptr || is_array_type(id) || is_enum_type(id));
 }
 
 Status check_column_type(TypeId id) {
@@ -141,10 +144,12 @@ Status check_column_type(TypeId id) {
 
 TypeId get_element_type(TypeId id) {
   const auto oid = static_cast<size_t>(id);
-  return static_cast<TypeId>(oid < kElementTypeOids.size() ? kElementTypeOids[oid] : 0);
+  if (oid < kElementTypeOids.size()) return static_cast<TypeId>(kElementTypeOids[oid]);
+  return is_enum_type(static_cast<TypeId>(oid - 1)) ? static_cast<TypeId>(oid - 1) : TypeId::kUnspecified;
 }
 
 TypeId get_array_type(TypeId element_type) {
+  if (is_enum_type(element_type)) return static_cast<TypeId>(static_cast<uint32_t>(element_type) + 1);
   const TypeDescriptor* descriptor = find_descriptor(element_type);
   return static_cast<TypeId>(descriptor == nullptr ? 0 : descriptor->array_oid);
 }
@@ -180,6 +185,7 @@ std::string format_type_name(SqlType type) {
   const TypeDescriptor* descriptor = find_descriptor(type.id);
   if (descriptor == nullptr && is_array_type(type.id))
     return format_type_name(SqlType{get_element_type(type.id), type.modifier}) + "[]";
+  if (is_enum_type(type.id)) return format_oid_qualifier(static_cast<uint32_t>(type.id)) + ".enum";
   if (descriptor == nullptr) return fmt::format("OID {}", static_cast<uint32_t>(type.id));
   if (type.modifier < 0) return std::string(descriptor->sql_name);
   if (type.id == TypeId::kNumeric) {
@@ -200,13 +206,14 @@ std::string_view get_catalog_type_name(TypeId id) {
     for (size_t i = 0; i < names.size(); ++i) names[i] = fmt::format("_{}", kTypeDescriptors[i].catalog_name);
     return names;
   }();
+  if (is_enum_type(id) || is_enum_type(get_element_type(id))) return is_enum_type(id) ? "enum" : "_enum";
   if (!is_array_type(id)) return "unknown";
   return kArrayNames[find_descriptor(get_element_type(id)) - kTypeDescriptors.data()];
 }
 
 int16_t get_type_size(TypeId id) {
   const TypeDescriptor* descriptor = find_descriptor(id);
-  return descriptor == nullptr ? int16_t{-1} : descriptor->size;
+  return descriptor != nullptr ? descriptor->size : is_enum_type(id) ? int16_t{4} : int16_t{-1};
 }
 
 }  // namespace sidedb

@@ -29,9 +29,11 @@ enum class TypeId : uint32_t {
   kOidVector = 30,
   kJson = 114,
   kNodeTree = 194,  // pg_node_tree
+  kCidr = 650,
   kReal = 700,
   kDouble = 701,
   kUnknown = 705,  // an untyped literal
+  kInet = 869,
   kSmallintArray = 1005,
   kIntegerArray = 1007,
   kTextArray = 1009,
@@ -58,6 +60,7 @@ enum class TypeId : uint32_t {
   kAnyArray = 2277,
   kAnyElement = 2283,
   kAnyNonArray = 2776,
+  kAnyEnum = 3500,
   kAnyCompatible = 5077,
   kAnyCompatibleArray = 5078,
 };
@@ -97,6 +100,11 @@ constexpr bool is_object_reference_type(TypeId id) {
   return id == TypeId::kRegclass || id == TypeId::kRegtype || id == TypeId::kRegproc || id == TypeId::kRegprocedure ||
          id == TypeId::kRegnamespace || id == TypeId::kRegrole;
 }
+// The OID of a user's type is that of an object, and its array type has the next one. See types/enum_value.h.
+constexpr bool is_enum_type(TypeId id) {
+  return static_cast<uint32_t>(id) >= kFirstUserOid && static_cast<uint32_t>(id) % kOidsPerObject == 0;
+}
+constexpr bool is_network_type(TypeId id) { return id == TypeId::kInet || id == TypeId::kCidr; }
 constexpr bool is_unsigned_type(TypeId id) { return id == TypeId::kOid || id == TypeId::kXid; }
 constexpr bool is_json_type(TypeId id) { return id == TypeId::kJson || id == TypeId::kJsonb; }
 // An array whose subscripts start at 0 and whose text form is a list separated by spaces.
@@ -136,7 +144,7 @@ constexpr int32_t get_numeric_scale(SqlType type) {
 // Resolves a lower-case SQL or pg_type name ("bigint", "int8") with the arguments in its parentheses.
 // kFeatureNotSupported for PostgreSQL's other built-in types, kUndefinedObject for any other name.
 Result<SqlType> resolve_type_name(std::string_view name, std::span<const int32_t> arguments = {});
-// As format_type(): "character varying(5)".
+// As format_type(): "character varying(5)". A user's type has the form of types/oid_qualifier.h.
 std::string format_type_name(SqlType type);
 inline std::string format_type_name(TypeId id) { return format_type_name(SqlType{id}); }
 // pg_type.typname: "int8", or "_int8" for its array type.

@@ -2,8 +2,10 @@
 
 #include "types/array_format.h"
 #include "types/datetime_text.h"
+#include "types/enum_value.h"
 #include "types/input_error.h"
 #include "types/jsonb.h"
+#include "types/network_address.h"
 #include "types/object_reference.h"
 #include "types/record.h"
 #include "types/scalar_text.h"
@@ -69,11 +71,16 @@ void append_internal_char(std::string& output, std::string_view bytes) {
 
 Status parse_string_value(TypeId type, std::string_view text, std::string& bytes) {
   if (type == TypeId::kUuid) return parse_uuid(text, bytes);
+  if (is_network_type(type)) return parse_network_text(type, text, bytes);
   if (type == TypeId::kJsonb) return canonicalize_jsonb(text, bytes);
   SIDEDB_TRY(validate_utf8(text));
   if (type == TypeId::kBytea) return parse_bytea(text, bytes);
   SIDEDB_TRY(check_value_size(text.size()));
   if (type == TypeId::kJson) SIDEDB_TRY(validate_json(text));
+  if (is_enum_type(type)) {
+    bytes = make_unresolved_enum(text);
+    return Ok{};
+  }
   if (type == TypeId::kInternalChar) {
     parse_internal_char(text, bytes);
     return Ok{};
@@ -117,6 +124,10 @@ void append_text_value(std::string& output, TypeId type, const Value& value, con
       return (options.has_iso_intervals ? append_iso_interval : append_interval)(output, value.get_interval());
     case TypeId::kUuid:
       return append_uuid(output, value.get_string());
+    case TypeId::kInet:
+    case TypeId::kCidr:
+      output += NetworkAddress::decode_value(value.get_string()).format_text(type == TypeId::kCidr);
+      return;
     case TypeId::kBytea:
       return append_bytea(output, value.get_string());
     case TypeId::kRecord:
@@ -128,7 +139,7 @@ void append_text_value(std::string& output, TypeId type, const Value& value, con
     default:
       if (is_array_type(type)) return append_text_array(output, type, value.get_string(), options);
       if (is_object_reference_type(type)) return append_object_reference(output, get_object_reference(value));
-      output += value.get_string();
+      output += is_enum_type(type) ? get_enum_label(value.get_string()) : value.get_string();
   }
 }
 

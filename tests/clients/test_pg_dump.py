@@ -10,6 +10,13 @@ CREATE TABLE freight.bookings (
     unused int, price numeric(8, 2) CHECK (price > 0), gross numeric GENERATED ALWAYS AS (price * 1.21) STORED);
 ALTER TABLE freight.bookings DROP unused; COMMENT ON COLUMN freight.bookings.price IS 'in euros';
 CREATE UNIQUE INDEX ON freight.customers (lower(name) DESC NULLS LAST) WHERE id > 0;
+CREATE EXTENSION "uuid-ossp" SCHEMA freight; CREATE TYPE freight.mode AS ENUM ('sea', 'rail');
+CREATE UNLOGGED TABLE freight.legs (
+    id uuid DEFAULT freight.uuid_generate_v4(), mode freight.mode DEFAULT 'sea' CHECK (mode <> 'rail'), origin inet);
+CREATE FUNCTION freight.keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE FUNCTION freight.add_tax(net numeric, rate int = 21) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT net * rate';
+CREATE TRIGGER keep_row BEFORE UPDATE OF mode ON freight.legs FOR EACH ROW EXECUTE FUNCTION freight.keep_row('a');
+INSERT INTO freight.legs (id, origin) VALUES (NULL, '::1');
 CREATE SEQUENCE freight.unused_numbers START 7; GRANT SELECT ON freight.bookings TO PUBLIC;
 INSERT INTO freight.customers (name) VALUES (E'tab\\tname'), (NULL);
 INSERT INTO freight.bookings (customer_id, price) SELECT 1, n FROM generate_series(1, 100) n;

@@ -107,7 +107,7 @@ TABLE_QUERIES = [
     "SELECT wide * wide FROM {table}",
     "SELECT cents::numeric(18,8) + cents::numeric(18,8) FROM {table}",
     "SELECT extract(year FROM day), date_part('week', day) FROM {table} WHERE id <> 3",
-    "SELECT word ILIKE '%Ü%', word ~* 'Ü', word ~* 'LONG.*ü', word ~ '\\ypie', padded ~ 'b$' FROM {table}",
+    "SELECT word ILIKE '%Ü%', word ~* 'Ü', word ~* 'LONG.*ü', word::name ~ '\\ypie', padded ~ 'b$' FROM {table}",
     "SELECT regexp_replace(word, '[a-e]+', '<\\&>', 'gi'), substring(word FROM '(\\d+)%') FROM {table}",
     "SELECT padded LIKE 'ab', padded LIKE 'ab _', padded = 'ab '::text, padded = code FROM {table}",
     "SELECT (small, flag) = (7, true), (flag, id) < (true, 4), (id, small) IN ((3, 7), (5, 7)) FROM {table}",

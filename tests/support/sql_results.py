@@ -28,6 +28,11 @@ def is_ordered(statement):
     return False
 
 
+def normalize_type_oid(oid):
+    """Each server chooses the OIDs of users' types, from 16384 on."""
+    return min(oid, 16384)
+
+
 def read_outcome(connection, result, statement=None):
     """The rows are sorted if statement is given and has no ORDER BY."""
     outcome = Outcome(transaction_status=connection.pgconn.transaction_status)
@@ -39,7 +44,7 @@ def read_outcome(connection, result, statement=None):
         return outcome
     fields = range(result.nfields)
     outcome.command_tag = result.command_status
-    outcome.columns = [(result.fname(i), result.ftype(i), result.fmod(i)) for i in fields]
+    outcome.columns = [(result.fname(i), normalize_type_oid(result.ftype(i)), result.fmod(i)) for i in fields]
     outcome.rows = [tuple(result.get_value(row, i) for i in fields) for row in range(result.ntuples)]
     if statement is not None and not is_ordered(statement):
         outcome.rows.sort(key=repr)
@@ -59,7 +64,7 @@ def run_prepared_statement(connection, statement, parameters):
     description = connection.pgconn.describe_prepared(b"")
     values = [None if parameter is None else parameter.encode() for parameter in parameters]
     outcome = read_outcome(connection, connection.pgconn.exec_prepared(b"", values), statement)
-    outcome.parameter_types = [description.param_type(i) for i in range(description.nparams)]
+    outcome.parameter_types = [normalize_type_oid(description.param_type(i)) for i in range(description.nparams)]
     return outcome
 
 

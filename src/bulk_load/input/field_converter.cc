@@ -195,6 +195,8 @@ Result<bool> FieldConverter::convert_key_fields(std::span<const TextField> field
       return make_value_error(column_index, fields, result.get_error());
     // A copy of the whole cell would wait for the narrower stores that have just written it.
     cell = result->kind == CellKind::kInteger ? Cell::make_integer(result->integer) : *result;
+    if (const Status status = enum_columns_.resolve_cell(column_index, cell, arena); !status) [[unlikely]]
+      return make_value_error(column_index, fields, status.get_error());
     if (result->kind != CellKind::kNull) return Ok{};
   }
   if (const Column& column = layout_.table->columns[column_index]; !column.is_not_null || column.is_generated())

@@ -3,6 +3,7 @@
 
 #include "bulk_load/input/check_evaluator.h"
 #include "bulk_load/input/default_evaluator.h"
+#include "sql/rows/enum_columns.h"
 #include "sql/rows/row_builder.h"
 
 namespace sidedb {
@@ -58,6 +59,7 @@ class FieldConverter {
 
   const RowLayout& layout_;
   RowBuilder row_builder_;
+  EnumColumns enum_columns_{*layout_.table};
   TimeZone time_zone_;
   bool is_utc_ = true;
   uint64_t converted_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include "bulk_load/input/record_encoder.h"
 #include "bulk_load/memory_budget.h"
+#include "sql/binder/bind_context.h"
 #include "sql/constraints/violation_errors.h"
 #include "types/cast.h"
 
@@ -50,14 +51,20 @@ Status RowCopier::convert_cells() {
     const Column& column = copy_.target->columns[i];
     if (source_type != column.type) {
       // USING may have widened a smallint first, as in flag::int::boolean. That changes no value.
-      const TypeId cast_source = source_type.id == TypeId::kSmallint ? TypeId::kInteger : source_type.id;
+      TypeId cast_source = source_type.id == TypeId::kSmallint ? TypeId::kInteger : source_type.id;
+      Value value = convert_cell_to_value(source_type, cells_[i]);
+      if (is_enum_type(get_scalar_type(cast_source)) && is_enum_type(get_scalar_type(column.type.id))) {
+        SIDEDB_ASSIGN(value, cast_value(std::exchange(cast_source, TypeId::kText), {TypeId::kText}, std::move(value),
+                                        CastContext::kExplicit, {}));
+      }
       SIDEDB_ASSIGN(
           cast_values_[i],
-          cast_value(cast_source, column.type, convert_cell_to_value(source_type, cells_[i]),
+          cast_value(cast_source, column.type, std::move(value),
                      copy_.is_explicit_cast ? CastContext::kExplicit : CastContext::kAssignment, {*time_zone_}));
       cells_[i] = convert_value_to_cell(column.type, cast_values_[i], arena_);
     }
   }
+  SIDEDB_TRY(enum_columns_.resolve_cells(cells_, arena_));
   SIDEDB_TRY(builder_.compute_generated_cells(cells_, arena_));
   for (size_t i = 0; i < cells_.size(); ++i) {
     const Column& column = copy_.target->columns[i];

@@ -3,6 +3,7 @@
 
 #include "bulk_load/input/file_split.h"
 #include "catalog/table_copy.h"
+#include "sql/rows/enum_columns.h"
 #include "sql/rows/row_builder.h"
 #include "types/datetime.h"
 
@@ -30,6 +31,7 @@ class RowCopier {
   Result<TimeZone> time_zone_;
   TableCodec source_codec_;
   RowBuilder builder_;
+  const EnumColumns enum_columns_{*copy_.target};
   std::optional<IndexCodec> index_codec_;
   std::vector<Cell> cells_;
   std::vector<Value> cast_values_;  // by column; cells_ may view them

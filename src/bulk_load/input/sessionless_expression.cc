@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/bind_context.h"
+#include "sql/functions/enum_functions.h"
 #include "sql/functions/record_functions.h"
 
 namespace sidedb {
@@ -25,6 +26,7 @@ constexpr std::string_view kFormattingFunctions[] = {"||",
                                                      "array_to_json",
                                                      "row_to_json",
                                                      kRowFunction,
+                                                     kCastToEnumFunction,
                                                      "array_to_string",
                                                      "quote_literal",
                                                      "quote_nullable",

@@ -31,6 +31,15 @@ std::shared_ptr<StatementView> StatementViews::create_view() {
   return view;
 }
 
+std::shared_ptr<StatementView> StatementViews::create_snapshot_view() {
+  has_open_view();  // removes the views of earlier calls
+  auto view = std::make_shared<View>();
+  view->snapshot = snapshot_;
+  view->writes.emplace();
+  views_.push_back(view);
+  return view;
+}
+
 bool StatementViews::has_open_view() {
   std::erase_if(views_, [](const auto& view) { return view.expired(); });
   return !views_.empty();

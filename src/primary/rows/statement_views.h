@@ -13,6 +13,9 @@ class StatementViews {
   StatementViews(WriteSetPointer& writes, Lsn& snapshot) : writes_(writes), snapshot_(snapshot) {}
 
   std::shared_ptr<StatementView> create_view();
+  // It only retains the snapshot, so it needs no copy of the writes and cannot be entered.
+  std::shared_ptr<StatementView> create_snapshot_view();
+  static Lsn get_snapshot(const StatementView& view) { return static_cast<const View&>(view).snapshot; }
   bool has_open_view();
   // False if view belongs to another transaction.
   bool try_enter_view(StatementView& view);

@@ -87,6 +87,7 @@ Status OffloadedStatement::restore_session(const SessionDescription& session) {
   context_.access = tables_->get_catalog().access;
   settings_.set_login({session.session_role, session.session_user_name, context_.access});
   for (const auto& [name, value] : session.settings) SIDEDB_TRY(settings_.set_startup_value(name, value));
+  settings_.set_temporary_schema(session.temporary_schema);
   startup_request_.user = session.session_user_name;
   startup_request_.database = session.database;
   process_id_ = session.process_id;

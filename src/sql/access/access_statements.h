@@ -34,6 +34,9 @@ Status set_connection_limit(const DdlContext& context, RoleId role, int32_t limi
 // The current user owns relation.
 Status change_relation_owner(const DdlContext& context, const CatalogRelation& relation,
                              const PgQuery__RoleSpec& new_owner);
+// The same for objects of one schema.
+Status change_owner_in_schema(const DdlContext& context, std::vector<ObjectId> objects, std::string_view schema_name,
+                              RoleId owner);
 // Checks that the current user may create schemas, and may give one to owner.
 Status check_may_create_schema(const DdlContext& context, RoleId owner);
 // The owner and the default privileges of the table, view or sequence that change creates. nullopt if it creates none,

@@ -1,7 +1,9 @@
 // GRANT and REVOKE of privileges, and ALTER DEFAULT PRIVILEGES. There are no grant options, so only owners grant.
 #include <absl/strings/ascii.h>
 
+#include "catalog/user_object_lookup.h"
 #include "sql/access/access_statements.h"
+#include "sql/ddl/user_object_statements.h"
 #include "sql/system/system_relation.h"
 
 namespace sidedb {
@@ -12,6 +14,8 @@ Result<ObjectKind> read_object_kind(const PgQuery__GrantStmt& statement) {
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return ObjectKind::kSequence;
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) return ObjectKind::kSchema;
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE) return ObjectKind::kDatabase;
+  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) return ObjectKind::kType;
+  if (is_user_object_type(statement.objtype)) return ObjectKind::kFunction;
   return make_unsupported_error("a privilege on a " + format_object_type(statement.objtype));
 }
 
@@ -96,6 +100,16 @@ void append_schema_relations(const Catalog& catalog, std::string_view schema_nam
   }
 }
 
+void append_schema_routines(const Catalog& catalog, std::string_view schema_name, PgQuery__ObjectType type,
+                            std::vector<NamedObject>& objects) {
+  for (const auto& [id, object] : catalog.user_objects) {
+    if (object->schema_name != schema_name || object->get_routine() == nullptr) continue;
+    if (type != (object->get_routine()->is_procedure ? PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION
+                                                     : PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE))
+      objects.push_back(describe_object(*object));
+  }
+}
+
 Result<NamedObject> resolve_granted_relation(const DdlContext& context, const PgQuery__RangeVar& written_name,
                                              ObjectKind kind) {
   const CatalogPointer catalog = context.get_catalog();
@@ -116,7 +130,12 @@ Result<std::vector<NamedObject>> list_objects(const DdlContext& context, const P
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, objects)) {
     if (statement.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA) {
       SIDEDB_ASSIGN(const NamedObject schema, resolve_schema(context, *node));
-      append_schema_relations(*context.get_catalog(), schema.name, kind, objects);
+      if (kind != ObjectKind::kFunction) append_schema_relations(*context.get_catalog(), schema.name, kind, objects);
+      if (kind == ObjectKind::kFunction)
+        append_schema_routines(*context.get_catalog(), schema.name, statement.objtype, objects);
+    } else if (kind == ObjectKind::kType || kind == ObjectKind::kFunction) {
+      SIDEDB_ASSIGN(const UserObjectPointer object, resolve_user_object(context, statement.objtype, *node));
+      objects.push_back(describe_object(*object));
     } else if (kind == ObjectKind::kDatabase) {
       // Every database name denotes the one database.
       objects.push_back({kind, kDatabaseObject, std::string(get_string(*node))});
@@ -212,6 +231,8 @@ Task<Status> change_privileges(DdlContext& context, const PgQuery__GrantStmt& st
       error.hint = "Use ALTER ROLE ... NOLOGIN.";
       co_return error;
     }
+    if (object.kind == ObjectKind::kType && !edit.is_grant && std::ranges::count(edit.grantees, kPublicRole) > 0)
+      co_return make_unsupported_error("revoking USAGE on a type from PUBLIC");
     kinds[object.id] = object.kind;
     edits.try_emplace(object.kind, edit);
   }
@@ -235,6 +256,9 @@ Task<Status> change_default_privileges(DdlContext& context, const PgQuery__Alter
   SIDEDB_CO_ASSIGN(const auto keys, list_default_keys(context, SIDEDB_NODE_LIST(statement, options), kind));
   SIDEDB_CO_ASSIGN(const GrantEdit edit, editor.make_edit(kind));
   for (const DefaultPrivilegeKey& key : keys) {
+    if ((kind == ObjectKind::kType || kind == ObjectKind::kFunction) && !key.schema && !edit.is_grant &&
+        std::ranges::count(edit.grantees, kPublicRole) > 0)
+      co_return make_unsupported_error("revoking a default privilege on types or functions from PUBLIC");
     // Only the entry for all schemas could take away from the creator's own privileges.
     if (!key.schema && !edit.is_grant && std::ranges::count(edit.grantees, key.creator) > 0) {
       co_return make_unsupported_error("revoking a default privilege from the creating role itself");

@@ -137,16 +137,24 @@ Status change_relation_owner(const DdlContext& context, const CatalogRelation& r
   if (relation.sequence != nullptr && relation.sequence->owner_table) {
     return make_error(ErrorCode::kFeatureNotSupported, "cannot change owner of sequence \"{}\"", object.name);
   }
-  SIDEDB_TRY(check_may_act_as(context, owner));
-  if (!get_authorization(context.get_session()).get_current_roles().is_superuser) {
-    const Schema& schema = *catalog->find_schema(relation.get_qualified_name().schema_name);
-    SIDEDB_TRY(
-        check_privileges(access, get_effective_roles(access, owner), {describe_object(schema), kCreatePrivilege}));
-  }
+
   std::vector objects{object.id};
   if (relation.table) {
     for (const Sequence& sequence : list_owned_sequences(*catalog, *relation.table))
       objects.push_back(sequence.get_object_id());
+  }
+  return change_owner_in_schema(context, std::move(objects), relation.get_qualified_name().schema_name, owner);
+}
+
+Status change_owner_in_schema(const DdlContext& context, std::vector<ObjectId> objects, std::string_view schema_name,
+                              RoleId owner) {
+  const CatalogPointer catalog = context.get_catalog();
+  const AccessControl& access = *catalog->access;
+  if (get_object_access(access, objects.front()).owner == owner) return Ok{};
+  SIDEDB_TRY(check_may_act_as(context, owner));
+  if (!get_authorization(context.get_session()).get_current_roles().is_superuser) {
+    SIDEDB_TRY(check_privileges(access, get_effective_roles(access, owner),
+                                {describe_object(*catalog->find_schema(schema_name)), kCreatePrivilege}));
   }
   return change_owner(context, std::move(objects), owner);
 }

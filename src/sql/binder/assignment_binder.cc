@@ -39,6 +39,29 @@ Result<ExpressionPointer> bind_assigned_value(ClauseBinder& binder, const ParseN
   return bind_assigned_value(binder, *source.row_expr->args[assignment.colno - 1], current_source);
 }
 
+// array[subscripts] = element
+Result<ExpressionPointer> bind_element_assignment(BindContext& context, ClauseBinder& binder, ExpressionPointer array,
+                                                  ParseNodeList subscripts, ExpressionPointer element) {
+  const SqlType type = array->type;
+  if (!is_array_type(type.id))
+    return make_unsupported_error(fmt::format("an assignment to a part of type {}", format_type_name(type.id)));
+  if (!element) return make_unsupported_error("DEFAULT for an array element");
+  SIDEDB_ASSIGN(element, context.coerce_for_assignment(std::move(element), {get_element_type(type.id), type.modifier},
+                                                       "the array element"));
+  ExpressionList arguments = {std::move(array), std::move(element)};
+  for (const ParseNode* subscript : subscripts) {
+    if (subscript->node_case != PG_QUERY__NODE__NODE_A_INDICES || subscript->a_indices->is_slice != 0)
+      return make_unsupported_error("an assignment to a slice or a field");
+    SIDEDB_ASSIGN(const ExpressionPointer index, binder.bind_expression(*subscript->a_indices->uidx));
+    SIDEDB_ASSIGN(arguments.emplace_back(),
+                  context.coerce_for_assignment(index, {TypeId::kInteger}, "array subscript"));
+  }
+  return make_expression({.kind = ExpressionKind::kCall,
+                          .type = type,
+                          .arguments = std::move(arguments),
+                          .function = &FunctionRegistry::get_instance().get_function(kAssignElementFunction)});
+}
+
 bool is_key_column(const Table& table, ColumnId column) {
   const auto reads_column = [&](const Index& index) {
     return std::ranges::count(index.columns, column, &KeyColumn::column) > 0 ||
@@ -90,7 +113,8 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
       // Only the statement that has stored the default needed USAGE on the schemas that it names.
       std::vector<PrivilegeRequirement> requirements = std::exchange(context.get_plan().privilege_requirements, {});
       BindOptions options = context.get_options();
-      options.time_zone = {};           // the literals of a stored expression are in UTC
+      options.time_zone = {};  // the literals of a stored expression are in UTC
+      options.variables = nullptr;
       options.parameter_types.reset();  // the plan has them already
       options.definition_kind = DefinitionKind::kStored;
       BindContext stored_context(context.get_catalog(), options, context.get_plan());
@@ -101,19 +125,30 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
   }
 }
 
-Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& scope, const Table& table,
+Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& scope, TableReference& reference,
                                         ParseNodeList nodes) {
+  const Table& table = *reference.table;
+  std::set<size_t> subscripted_columns;
   ClauseBinder binder(context, scope, {"UPDATE"});
   AssignmentSource current_source;
   RowAssignments assignments{ExpressionList(table.columns.size()), false};
   for (const ParseNode* node : nodes) {
     const PgQuery__ResTarget& target = *node->res_target;
-    SIDEDB_TRY(check_supported_fields(target.base, {"name", "val"}));
+    SIDEDB_TRY(check_supported_fields(target.base, {"name", "val", "indirection"}));
     SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table, target.name));
     const Column& column = table.columns[column_index];
     ExpressionPointer& value = assignments.column_values[column_index];
-    if (value) return make_error(ErrorCode::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
+    if (value && (target.n_indirection == 0 || !subscripted_columns.contains(column_index)))
+      return make_error(ErrorCode::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
+    const ExpressionPointer earlier_value = value;
     SIDEDB_ASSIGN(value, bind_assigned_value(binder, *target.val, current_source));
+    if (target.n_indirection > 0) {
+      subscripted_columns.insert(column_index);
+      SIDEDB_ASSIGN(
+          value, bind_element_assignment(context, binder,
+                                         earlier_value ? earlier_value : context.bind_column(reference, column_index),
+                                         SIDEDB_NODE_LIST(target, indirection), value));
+    }
     if (value && (column.identity == IdentityKind::kAlways || column.is_generated())) {
       return make_identity_error(column, fmt::format("column \"{}\" can only be updated to DEFAULT", column.name));
     }

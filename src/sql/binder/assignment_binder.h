@@ -20,7 +20,7 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
 struct NameScope;
 
 // The SET list of an UPDATE or of ON CONFLICT DO UPDATE.
-Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& scope, const Table& table,
+Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& scope, TableReference& reference,
                                         ParseNodeList nodes);
 
 }  // namespace sidedb

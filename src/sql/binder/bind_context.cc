@@ -4,14 +4,19 @@
 
 #include "catalog/materialized_view.h"
 #include "catalog/relation_privileges.h"
+#include "catalog/user_object_lookup.h"
 #include "sql/binder/name_scope.h"
 #include "sql/expression/collation.h"
 #include "sql/expression/setting_usage.h"
+#include "sql/functions/enum_functions.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/system_relation.h"
 #include "types/array.h"
+#include "types/enum_value.h"
 #include "types/legacy_input.h"
 #include "types/object_reference.h"
+#include "types/oid_qualifier.h"
+#include "types/record.h"
 #include "types/text_format.h"
 
 namespace sidedb {
@@ -109,12 +114,61 @@ Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name)
   if (!relation && (may_name_system_catalog(name) || name.schema_name == "information_schema")) {
     return make_unsupported_error(fmt::format("system catalog \"{}\"", name));
   }
+  if (relation && is_temporary_schema(relation->get_qualified_name().schema_name) &&
+      std::ranges::count(get_search_path(), relation->get_qualified_name().schema_name) == 0)
+    return Error{ErrorCode::kFeatureNotSupported, "cannot access temporary tables of other sessions"};
   if (relation && name.schema_name.empty())
     plan_.add_shadowing_names(relation->get_qualified_name(), get_search_path());
   if (!relation) return relation;
   for (PrivilegeRequirement& requirement : list_requirements(catalog_, *relation, 0))
     plan_.add_privilege_requirement(std::move(requirement));
   return relation;
+}
+
+Result<SqlType> BindContext::resolve_type_name(const PgQuery__TypeName& type_name) {
+  SIDEDB_ASSIGN(const SqlType type, resolve_type(type_name, catalog_, get_search_path()));
+  if (const UserObjectPointer object = find_user_type(catalog_, type.id))
+    add_named_object(object, *read_relation_name(SIDEDB_NODE_LIST(type_name, names)), type_name.location);
+  return type;
+}
+
+void BindContext::add_named_object(const UserObjectPointer& object, const QualifiedName& written_name,
+                                   int32_t location) {
+  if (std::ranges::count(plan_.user_objects, object) == 0) plan_.user_objects.push_back(object);
+  if (parse_oid_qualifier(written_name.schema_name) &&
+      (view_depth_ > 0 || options_.definition_kind == DefinitionKind::kStored))
+    return;
+  if (!plan_.newest_user_object) plan_.newest_user_object = find_newest_user_object(catalog_);
+  if (const Schema* schema = catalog_.find_schema(object->schema_name))
+    plan_.add_privilege_requirement({describe_object(*schema), kUsagePrivilege});
+  if (options_.observe_object_name) options_.observe_object_name(location, *object);
+}
+
+void BindContext::add_row_type(SqlType type) {
+  if (!is_row_type(type)) return;
+  const CatalogRelation relation = find_relation(catalog_, ObjectId((-type.modifier - kFirstUserOid) / kOidsPerObject));
+  if (relation.table) plan_.row_type_tables.push_back(relation.table);
+  if (relation.view) plan_.views.push_back(relation.view);
+}
+
+Result<ExpressionPointer> BindContext::bind_enum_definition(TypeId type) const {
+  const UserObjectPointer object = find_user_type(catalog_, type);
+  if (!object)
+    return make_error(ErrorCode::kUndefinedObject, "type with OID {} does not exist", static_cast<uint32_t>(type));
+  if (std::ranges::count(plan_.user_objects, object) == 0) plan_.user_objects.push_back(object);
+  return make_constant({TypeId::kBytea}, Value::make_string(encode_enum_definition(*object)));
+}
+
+Result<ExpressionPointer> BindContext::resolve_enum(ExpressionPointer expression) const {
+  SIDEDB_ASSIGN(ExpressionPointer definition, bind_enum_definition(expression->type.id));
+  if (expression->kind == ExpressionKind::kConstant) {
+    SIDEDB_ASSIGN(Value value,
+                  resolve_enum_value(definition->constant.get_string(), expression->type.id, expression->constant));
+    return make_constant(expression->type, std::move(value));
+  }
+  const std::string_view name =
+      expression->kind == ExpressionKind::kParameter ? kResolveEnumFunction : kCastToEnumFunction;
+  return make_call(FunctionRegistry::get_instance().get_function(name), {std::move(expression), std::move(definition)});
 }
 
 Result<TableReference*> BindContext::add_table_reference(const PgQuery__RangeVar& relation) {
@@ -159,6 +213,11 @@ ExpressionPointer BindContext::bind_column(TableReference& reference, size_t col
 }
 
 Result<ExpressionPointer> BindContext::bind_parameter(int32_t number) {
+  if (options_.variables != nullptr) {
+    const std::string name = fmt::format("${}", number);
+    if (auto variable = options_.variables->bind_variable({{std::string_view(name)}}); !variable || *variable)
+      return variable;
+  }
   if (!options_.parameter_types || number < 1 || number > kMaximumParameterCount) {
     return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}", number);
   }
@@ -275,6 +334,7 @@ Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expre
 
 Result<ExpressionPointer> BindContext::resolve_object_reference(ExpressionPointer expression) const {
   const TypeId type = expression->type.id;
+  if (is_enum_type(get_scalar_type(type))) return resolve_enum(std::move(expression));
   if (!is_object_reference_type(type) && !is_object_reference_type(get_element_type(type))) return expression;
   const std::deque<Function>* lookup = options_.functions->find_overloads(kResolveObjectFunction);
   if (lookup == nullptr) return make_unsupported_error(fmt::format("type {} in this context", format_type_name(type)));
@@ -324,8 +384,15 @@ Result<SqlType> BindContext::coerce_to_common_type(std::span<ExpressionPointer> 
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& catalog,
                              const SearchPath& search_path) {
   Result<SqlType> type = resolve_type(type_name);
-  if (!type.has_error(ErrorCode::kUndefinedObject)) return type;
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(type_name, names)));
+  const bool has_user_schema =
+      !name.schema_name.empty() && name.schema_name != "pg_catalog" && name.schema_name != "information_schema";
+  if (!type.has_error(ErrorCode::kUndefinedObject) && !has_user_schema) return type;
+  if (const UserObjectPointer object = find_user_type(catalog, name, search_path)) {
+    SIDEDB_TRY(check_supported_fields(type_name.base, {"names", "typemod", "array_bounds"}));
+    return SqlType{type_name.n_array_bounds == 0 ? get_type_id(*object) : get_array_type(get_type_id(*object))};
+  }
+  if (has_user_schema) type = make_error(ErrorCode::kUndefinedObject, "type \"{}\" does not exist", name);
   if (!find_relation(catalog, name, search_path) && find_system_relation(catalog, name, search_path) == nullptr)
     return type;
   return make_unsupported_error(fmt::format("the row type of \"{}\"", name));

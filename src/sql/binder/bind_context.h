@@ -3,6 +3,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/binder/variable_resolver.h"
 #include "sql/executor/plan.h"
 #include "sql/functions/function.h"
 #include "sql/parser/column_name.h"
@@ -18,6 +19,9 @@ enum class DefinitionKind : uint8_t {
 };
 
 class SearchEstimator;
+
+// Where a call of a user's routine stands.
+enum class RoutineUse : uint8_t { kValue, kRows, kProcedure };
 
 struct BindOptions {
   TimeZone time_zone;  // of timestamptz literals
@@ -39,6 +43,9 @@ struct BindOptions {
   // These are called when a string literal is bound, and when it gets its type.
   std::function<void(const ParseNode& node, const ExpressionPointer& literal)> observe_literal_node;
   std::function<void(const Expression& literal, TypeId type)> observe_literal;
+  // It is called with the location of each name of a user's type or function that has no OID qualifier.
+  std::function<void(int32_t location, const UserObject& object)> observe_object_name;
+  VariableResolver* variables = nullptr;  // of a statement in a routine; they are its only parameters
 };
 
 struct QueryBindingState;
@@ -62,6 +69,8 @@ class BindContext {
     const BindOptions session_options = options_;
     options_.time_zone = {};
     options_.search_path = &empty_path;
+    options_.variables = nullptr;
+    options_.observe_object_name = nullptr;
     options_.definition_kind = DefinitionKind::kStored;
     ++view_depth_;
     return absl::MakeCleanup([this, session_options, outer_view = std::exchange(view_, view)] {
@@ -79,6 +88,18 @@ class BindContext {
   // All collations sort like C, but PostgreSQL fails if two of them meet, which the binder does not detect. So this
   // refuses a statement that names POSIX, ucs_basic or pg_c_utf8 together with another collation.
   Status add_explicit_collation(std::string_view name);
+
+  // As resolve_type().
+  Result<SqlType> resolve_type_name(const PgQuery__TypeName& type_name);
+  // True for stored text, in which a name without an OID qualifier is that of a built-in function.
+  bool has_only_oid_names() const {
+    return options_.definition_kind == DefinitionKind::kStored && !options_.observe_object_name;
+  }
+  // These make the plan invalid once the definition changes. written_name is at location of the text.
+  void add_named_object(const UserObjectPointer& object, const QualifiedName& written_name, int32_t location);
+  void add_row_type(SqlType type);
+  // The constant encode_enum_definition() of an enum, or of the elements of an array.
+  Result<ExpressionPointer> bind_enum_definition(TypeId type) const;
 
   // Returns the first of slot_count new, consecutive slots.
   size_t allocate_slots(size_t slot_count = 1);
@@ -105,7 +126,7 @@ class BindContext {
   // As an assignment; kDatatypeMismatch names the target with description, such as "argument of WHERE".
   Result<ExpressionPointer> coerce_for_assignment(ExpressionPointer expression, SqlType target,
                                                   std::string_view description);
-  // Adds the catalog lookup that a parameter or cast of type regclass or the like needs. Other types need none.
+  // Adds the catalog lookup that a parameter or cast of an enum, regclass or the like needs. Other types need none.
   Result<ExpressionPointer> resolve_object_reference(ExpressionPointer expression) const;
   // Makes an untyped literal or parameter text.
   Result<ExpressionPointer> resolve_unknown_type(ExpressionPointer expression);
@@ -114,6 +135,7 @@ class BindContext {
 
  private:
   void add_lock(MapId map, const TableReference* reference);
+  Result<ExpressionPointer> resolve_enum(ExpressionPointer expression) const;
   Result<ExpressionPointer> assign_type(const Expression& untyped, TypeId type);
 
   const Catalog& catalog_;

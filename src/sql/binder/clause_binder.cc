@@ -8,6 +8,12 @@
 namespace sidedb {
 namespace {
 
+// (record).*
+bool is_record_expansion(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION && node.a_indirection->n_indirection == 1 &&
+         node.a_indirection->indirection[0]->node_case == PG_QUERY__NODE__NODE_A_STAR;
+}
+
 bool is_row_subquery_comparison(const PgQuery__AExpr& expression) {
   return expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP && expression.lexpr != nullptr &&
          expression.lexpr->node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
@@ -28,7 +34,9 @@ Result<ExpressionPointer> ClauseBinder::bind_node(const ParseNode& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION && node.a_indirection->n_indirection == 1 &&
       node.a_indirection->indirection[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
     SIDEDB_ASSIGN(ExpressionPointer record, bind_expression(*node.a_indirection->arg));
-    return select_record_field(std::move(record), get_string(*node.a_indirection->indirection[0]));
+    context_.add_row_type(record->type);
+    return select_record_field(context_.get_catalog(), std::move(record),
+                               get_string(*node.a_indirection->indirection[0]));
   }
   if (clause_.allows_set_calls &&
       (node.node_case == PG_QUERY__NODE__NODE_CASE_EXPR || node.node_case == PG_QUERY__NODE__NODE_COALESCE_EXPR)) {
@@ -37,6 +45,11 @@ Result<ExpressionPointer> ClauseBinder::bind_node(const ParseNode& node) {
     return ClauseBinder(context_, scope_, conditional_clause).bind_node(node);
   }
   const Function* function = find_called_function(node);
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && (function == nullptr || !function->aggregate)) {
+    const auto returns_set = [](const UserObjectPointer& object) { return object->get_routine()->returns_set; };
+    if (clause_.allows_set_calls && std::ranges::any_of(list_called_routines(context_, *node.func_call), returns_set))
+      return bind_set_call(node);
+  }
   if (function == nullptr) return ExpressionBinder::bind_node(node);
   const PgQuery__FuncCall& call = *node.func_call;
   if (function->aggregate)
@@ -70,6 +83,14 @@ Result<std::vector<Target>> ClauseBinder::bind_target_list(ParseNodeList nodes) 
     if (is_star(*target.val)) {
       SIDEDB_ASSIGN(std::vector<Target> columns, expand_star(context_, scope_, *target.val->column_ref));
       std::ranges::move(columns, std::back_inserter(targets));
+    } else if (is_record_expansion(*target.val)) {
+      SIDEDB_ASSIGN(const ExpressionPointer record, bind_expression(*target.val->a_indirection->arg));
+      context_.add_row_type(record->type);
+      SIDEDB_ASSIGN(const std::vector<ResultColumn> columns, list_record_columns(context_.get_catalog(), record->type));
+      for (const ResultColumn& column : columns) {
+        SIDEDB_ASSIGN(ExpressionPointer field, select_record_field(context_.get_catalog(), record, column.name));
+        targets.push_back({column.name, std::move(field)});
+      }
     } else {
       SIDEDB_ASSIGN(ExpressionPointer expression, bind_expression(*target.val));
       std::string name =
@@ -82,6 +103,8 @@ Result<std::vector<Target>> ClauseBinder::bind_target_list(ParseNodeList nodes) 
 }
 
 Result<ExpressionPointer> ClauseBinder::bind_table_function(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && !list_called_routines(context_, *node.func_call).empty())
+    return bind_routine_call(*node.func_call, RoutineUse::kRows);
   const Function* function = find_called_function(node);
   if (function == nullptr || function->set_returning == nullptr) return bind_expression(node);
   SIDEDB_TRY(check_supported_fields(node.func_call->base, {"funcname", "args", "funcformat"}));
@@ -95,6 +118,7 @@ Result<ExpressionPointer> ClauseBinder::bind_set_call(const ParseNode& node) {
     return make_unsupported_error(fmt::format("a set-returning function at this position in {}", clause_.name));
   }
   SIDEDB_ASSIGN(const ExpressionPointer call, bind_table_function(node));
+  if (!is_set_returning_call(*call)) return call;
   SetCallLevels& levels = clause_.select->query.set_calls;
   // A key of GROUP BY or ORDER BY denotes the equal output column, but each output column has its own volatile calls.
   const bool is_shareable = call->volatility != Volatility::kVolatile || clause_.name != "SELECT";

@@ -77,6 +77,14 @@ Result<ExpressionPointer> bind_constant(const ParseNode& node, const BindOptions
 
 bool is_system_column_name(std::string_view name) { return std::ranges::count(kSystemColumnNames, name) > 0; }
 
+std::vector<std::string_view> list_name_parts(const PgQuery__ColumnRef& column) {
+  std::vector<std::string_view> parts;
+  for (const ParseNode* field : SIDEDB_NODE_LIST(column, fields)) {
+    if (field->node_case == PG_QUERY__NODE__NODE_STRING) parts.push_back(get_string(*field));
+  }
+  return parts;
+}
+
 ExpressionPointer make_builtin_call(std::string_view name, ExpressionList arguments) {
   return make_call(FunctionRegistry::get_instance().get_function(name), std::move(arguments));
 }
@@ -166,6 +174,9 @@ Result<std::vector<TableReference*>> ExpressionBinder::resolve_qualifier(const P
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_column_reference(const PgQuery__ColumnRef& column) {
+  if (VariableResolver* variables = context_.get_options().variables) {
+    if (auto variable = variables->bind_variable(list_name_parts(column)); !variable || *variable) return variable;
+  }
   const ParseNode& last_field = *SIDEDB_NODE_LIST(column, fields).back();
   if (last_field.node_case != PG_QUERY__NODE__NODE_STRING) return make_unsupported_error("a whole-row reference");
   const std::string_view name = get_string(last_field);
@@ -190,7 +201,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_column_reference(const PgQuery_
 
 Result<ExpressionPointer> ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
   if (Result<ExpressionPointer> literal = bind_interval_literal(cast); !literal || *literal) return literal;
-  SIDEDB_ASSIGN(const SqlType type, resolve_type(*cast.type_name, context_.get_catalog(), context_.get_search_path()));
+  SIDEDB_ASSIGN(const SqlType type, context_.resolve_type_name(*cast.type_name));
   if (cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type.id) && !is_vector_type(type.id))
     return bind_array_constructor(*cast.arg->a_array_expr, type);
   if (cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_vector_type(type.id)) {

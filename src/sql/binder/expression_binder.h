@@ -26,6 +26,8 @@ class ExpressionBinder {
   Result<std::vector<TableReference*>> resolve_qualifier(const PgQuery__ColumnRef& column) const;
   Result<ExpressionPointer> make_resolved_call(std::string_view name, ExpressionList arguments,
                                                CallSyntax syntax = CallSyntax::kOperator);
+  // The result calls a built-in function if that fits better than those of list_called_routines().
+  Result<ExpressionPointer> bind_routine_call(const PgQuery__FuncCall& call, RoutineUse use);
   // Chooses the overload and coerces arguments to its parameter types.
   Result<const Function*> resolve_call(std::string_view name, ExpressionList& arguments, CallSyntax syntax);
 
@@ -80,6 +82,10 @@ class ExpressionBinder {
   Scope scope_;
 };
 
+// The user's routines that have the name of call.
+std::vector<UserObjectPointer> list_called_routines(const BindContext& context, const PgQuery__FuncCall& call);
+// The names of column, without a final *.
+std::vector<std::string_view> list_name_parts(const PgQuery__ColumnRef& column);
 bool is_system_column_name(std::string_view name);
 // True for =, <>, <, <=, > and >=.
 bool is_comparison_symbol(std::string_view symbol);

@@ -76,20 +76,28 @@ class InsertBinder {
       if (row->list->n_items != source.values_lists[0]->list->n_items) {
         return Error{ErrorCode::kSyntaxError, "VALUES lists must all be the same length"};
       }
-      SIDEDB_TRY(bind_row(SIDEDB_NODE_LIST(*row->list, items)));
-      if (source.n_values_lists > 1) order_volatile_values(rows_.back(), row->list->n_items);
+      SIDEDB_ASSIGN(const size_t value_count, bind_row(SIDEDB_NODE_LIST(*row->list, items)));
+      if (source.n_values_lists > 1) order_volatile_values(rows_.back(), value_count);
     }
     return Ok{};
   }
 
-  Status bind_row(ParseNodeList nodes) {
+  // Returns the number of listed values.
+  Result<size_t> bind_row(ParseNodeList nodes) {
     ClauseBinder binder(context_, scope_, {"VALUES"});
-    ExpressionList values(nodes.size());
-    for (size_t i = 0; i < values.size(); ++i) {
-      if (nodes[i]->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) continue;
-      SIDEDB_ASSIGN(values[i], binder.bind_expression(*nodes[i]));
+    ExpressionList values;
+    for (const ParseNode* item : nodes) {
+      if (item->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) {
+        values.emplace_back();
+      } else if (is_star(*item) && item->column_ref->n_fields > 1) {
+        SIDEDB_ASSIGN(const std::vector<Target> fields, expand_star(context_, scope_, *item->column_ref));
+        for (const Target& field : fields) values.push_back(field.expression);
+      } else {
+        SIDEDB_ASSIGN(values.emplace_back(), binder.bind_expression(*item));
+      }
     }
-    return add_row(values);
+    SIDEDB_TRY(add_row(values));
+    return values.size();
   }
 
   // A row is computed in the order of the table's columns. For several rows, PostgreSQL computes the value_count listed
@@ -280,7 +288,10 @@ class InsertBinder {
     result.excluded = &excluded;
     const size_t subquery_count = context_.get_plan().subqueries.size();
     SIDEDB_ASSIGN(result.assignments,
-                  bind_assignments(context_, scope, table_, SIDEDB_NODE_LIST(*clause, target_list)));
+                  bind_assignments(context_, scope, target_, SIDEDB_NODE_LIST(*clause, target_list)));
+    for (size_t i = 0; i < table_.columns.size(); ++i) {
+      if (result.assignments.column_values[i]) target_.updated_columns.insert(i);
+    }
     SIDEDB_ASSIGN(result.predicate, ClauseBinder(context_, scope, {"WHERE"}).bind_predicate(clause->where_clause));
     result.has_subquery = context_.get_plan().subqueries.size() != subquery_count;
     return result;

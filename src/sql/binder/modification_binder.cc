@@ -33,7 +33,7 @@ bool may_reveal_old_values(const Table& table, const RowAssignments& assignments
     return assignments.column_values[table.get_column_index(key_column.column)] != nullptr ||
            table.get_column(key_column.column).is_generated();
   };
-  return !table.checks.empty() || (assignments.changes_keys && has_constraints(table)) ||
+  return !table.checks.empty() || !table.triggers.empty() || (assignments.changes_keys && has_constraints(table)) ||
          std::ranges::any_of(table.primary_key, is_assigned) ||
          std::ranges::any_of(assignments.column_values, is_volatile);
 }
@@ -62,16 +62,18 @@ class ModificationBinder {
     SIDEDB_TRY(bind_input(SIDEDB_NODE_LIST(statement, from_clause), statement.where_clause));
     const bool is_selected_by_key = reads_only_primary_key(*target_);
     SIDEDB_ASSIGN(RowAssignments assignments,
-                  bind_assignments(context_, scope_, *target_->table, SIDEDB_NODE_LIST(statement, target_list)));
+                  bind_assignments(context_, scope_, *target_, SIDEDB_NODE_LIST(statement, target_list)));
     for (size_t i = 0; i < assignments.column_values.size(); ++i) {
       if (assignments.column_values[i]) target_->assigned_columns.insert(i);
     }
+    target_->updated_columns = target_->assigned_columns;
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
     require_privileges(kUpdatePrivilege);
     context_.get_plan().target_write = {predicate_, assignments.column_values, statement.n_from_clause > 0};
     SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kNoKeyUpdate));
     if (is_selected_by_key && returned_targets_.empty() && is_target_only_table() &&
-        context_.get_plan().key_prefetches.size() == 1 && !may_reveal_old_values(*target_->table, assignments)) {
+        !context_.get_plan().calls_routines && context_.get_plan().key_prefetches.size() == 1 &&
+        !may_reveal_old_values(*target_->table, assignments)) {
       context_.get_plan().result_dependency = ResultDependency::kRowExistence;
       input = make_failover_check_node(std::move(input), *target_, assignments);
     }
@@ -125,7 +127,10 @@ class ModificationBinder {
     } else if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_UPDATE) {
       action.command = MergeCommand::kUpdate;
       SIDEDB_ASSIGN(action.assignments,
-                    bind_assignments(context_, scope, *target_->table, SIDEDB_NODE_LIST(clause, target_list)));
+                    bind_assignments(context_, scope, *target_, SIDEDB_NODE_LIST(clause, target_list)));
+      for (size_t i = 0; i < action.assignments.column_values.size(); ++i) {
+        if (action.assignments.column_values[i]) target_->updated_columns.insert(i);
+      }
       require_privileges(kUpdatePrivilege);
     } else if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_DELETE) {
       action.command = MergeCommand::kDelete;

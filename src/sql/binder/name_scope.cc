@@ -126,8 +126,10 @@ Status QueryBindingState::count_relation() {
                     "statement exceeds the limit of {} subqueries, FROM items and windows", maximum_relation_count);
 }
 
-Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& scope,
-                                         const PgQuery__ColumnRef& reference) {
+namespace {
+
+Result<ExpressionPointer> resolve_relation_column(BindContext& context, const NameScope& scope,
+                                                  const PgQuery__ColumnRef& reference) {
   const ParseNode& last_field = *SIDEDB_NODE_LIST(reference, fields).back();
   const auto import_row = [&](const ScopedColumns& row) {
     return make_whole_row(*row.range, [&](const Target& column) {
@@ -173,7 +175,29 @@ Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& 
   return import_row(*row);
 }
 
+}  // namespace
+
+Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& scope,
+                                         const PgQuery__ColumnRef& reference) {
+  Result<ExpressionPointer> column = resolve_relation_column(context, scope, reference);
+  VariableResolver* variables = context.get_options().variables;
+  if (variables == nullptr || (column && variables->prefers_columns())) return column;
+  const std::vector<std::string_view> parts = list_name_parts(reference);
+  Result<ExpressionPointer> variable = variables->bind_variable(parts);
+  if (variable ? !*variable : bool(column)) return column;
+  if (!column) return column.has_error(ErrorCode::kAmbiguousColumn) ? column : variable;
+  return Error{ErrorCode::kAmbiguousColumn, fmt::format("column reference \"{}\" is ambiguous", parts.back()),
+               "It could refer to either a PL/pgSQL variable or a table column."};
+}
+
 Result<std::vector<Target>> expand_star(BindContext& context, const NameScope& scope, const PgQuery__ColumnRef& star) {
+  if (VariableResolver* variables = context.get_options().variables;
+      variables != nullptr && star.n_fields > 1 && !resolve_qualifier(scope, star)) {
+    SIDEDB_ASSIGN(const auto fields, variables->bind_fields(list_name_parts(star)));
+    std::vector<Target> targets;
+    for (const auto& [name, value] : fields) targets.push_back({name, value});
+    if (!targets.empty()) return targets;
+  }
   ScopedColumns source{&scope, scope.names->columns};
   if (star.n_fields > 1) {
     SIDEDB_ASSIGN(source, resolve_qualifier(scope, star));

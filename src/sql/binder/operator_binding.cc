@@ -5,7 +5,9 @@
 #include "sql/binder/named_arguments.h"
 #include "sql/expression/collation.h"
 #include "sql/expression/setting_usage.h"
+#include "sql/functions/enum_functions.h"
 #include "types/object_reference.h"
+#include "types/oid_qualifier.h"
 #include "types/record.h"
 
 namespace sidedb {
@@ -79,6 +81,10 @@ Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, Ex
 Result<ExpressionPointer> ExpressionBinder::make_resolved_call(std::string_view name, ExpressionList arguments,
                                                                CallSyntax syntax) {
   SIDEDB_ASSIGN(const Function* function, resolve_call(name, arguments, syntax));
+  if (takes_enum_definition(name)) {
+    SIDEDB_ASSIGN(ExpressionPointer definition, context_.bind_enum_definition(arguments[0]->type.id));
+    arguments.push_back(std::move(definition));
+  }
   return make_call(*function, std::move(arguments));
 }
 
@@ -202,6 +208,17 @@ Result<ExpressionPointer> ExpressionBinder::bind_nullif(ExpressionList operands)
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__FuncCall& call) {
+  if (!list_called_routines(context_, call).empty()) {
+    SIDEDB_ASSIGN(ExpressionPointer result, bind_routine_call(call, RoutineUse::kValue));
+    if (result->function == nullptr || !result->function->set_returning) return result;
+    return make_unsupported_error("a set-returning function at this position");
+  }
+  if (const auto qualified = read_relation_name(SIDEDB_NODE_LIST(call, funcname)); qualified && call.n_funcname > 1) {
+    if (parse_oid_qualifier(qualified->schema_name))
+      return make_unsupported_error(fmt::format("function {} in this context", qualified->name));
+    if (qualified->schema_name != "pg_catalog" && qualified->schema_name != "information_schema")
+      return make_error(ErrorCode::kUndefinedFunction, "function {} does not exist", *qualified);
+  }
   SIDEDB_TRY(check_supported_fields(call.base, {"funcname", "args", "agg_star", "agg_distinct", "funcformat"}));
   SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(call, funcname)));
   if (is_aggregate_name(name))
@@ -225,8 +242,9 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
     // PostgreSQL would look for a field of that name.
     if (arguments[0]->type.id == TypeId::kRecord && context_.get_options().functions->find_overloads(name) == nullptr)
       return make_unsupported_error(fmt::format("function {}(record)", name));
-    if (name == "pg_typeof" && is_row_type(arguments[0]->type)) {
-      const auto oid = static_cast<uint32_t>(get_external_type(arguments[0]->type).id);
+    if (const SqlType type = arguments[0]->type; name == "pg_typeof" && (is_row_type(type) || is_enum_type(type.id) ||
+                                                                         is_enum_type(get_element_type(type.id)))) {
+      const auto oid = static_cast<uint32_t>(get_external_type(type).id);
       return context_.resolve_object_reference(make_constant({TypeId::kRegtype}, make_object_reference({oid})));
     }
     // An array of a table's rows has the type record[] here, and the table's array type in PostgreSQL.

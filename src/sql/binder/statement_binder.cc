@@ -3,13 +3,16 @@
 #include <algorithm>
 
 #include "catalog/materialized_view.h"
+#include "sql/binder/expression_binder.h"
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/name_scope.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/executor/original_rows.h"
 #include "sql/executor/plan_description.h"
 #include "sql/executor/restart_node.h"
+#include "sql/functions/function_records.h"
 #include "sql/offload/offload_nodes.h"
+#include "sql/system/user_object_names.h"
 
 namespace sidedb {
 namespace {
@@ -72,7 +75,24 @@ ResultColumn describe_column(const Plan& plan, const std::string& name, const Ex
   return {name, expression.type};
 }
 
+Status fill_call_plan(BindContext& context, const PgQuery__FuncCall& call) {
+  SIDEDB_ASSIGN(const ExpressionPointer expression,
+                ExpressionBinder(context, {"CALL"}).bind_routine_call(call, RoutineUse::kProcedure));
+  if (expression->function == nullptr || expression->function->name != kRoutineCallName)
+    return Error{ErrorCode::kWrongObjectType, "a built-in function is not a procedure"};
+  Plan& plan = context.get_plan();
+  plan.command_tag = "CALL";
+  plan.columns = list_named_columns(*expression);
+  plan.returns_rows = !plan.columns.empty();
+  const size_t slot_count = std::max<size_t>(plan.columns.size(), 1);
+  plan.first_output_slot = context.allocate_slots(slot_count);
+  plan.root = make_function_node({{expression, plan.first_output_slot, slot_count}}, std::nullopt);
+  return Ok{};
+}
+
 Status fill_plan(BindContext& context, const ParseNode& statement) {
+  if (statement.node_case == PG_QUERY__NODE__NODE_CALL_STMT)
+    return fill_call_plan(context, *statement.call_stmt->funccall);
   Plan& plan = context.get_plan();
   QueryBindingState& state = context.get_query_state();
   state.top_level_with_clause = describe_command(statement, plan);
@@ -151,11 +171,12 @@ Result<ExplainOptions> bind_explain_options(ParseNodeList nodes) {
 }
 
 bool is_plannable_statement(const ParseNode& statement) {
-  return statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ||
+  return (statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT && statement.select_stmt->into_clause == nullptr) ||
          statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_DELETE_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_MERGE_STMT ||
+         statement.node_case == PG_QUERY__NODE__NODE_CALL_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
 }
 
@@ -164,9 +185,10 @@ Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, c
   const DetachableSection section;
   auto plan = std::make_shared<Plan>();
   BindContext context(catalog, options, *plan);
-  SIDEDB_TRY(statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT
-                 ? fill_explain_plan(context, *statement.explain_stmt)
-                 : fill_plan(context, statement));
+  const Status status = statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT
+                            ? fill_explain_plan(context, *statement.explain_stmt)
+                            : fill_plan(context, statement);
+  if (!status) return print_user_type_names(catalog, *options.search_path, status.get_error());
   SIDEDB_TRY(context.check_parameter_types());
   for (const TableReference& reference : plan->table_references) SIDEDB_TRY(check_is_populated(*reference.table));
   plan->has_extracted_literals = options.has_extracted_literals;

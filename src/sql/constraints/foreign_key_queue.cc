@@ -93,18 +93,21 @@ Task<Status> change_children(ExecutionContext& context, const ForeignKeyAccess& 
   }
   SIDEDB_CO_ASSIGN(const auto constraints, TableConstraints::get_instance(session, access.get_child().table));
   ExecutionContext child_context = expressions.make_context(session);
-  TableWriter writer(access.get_child(), child_context, constraints);
-  const KeyedRow no_row;
+  TableReference& child = expressions.get_plan().table_references.front();
+  for (const ColumnId column : access.get_definition().columns)
+    child.updated_columns.insert(child.table->get_column_index(column));
+  TableWriter writer(child.table->triggers.empty() ? access.get_child() : child, child_context, constraints);
+  if (writer.has_triggers()) SIDEDB_CO_TRY(co_await writer.begin_operation(is_delete ? kOnDelete : kOnUpdate));
   for (size_t i = 0; i < children.size(); ++i) {
     if ((i + 1) % kEventsPerBatch == 0 || is_time_slice_expired())
       SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     if (is_delete) {
-      SIDEDB_CO_TRY(co_await constraints->prepare_write(child_context, children[i], no_row));
-      SIDEDB_CO_TRY(writer.replace_row(children[i], no_row));
+      SIDEDB_CO_TRY(co_await writer.delete_row(children[i]));
     } else {
       SIDEDB_CO_TRY(co_await writer.update_row(children[i], assignments));
     }
   }
+  if (writer.has_triggers()) SIDEDB_CO_TRY(co_await writer.end_operation(is_delete ? kOnDelete : kOnUpdate));
   co_return context.count_buffered_bytes(child_context.buffered_memory.get_size_bytes());
 }
 
@@ -167,14 +170,38 @@ Status ForeignKeyQueue::add_event(ExecutionContext& context, std::deque<Event>& 
 }
 
 Task<Status> ForeignKeyQueue::run_statement(const PlanNode& root, ExecutionContext& context, RowConsumer consume_row) {
+  if (is_in_statement_ && statement_ != context.session->running_statement)
+    co_return co_await run_nested_statement(root, context, consume_row);
   if (std::exchange(is_in_statement_, true)) co_return co_await root.produce_rows(context, kAllRows, consume_row);
+  statement_ = context.session->running_statement;
   const absl::Cleanup end_statement = [this] {
     is_in_statement_ = false;
     events_.clear();
     moved_child_events_.clear();
+    trigger_events_.clear();
   };
   SIDEDB_CO_TRY(co_await root.produce_rows(context, kAllRows, consume_row));
-  co_return co_await run_events(context);
+  SIDEDB_CO_TRY(co_await run_events(context));
+  if (trigger_events_.empty()) co_return Ok{};
+  co_return co_await TableTriggers::fire_events(context, trigger_events_);
+}
+
+Task<Status> ForeignKeyQueue::run_nested_statement(const PlanNode& root, ExecutionContext& context,
+                                                   RowConsumer consume_row) {
+  std::deque<Event> outer_events;
+  std::deque<Event> outer_moved_child_events;
+  std::deque<TriggerEvent> outer_trigger_events;
+  const RunningStatement* outer_statement = nullptr;
+  const auto swap_statements = [&] {
+    events_.swap(outer_events);
+    moved_child_events_.swap(outer_moved_child_events);
+    trigger_events_.swap(outer_trigger_events);
+    std::swap(statement_, outer_statement);
+    is_in_statement_ = !is_in_statement_;
+  };
+  swap_statements();
+  const absl::Cleanup restore_statement = swap_statements;
+  co_return co_await run_statement(root, context, consume_row);
 }
 
 Task<Result<const ForeignKeyAccess*>> ForeignKeyQueue::find_access(SessionState& session, AccessCache& cache,
@@ -226,6 +253,7 @@ Task<Status> ForeignKeyQueue::prefetch_children(ExecutionContext& context, const
   for (const Event& event : events_ | std::views::take(event_count)) {
     const std::optional<ForeignKeyAccess>& access = cache.at(event.constraint);
     if (!access || event.kind == EventKind::kChildWritten) continue;
+    if (!access->get_child().table->triggers.empty()) co_return Ok{};  // they may write other children
     const ReferentialAction action = get_action(access->get_definition(), event);
     // These two assign values, which may be those of a later event's parent, or part of a primary key.
     if (action == ReferentialAction::kSetDefault ||

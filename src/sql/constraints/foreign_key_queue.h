@@ -5,11 +5,13 @@
 #include <deque>
 
 #include "sql/constraints/foreign_key_access.h"
+#include "sql/routines/table_triggers.h"
 
 namespace sidedb {
 
+// The queue also fires AFTER triggers, once the events of foreign keys have run.
 inline bool has_foreign_key_events(const Table& table) {
-  return !table.foreign_keys.empty() || !table.referencing_tables.empty();
+  return !table.foreign_keys.empty() || !table.referencing_tables.empty() || !table.triggers.empty();
 }
 
 class ForeignKeyQueue {
@@ -30,7 +32,8 @@ class ForeignKeyQueue {
   // For the replacement of old_row by new_row, either of which may be null. Only inside run_statement().
   Status add_events(ExecutionContext& context, const TableReference& reference, const KeyedRow& old_row,
                     const KeyedRow& new_row);
-  // Runs root, and then its events unless an enclosing call will.
+  std::deque<TriggerEvent>& get_trigger_events() { return trigger_events_; }
+  // Runs root, and then its events unless an enclosing call for the same statement will.
   Task<Status> run_statement(const PlanNode& root, ExecutionContext& context, RowConsumer consume_row);
 
   // SET CONSTRAINTS. No constraints means ALL.
@@ -66,6 +69,8 @@ class ForeignKeyQueue {
 
   static Status add_event(ExecutionContext& context, std::deque<Event>& events, Event event);
   bool is_deferred(const ForeignKey& foreign_key) const;
+  // For a statement of a routine, whose events are separate from those of the calling statement.
+  Task<Status> run_nested_statement(const PlanNode& root, ExecutionContext& context, RowConsumer consume_row);
   Task<Status> run_events(ExecutionContext& context);
   // For the first event_count of events_, whose constraints are in cache.
   Task<Status> prefetch_children(ExecutionContext& context, const AccessCache& cache, size_t event_count) const;
@@ -80,6 +85,8 @@ class ForeignKeyQueue {
   // A child that the transaction has written is checked again at a new key, because its check may still be pending.
   // These events run last, because an action of the same statement may still update the child.
   std::deque<Event> moved_child_events_;
+  std::deque<TriggerEvent> trigger_events_;
+  const RunningStatement* statement_ = nullptr;  // to which those three belong
   bool is_in_statement_ = false;
   bool is_checking_commit_ = false;
   bool has_serializable_savepoint_ = false;

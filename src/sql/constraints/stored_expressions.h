@@ -17,6 +17,7 @@ class RowExpressions {
 
   const TableReference& get_reference() const { return plan_.table_references.front(); }
   Plan& get_plan() { return plan_; }
+  const Plan& get_plan() const { return plan_; }
 
   // The result may be an untyped literal. clause_name is for error messages. Subqueries and aggregates are refused.
   Result<ExpressionPointer> bind_expression(const Catalog& catalog, const ParseNode& node, std::string_view clause_name,

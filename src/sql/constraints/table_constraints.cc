@@ -27,7 +27,9 @@ bool has_constraints(const Table& table) {
 Result<std::shared_ptr<const TableConstraints>> TableConstraints::get_instance(
     SessionState& session, const std::shared_ptr<const Table>& table) {
   auto& cache = session.table_constraints;
-  if (const auto found = cache.find(table->id); found != cache.end() && &found->second->get_table() == table.get()) {
+  if (const auto found = cache.find(table->id);
+      found != cache.end() && &found->second->get_table() == table.get() &&
+      found->second->expressions_.get_plan().has_current_user_objects(*session.engine.get_catalog())) {
     return found->second;
   }
   auto constraints = std::make_shared<TableConstraints>(table);
@@ -45,6 +47,7 @@ Result<std::shared_ptr<const TableConstraints>> TableConstraints::get_instance(
 }
 
 TableConstraints::TableConstraints(const std::shared_ptr<const Table>& table) : expressions_(table) {
+  if (has_enabled_triggers(*table)) triggers_ = std::make_shared<TableTriggers>(table);
   for (const Index& index : table->indexes) indexes_.push_back({&index, IndexCodec(*table, index)});
   for (const Index& index : table->pending_indexes) {
     indexes_.push_back({&index, IndexCodec(*table, index), true});
@@ -81,7 +84,7 @@ Task<Status> TableConstraints::prepare_write(ExecutionContext& context, const Ke
     SIDEDB_CO_TRY(co_await record_range_read(context, get_table().id, index.definition->id, index.codec.get_key_codec(),
                                              make_prefix_range(value.prefix)));
   }
-  if (!has_foreign_key_events(get_table())) co_return Ok{};
+  if (!has_foreign_key_events(get_table()) || get_table().has_disabled_foreign_keys) co_return Ok{};
   co_return get_foreign_key_queue(*context.session).add_events(context, get_reference(), old_row, new_row);
 }
 

@@ -9,6 +9,8 @@ namespace sidedb {
 // False if writes to table need no TableConstraints.
 bool has_constraints(const Table& table);
 
+class TableTriggers;
+
 // Immutable. It belongs to one session.
 class TableConstraints {
  public:
@@ -19,6 +21,8 @@ class TableConstraints {
 
   const TableReference& get_reference() const { return expressions_.get_reference(); }
   const Table& get_table() const { return *get_reference().table; }
+  // Null unless a trigger is enabled.
+  const TableTriggers* get_triggers() const { return triggers_.get(); }
 
   // Evaluates the CHECK constraints.
   Task<Status> check_row(ExecutionContext& context, const RowPointer& row) const;
@@ -58,6 +62,7 @@ class TableConstraints {
                                    const KeyedRow& new_row) const;
 
   RowExpressions expressions_;
+  std::shared_ptr<const TableTriggers> triggers_;
   ExpressionList checks_;                 // parallel to Table::checks
   std::vector<MaintainedIndex> indexes_;  // parallel to Table::indexes, then the pending ones
 };

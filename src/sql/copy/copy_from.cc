@@ -8,6 +8,7 @@
 #include "sql/copy/copy_reader.h"
 #include "sql/expression/constant_folding.h"
 #include "sql/parser/quoting.h"
+#include "sql/routines/running_statement.h"
 #include "sql/session/lock_statement.h"
 
 namespace sidedb {
@@ -158,6 +159,7 @@ Task<Result<ExecutionResult>> copy_from_client(SessionState& session, const PgQu
   SIDEDB_CO_ASSIGN(const auto plan,
                    plan_statement(tree->get_statement(0), *session.engine.get_catalog(), bind_options));
   source.set_plan(*plan);
+  const RunningStatement running(session, plan.get(), &context);
   // An invalid constant default fails even if no row follows.
   for (const ExpressionPointer& expression : plan->constant_checks) {
     if (!expression->reads_parameters) SIDEDB_CO_TRY(check_constant_subexpressions(*expression, context));

@@ -10,6 +10,7 @@
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
 #include "sql/ddl/table_expressions.h"
+#include "sql/functions/enum_functions.h"
 #include "sql/parser/expression_text.h"
 #include "sql/parser/quoting.h"
 #include "sql/system/builtin_objects.h"
@@ -70,10 +71,23 @@ Result<ColumnDefault> convert_default(const DdlContext& context, const Column& o
   const bool is_untyped =
       node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
   if (is_untyped && old_column.type.id != new_column.type.id) {
+    const TypeId type = old_column.type.id;
     SIDEDB_ASSIGN(parsed, parse_expression(fmt::format("{}::{}", old_column.default_value.expression,
-                                                       get_catalog_type_name(old_column.type.id))));
+                                                       is_enum_type(get_scalar_type(type))
+                                                           ? format_type_name(type)
+                                                           : std::string(get_catalog_type_name(type)))));
   }
   return rebuild_column_default(context, new_column, parsed.get_node());
+}
+
+// Whether value casts the first slot to an enum, directly or through text.
+bool is_enum_cast_of_column(const Expression& value) {
+  if (value.function == nullptr || value.function->name != kCastToEnumFunction) return false;
+  const Expression* source = value.arguments[0]->arguments[0].get();
+  if (source->kind == ExpressionKind::kCast && source->type.modifier < 0 &&
+      is_enum_type(get_scalar_type(source->arguments[0]->type.id)))
+    source = source->arguments[0].get();
+  return source->kind == ExpressionKind::kSlot && source->index == 0;
 }
 
 bool has_common_column(std::span<const ColumnId> columns, std::span<const ColumnId> other_columns) {
@@ -183,6 +197,8 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   if (is_cast_of_column && conversion.value->type == new_column.type && !rounds_floats && !prints_iso_intervals) {
     conversion.loader_cast = conversion.value->cast_context;
   }
+  if (is_enum_cast_of_column(*conversion.value) && conversion.value->type == new_column.type)
+    conversion.loader_cast = CastContext::kExplicit;
   if (keeps_values) {
     SIDEDB_CO_TRY(context.change_catalog(PutTable{new_table}));
   } else {

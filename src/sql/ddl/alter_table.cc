@@ -7,6 +7,7 @@
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/object_dropper.h"
+#include "sql/ddl/routine_statements.h"
 #include "sql/ddl/row_validation.h"
 #include "sql/ddl/storage_hints.h"
 #include "sql/parser/expression_text.h"
@@ -52,9 +53,11 @@ Pass get_pass(const PgQuery__AlterTableCmd& command) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
       return Pass::kOther;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+
       return Pass::kIgnored;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
@@ -63,15 +66,17 @@ Pass get_pass(const PgQuery__AlterTableCmd& command) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
       return Pass::kHint;
     default:
-      return Pass::kUnsupported;
+      return is_trigger_command(command) ? Pass::kOther : Pass::kUnsupported;
   }
 }
 
 Error make_unsupported_command_error(const PgQuery__AlterTableCmd& command) {
-  constexpr std::pair<std::string_view, std::string_view> kFeatures[] = {
-      {"Trig", "a trigger"},        {"Rule", "a rule"},         {"RowSecurity", "row-level security"},
-      {"Partition", "a partition"}, {"Inherit", "inheritance"}, {"TableSpace", "TABLESPACE"},
-      {"UnLogged", "UNLOGGED"}};
+  constexpr std::pair<std::string_view, std::string_view> kFeatures[] = {{"Trig", "an ALWAYS or REPLICA trigger"},
+                                                                         {"Rule", "a rule"},
+                                                                         {"RowSecurity", "row-level security"},
+                                                                         {"Partition", "a partition"},
+                                                                         {"Inherit", "inheritance"},
+                                                                         {"TableSpace", "TABLESPACE"}};
   const std::string_view name =
       protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)->name;
   for (const auto& [part, feature] : kFeatures) {
@@ -157,9 +162,15 @@ Task<Status> run_command(DdlContext& context, ObjectId table, const PgQuery__Alt
       co_return co_await drop_constraint(context, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
       co_return co_await validate_constraint(context, table, command.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
+      co_return context.edit_table(table, [&](Table& edited) {
+        edited.is_unlogged = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged;
+      });
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
       co_return alter_constraint(context, table, *command.def->constraint);
     default:
+      if (is_trigger_command(command)) co_return set_triggers_enabled(context, table, command);
       co_return co_await alter_column(context, table, command);
   }
 }

@@ -10,6 +10,7 @@
 #include "sql/parser/expression_text.h"
 #include "sql/parser/quoting.h"
 #include "sql/system/object_literals.h"
+#include "sql/system/user_object_names.h"
 
 namespace sidedb {
 namespace {
@@ -161,6 +162,7 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
   SIDEDB_TRY(get_authorization(context.get_session()).check_requirements(plan.privilege_requirements));
   SIDEDB_ASSIGN(const std::string text, format_expression(expression));
   SIDEDB_ASSIGN(result.expression, map_sequence_names(text, qualify_name));
+  SIDEDB_ASSIGN(result.expression, qualify_names_with_oids(context.get_session(), {}, result.expression));
   classify_default(*value, column, result);
   if (result.kind == DefaultKind::kConstant && column.type.modifier >= 0 && session_binding.has_local_time_literal()) {
     // A later change of the precision needs the value in this time zone, before it is rounded.
@@ -178,7 +180,8 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
   SIDEDB_ASSIGN(
       const auto stored_value,
       bind_column_default(stored_binding, {.name = column.name, .type = column.type, .default_value = result}));
-  SIDEDB_TRY(check_independent_of_time_zone(*value, *stored_value));
+  if (!plan.calls_routines || session_binding.has_local_time_literal())
+    SIDEDB_TRY(check_independent_of_time_zone(*value, *stored_value));
   return result;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <algorithm>
 
+#include "sql/access/access_checks.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/row_validation.h"
 #include "sql/ddl/storage_hints.h"
@@ -10,6 +11,7 @@
 #include "sql/parser/expression_text.h"
 #include "sql/system/object_literals.h"
 #include "sql/system/system_catalog.h"
+#include "sql/system/user_object_names.h"
 
 namespace sidedb {
 namespace {
@@ -104,6 +106,9 @@ Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
                         .is_no_inherit = node.is_no_inherit != 0};
   SIDEDB_ASSIGN(const std::string text, format_expression(*node.raw_expr));
   SIDEDB_ASSIGN(check.expression, map_column_names(text, [](std::string_view name) { return std::string(name); }));
+  SIDEDB_TRY(
+      get_authorization(context.get_session()).check_requirements(expressions.get_plan().privilege_requirements));
+  SIDEDB_ASSIGN(check.expression, qualify_names_with_oids(context.get_session(), *definition, check.expression));
   SIDEDB_ASSIGN(const auto stored_condition, RowExpressions(definition).bind_check(*catalog, check));
   SIDEDB_TRY(check_independent_of_time_zone(*condition, *stored_condition));
   SIDEDB_ASSIGN(check.expression, replace_names_by_oids(context.get_session(), *definition, check.expression));

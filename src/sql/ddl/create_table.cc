@@ -8,6 +8,7 @@
 #include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
 #include "sql/ddl/table_expressions.h"
+#include "sql/ddl/temporary_objects.h"
 
 namespace sidedb {
 namespace {
@@ -39,7 +40,10 @@ class TableCreator {
         table_{.id = MapId(context.get_next_id()), .name = name.name, .schema_name = name.schema_name},
         id_(table_.get_object_id()) {}
 
-  Status set_options(ParseNodeList options) { return set_storage_options(table_, options); }
+  Status set_options(const PgQuery__CreateStmt& statement) {
+    SIDEDB_TRY(set_persistence(context_, table_, *statement.relation, statement.oncommit));
+    return set_storage_options(table_, SIDEDB_NODE_LIST(statement, options));
+  }
 
   Status add_element(const ParseNode& element) {
     if (element.node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE)
@@ -175,12 +179,13 @@ class TableCreator {
 }  // namespace
 
 Task<Status> create_table(DdlContext& context, const PgQuery__CreateStmt& statement) {
-  SIDEDB_CO_TRY(check_supported_fields(statement.base, {"relation", "table_elts", "options", "if_not_exists"}));
+  SIDEDB_CO_TRY(
+      check_supported_fields(statement.base, {"relation", "table_elts", "options", "if_not_exists", "oncommit"}));
   SIDEDB_CO_TRY(co_await context.lock_schema());
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*statement.relation, statement.if_not_exists != 0));
   if (!name) co_return Ok{};
   TableCreator creator(context, *name);
-  SIDEDB_CO_TRY(creator.set_options(SIDEDB_NODE_LIST(statement, options)));
+  SIDEDB_CO_TRY(creator.set_options(statement));
   for (const ParseNode* element : SIDEDB_NODE_LIST(statement, table_elts)) SIDEDB_CO_TRY(creator.add_element(*element));
   co_return co_await creator.add_to_catalog();
 }

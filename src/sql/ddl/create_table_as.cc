@@ -4,6 +4,7 @@
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/query_result_table.h"
 #include "sql/ddl/storage_hints.h"
+#include "sql/ddl/temporary_objects.h"
 
 namespace sidedb {
 namespace {
@@ -32,7 +33,7 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
     co_return co_await create_materialized_view(context, statement, statement_text);
   if (statement.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT)
     co_return make_unsupported_error(*statement.query);
-  SIDEDB_CO_TRY(check_supported_fields(target.base, {"rel", "col_names", "options", "skip_data"}));
+  SIDEDB_CO_TRY(check_supported_fields(target.base, {"rel", "col_names", "options", "skip_data", "on_commit"}));
   SIDEDB_CO_TRY(context.get_session().check_writable(kCommand));
   SIDEDB_CO_TRY(co_await context.lock_schema());
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*target.rel, statement.if_not_exists != 0));
@@ -40,6 +41,7 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
 
   SIDEDB_CO_ASSIGN(const auto query, plan_source_query(context, *statement.query));
   SIDEDB_CO_ASSIGN(Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
+  SIDEDB_CO_TRY(set_persistence(context, table, *target.rel, target.on_commit));
   SIDEDB_CO_TRY(set_storage_options(table, SIDEDB_NODE_LIST(target, options)));
   if (target.skip_data != 0) {
     SIDEDB_CO_TRY(context.change_catalog(PutTable{std::move(table)}));

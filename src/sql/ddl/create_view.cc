@@ -10,6 +10,7 @@
 #include "sql/parser/tokens.h"
 #include "sql/system/object_literals.h"
 #include "sql/system/system_relation.h"
+#include "sql/system/user_object_names.h"
 
 namespace sidedb {
 namespace {
@@ -113,6 +114,7 @@ Status define_view(const DdlContext& context, std::string_view statement_text, c
                    ParseNodeList column_names, View& view) {
   SIDEDB_ASSIGN(view.definition, extract_query_text(statement_text));
   SIDEDB_TRY(bind_definition(context, query, column_names, view));
+  SIDEDB_ASSIGN(view.definition, qualify_names_with_oids(context.get_session(), view));
   SIDEDB_ASSIGN(view.definition, replace_names_by_oids(context.get_session(), view));
   // Its relations are later found by id, so this is the only check of USAGE on their schemas.
   for (const ViewRelation& relation : view.relations) {

@@ -7,9 +7,13 @@
 #include <algorithm>
 
 #include "catalog/materialized_view.h"
+#include "catalog/user_object_lookup.h"
 #include "pgwire/portal_store.h"
 #include "sql/access/access_statements.h"
 #include "sql/constraints/foreign_key_queue.h"
+#include "sql/ddl/routine_statements.h"
+#include "sql/ddl/temporary_objects.h"
+#include "sql/ddl/user_object_usage.h"
 #include "sql/session/plan_execution.h"
 #include "sql/system/system_catalog.h"
 #include "types/utf8.h"
@@ -65,7 +69,7 @@ void DdlContext::send_notice(std::string message, ErrorCode code) const {
 Status DdlContext::fail_unless_skipped(const Error& error, bool is_skipped) const {
   if (!is_skipped) return error;
   const bool is_duplicate = error.code == ErrorCode::kDuplicateTable || error.code == ErrorCode::kDuplicateColumn ||
-                            error.code == ErrorCode::kDuplicateSchema;
+                            error.code == ErrorCode::kDuplicateSchema || error.code == ErrorCode::kDuplicateObject;
   send_notice(error.message + ", skipping", is_duplicate ? error.code : ErrorCode::kSuccessfulCompletion);
   return Ok{};
 }
@@ -84,14 +88,20 @@ Task<Status> DdlContext::begin_access_change(SchemaLockUse lock_use) {
 }
 
 Status DdlContext::check_table_not_in_use(const Table& table) const {
+  if (ignores_open_queries_) return Ok{};
+  const auto make_in_use_error = [&] {
+    return make_error(ErrorCode::kObjectInUse,
+                      "cannot change table \"{}\" because it is being used by active queries in this session",
+                      table.name);
+  };
+  if (session_.running_statement != nullptr && session_.running_statement->uses_table(table.id))
+    return make_in_use_error();
   for (const BoundPortal* bound : session_.connection.get_portals().list_idle_portals()) {
     const auto* result = dynamic_cast<const PendingResult*>(bound->portal.state.get());
     const Plan* plan = result != nullptr ? result->find_running_plan() : nullptr;
     if (plan == nullptr) plan = static_cast<const SqlStatement&>(*bound->portal.statement).plan.get();
     if (plan == nullptr || plan->must_run_to_completion || !plan->reads_table(table.id)) continue;
-    return make_error(ErrorCode::kObjectInUse,
-                      "cannot change table \"{}\" because it is being used by active queries in this session",
-                      table.name);
+    return make_in_use_error();
   }
   const auto& queue = session_.transaction.foreign_key_queue;
   if (!queue || !queue->has_unchecked_events(table.id)) return Ok{};
@@ -162,7 +172,8 @@ Task<Status> DdlContext::lock_sequence(SequenceId sequence) {
 }
 
 Error DdlContext::make_missing_error(const QualifiedName& name, std::string_view noun) const {
-  if (!name.schema_name.empty() && get_catalog()->find_schema(name.schema_name) == nullptr)
+  if (!name.schema_name.empty() &&
+      get_catalog()->find_schema(resolve_schema_alias(name.schema_name, get_search_path())) == nullptr)
     return make_missing_schema_error(name.schema_name);
   return make_error(noun == "index" ? ErrorCode::kUndefinedObject : ErrorCode::kUndefinedTable,
                     "{} \"{}\" does not exist", noun, name);
@@ -175,13 +186,17 @@ std::shared_ptr<const Table> DdlContext::get_table(ObjectId table) const {
 }
 
 Status DdlContext::change_catalog(CatalogChange change) const {
-  if (auto* put = std::get_if<PutTable>(&change))
-    put->table.environment.character_rules = get_catalog()->character_rules;
+  if (auto* put = std::get_if<PutTable>(&change)) {
+    update_environment(*get_catalog(), put->table);
+    if (!put->table.triggers.empty()) follow_column_renames(*get_table(put->table.get_object_id()), put->table);
+  }
   if (auto* put = std::get_if<PutTable>(&change); put != nullptr && !put->table.pending_indexes.empty()) {
     Table& table = put->table;
     const std::shared_ptr<const Table> previous = get_table(table.get_object_id());
     std::erase_if(table.pending_indexes, [&](const Index& index) { return !does_index_fit(index, *previous, table); });
   }
+  if (!session_.connection.get_settings().get_temporary_schema().empty())
+    SIDEDB_TRY(check_temporary_dependencies(*get_catalog(), change));
   std::optional<ChangeAccess> access =
       define_new_relation_access(*get_catalog(), change, get_authorization(session_).get_current_roles().role);
   SIDEDB_TRY(session_.engine.change_catalog(std::move(change)));
@@ -199,15 +214,29 @@ Status DdlContext::edit_column(ObjectId table, ColumnId column, absl::FunctionRe
 }
 
 Result<QualifiedName> DdlContext::qualify_new_name(const PgQuery__RangeVar& name) const {
-  if (*name.relpersistence != 'p') return make_unsupported_error("a TEMPORARY or UNLOGGED relation");
   SIDEDB_ASSIGN(QualifiedName result, read_relation_name(name));
+  if (*name.relpersistence == 't') {
+    if (!result.schema_name.empty() && result.schema_name != "pg_temp" && !is_temporary_schema(result.schema_name))
+      return Error{ErrorCode::kInvalidTableDefinition, "cannot create temporary relation in non-temporary schema"};
+    if (result.schema_name.empty()) result.schema_name = "pg_temp";
+  }
+  return qualify_new_name(std::move(result));
+}
+
+Result<QualifiedName> DdlContext::qualify_new_name(QualifiedName result) const {
   const CatalogPointer catalog = get_catalog();
   if (result.schema_name.empty()) {
     const Schema* schema = find_current_schema(*catalog, get_search_path());
     if (schema == nullptr) return Error{ErrorCode::kInvalidSchemaName, "no schema has been selected to create in"};
     result.schema_name = schema->name;
   }
-  if (result.schema_name == "pg_temp") return make_unsupported_error("a TEMPORARY relation");
+  if (result.schema_name == "pg_temp" ||
+      result.schema_name == session_.connection.get_settings().get_temporary_schema()) {
+    SIDEDB_ASSIGN(result.schema_name, prepare_temporary_schema(*this));
+    return result;
+  }
+  if (is_temporary_schema(result.schema_name))
+    return Error{ErrorCode::kInvalidTableDefinition, "cannot create relations in temporary schemas of other sessions"};
   if (catalog->find_schema(result.schema_name) == nullptr) return make_missing_schema_error(result.schema_name);
   SIDEDB_TRY(check_may_create_in(session_, result.schema_name));
   return result;
@@ -216,6 +245,8 @@ Result<QualifiedName> DdlContext::qualify_new_name(const PgQuery__RangeVar& name
 Result<std::optional<QualifiedName>> DdlContext::choose_relation_name(const PgQuery__RangeVar& name,
                                                                       bool if_not_exists) const {
   SIDEDB_ASSIGN(QualifiedName result, qualify_new_name(name));
+  if (find_user_type(*get_catalog(), result, {}))
+    return make_error(ErrorCode::kDuplicateObject, "type \"{}\" already exists", result.name);
   const Status status = check_relation_name_unused(result);
   if (status) return std::optional(std::move(result));
   SIDEDB_TRY(fail_unless_skipped(status.get_error(), if_not_exists));

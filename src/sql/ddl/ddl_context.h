@@ -71,8 +71,13 @@ class DdlContext {
   Status edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const;
   Status edit_column(ObjectId table, ColumnId column, absl::FunctionRef<void(Column&)> edit) const;
 
+  // For the actions of a commit, after which no query continues.
+  void ignore_open_queries() { ignores_open_queries_ = true; }
+
   // The qualified name of a relation to be created, in a schema in which the current user may do that.
   Result<QualifiedName> qualify_new_name(const PgQuery__RangeVar& name) const;
+  // The same for another object.
+  Result<QualifiedName> qualify_new_name(QualifiedName name) const;
   // The same for an unused name. nullopt, after a notice, if it is taken and if_not_exists is set.
   Result<std::optional<QualifiedName>> choose_relation_name(const PgQuery__RangeVar& name, bool if_not_exists) const;
   // kDuplicateTable if a relation has the name, which is qualified.
@@ -90,6 +95,7 @@ class DdlContext {
 
   SessionState& session_;
   bool is_in_block_;
+  bool ignores_open_queries_ = false;
   CatalogPointer relation_catalog_;  // keeps the last result of lock_relation() valid
 };
 

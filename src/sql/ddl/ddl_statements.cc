@@ -3,6 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include "sql/access/access_statements.h"
 #include "sql/ddl/materialized_views.h"
+#include "sql/ddl/routine_statements.h"
+#include "sql/ddl/user_object_statements.h"
+#include "sql/routines/routine_execution.h"
+#include "sql/system/user_object_names.h"
 
 namespace sidedb {
 namespace {
@@ -21,6 +25,12 @@ constexpr ObjectTags kObjectTags[] = {
     {PG_QUERY__OBJECT_TYPE__OBJECT_VIEW, "ALTER VIEW", "DROP VIEW"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "ALTER MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA, "ALTER SCHEMA", "DROP SCHEMA"},
+    {PG_QUERY__OBJECT_TYPE__OBJECT_TYPE, "ALTER TYPE", "DROP TYPE"},
+    {PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION, "ALTER EXTENSION", "DROP EXTENSION"},
+    {PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION, "ALTER FUNCTION", "DROP FUNCTION"},
+    {PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE, "ALTER PROCEDURE", "DROP PROCEDURE"},
+    {PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE, "ALTER ROUTINE", "DROP ROUTINE"},
+    {PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER, "ALTER TRIGGER", "DROP TRIGGER"},
 };
 
 // The task has not started.
@@ -36,6 +46,50 @@ Result<Command> make_object_command(std::string_view verb, PgQuery__ObjectType t
     if (tags.type == type) return Command{verb == "DROP" ? tags.drop_tag : tags.alter_tag, std::move(task)};
   }
   return make_unsupported_error(fmt::format("{} {}", verb, format_object_type(type)));
+}
+
+// nullopt unless node is a statement on a type, a function, an extension or a trigger.
+Result<std::optional<Command>> make_user_object_command(DdlContext& context, const ParseNode& node) {
+  const auto select_command = [](std::string_view verb, PgQuery__ObjectType type,
+                                 Task<Status> task) -> Result<std::optional<Command>> {
+    if (!is_user_object_type(type) && type != PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER) return std::nullopt;
+    SIDEDB_ASSIGN(Command command, make_object_command(verb, type, std::move(task)));
+    return command;
+  };
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
+      return Command{"CREATE TYPE", create_enum(context, *node.create_enum_stmt)};
+    case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
+      return Command{"ALTER TYPE", alter_enum(context, *node.alter_enum_stmt)};
+    case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
+      return Command{"CREATE EXTENSION", create_extension(context, *node.create_extension_stmt)};
+    case PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT:
+      return Command{node.create_function_stmt->is_procedure != 0 ? "CREATE PROCEDURE" : "CREATE FUNCTION",
+                     create_routine(context, *node.create_function_stmt)};
+    case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+      return Command{"CREATE TRIGGER", create_trigger(context, *node.create_trig_stmt)};
+    case PG_QUERY__NODE__NODE_ALTER_FUNCTION_STMT:
+      return select_command("ALTER", node.alter_function_stmt->objtype,
+                            alter_routine(context, *node.alter_function_stmt));
+    case PG_QUERY__NODE__NODE_RENAME_STMT: {
+      const PgQuery__ObjectType type = node.rename_stmt->rename_type;
+      return select_command(
+          "ALTER", type, (is_user_object_type(type) ? rename_user_object : rename_trigger)(context, *node.rename_stmt));
+    }
+    case PG_QUERY__NODE__NODE_DROP_STMT: {
+      const PgQuery__ObjectType type = node.drop_stmt->remove_type;
+      return select_command("DROP", type,
+                            (is_user_object_type(type) ? drop_user_objects : drop_trigger)(context, *node.drop_stmt));
+    }
+    case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
+      return select_command("ALTER", node.alter_object_schema_stmt->object_type,
+                            move_user_object(context, *node.alter_object_schema_stmt));
+    case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT:
+      return select_command("ALTER", node.alter_owner_stmt->object_type,
+                            change_user_object_owner(context, *node.alter_owner_stmt));
+    default:
+      return std::nullopt;
+  }
 }
 
 Result<Command> make_access_command(DdlContext& context, const ParseNode& node) {
@@ -70,6 +124,8 @@ Result<Command> make_access_command(DdlContext& context, const ParseNode& node) 
 }
 
 Result<Command> make_command(DdlContext& context, const ParseNode& node, std::string_view text) {
+  SIDEDB_ASSIGN(std::optional<Command> command, make_user_object_command(context, node));
+  if (command) return *std::move(command);
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return Command{"CREATE TABLE", create_table(context, *node.create_stmt)};
@@ -121,15 +177,30 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node, std::st
 
 Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block) {
   const ParseNode& statement = tree.get_statement(0);
+  if (statement.node_case == PG_QUERY__NODE__NODE_DO_STMT) {
+    SIDEDB_CO_TRY(co_await execute_do_block(session, *statement.do_stmt));
+    co_return ExecutionResult{"DO"};
+  }
+  const RunningStatement running(session, nullptr, nullptr);
   DdlContext context(session, is_in_block);
   // Any role can run a statement that changes nothing, which must not block the others.
   const absl::Cleanup unlock_schema = [&] { session.engine.unlock_unchanged_schema(); };
+  if (statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {  // with INTO
+    PgQuery__SelectStmt select = *statement.select_stmt;
+    ParseNode query = statement;
+    query.select_stmt = &select;
+    const PgQuery__CreateTableAsStmt creation{.query = &query,
+                                              .into = std::exchange(select.into_clause, nullptr),
+                                              .objtype = PG_QUERY__OBJECT_TYPE__OBJECT_TABLE};
+    co_return co_await create_table_as(context, creation, "");
+  }
   if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
     co_return co_await create_table_as(context, *statement.create_table_as_stmt, tree.get_statement_text(0));
   }
   SIDEDB_CO_ASSIGN(Command command, make_command(context, statement, tree.get_statement_text(0)));
   if (command.is_write) SIDEDB_CO_TRY(session.check_writable(command.tag));
-  SIDEDB_CO_TRY(co_await std::move(command.task));
+  const Status status = co_await std::move(command.task);
+  if (!status) co_return print_user_type_names(*context.get_catalog(), context.get_search_path(), status.get_error());
   co_return ExecutionResult{command.tag};
 }
 

@@ -9,6 +9,7 @@
 #include "sql/ddl/schema_statements.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
+#include "sql/routines/table_triggers.h"
 
 namespace sidedb {
 namespace {
@@ -142,11 +143,24 @@ Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& s
       tables.push_back(child);
     }
   }
+  ExecutionContext execution{.session = &context.get_session()};
+  const RunningStatement running(context.get_session(), nullptr, &execution);
+  const TableTriggers::ColumnSet no_columns;
+  std::deque<TriggerEvent> events;
+  for (const ObjectId id : tables) {
+    const std::shared_ptr<const Table> table = context.get_catalog()->find_table(id);
+    if (!table || !has_enabled_triggers(*table)) continue;
+    const auto triggers = std::make_shared<TableTriggers>(table);
+    SIDEDB_CO_TRY(co_await triggers->fire_before_statement(context.get_session(), no_columns, kOnTruncate));
+    SIDEDB_CO_TRY(co_await triggers->add_events(execution, events, no_columns, kOnTruncate, {}, {}));
+  }
   for (const ObjectId table : tables) {
+    if (!context.get_catalog()->find_table(table))
+      co_return Error{ErrorCode::kObjectInUse, "a trigger has dropped a table that is being truncated"};
     SIDEDB_CO_TRY(context.check_table_not_in_use(*context.get_table(table)));
     SIDEDB_CO_TRY(co_await truncate_table(context, table, statement.restart_seqs != 0));
   }
-  co_return Ok{};
+  co_return co_await TableTriggers::fire_events(execution, events);
 }
 
 }  // namespace sidedb

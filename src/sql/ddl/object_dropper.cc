@@ -5,6 +5,7 @@
 #include "catalog/materialized_view.h"
 #include "sql/binder/from_binder.h"
 #include "sql/ddl/column_definition.h"
+#include "sql/ddl/routine_statements.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
 #include "sql/ddl/table_expressions.h"
@@ -55,7 +56,9 @@ Task<Status> ObjectDropper::drop_relation(ObjectId id) {
   SIDEDB_CO_TRY(co_await drop_dependent_views(id, {}, description));
   SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(id), description));
   SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(id, OidKind::kRowType), description));
-  if (relation.table) co_return co_await drop_table(relation.table, description);
+  SIDEDB_CO_TRY(co_await drop_dependent_objects(compute_oid(id, OidKind::kRowType), description));
+  if (relation.table && !context_.get_catalog()->find_table(id)) co_return Ok{};  // it has depended on such a function
+  if (relation.table) co_return co_await drop_table(context_.get_table(id), description);
   if (relation.view) co_return Ok{};
   SIDEDB_CO_TRY(co_await drop_dependent_defaults(*relation.sequence, description));
   co_return context_.change_catalog(DropSequence{relation.sequence->id});
@@ -227,6 +230,10 @@ Task<Status> ObjectDropper::drop_column(ObjectId table, ColumnId column) {
         require_cascade(description, fmt::format("column {} of table {}", generated->name, definition->name)));
     SIDEDB_CO_TRY(co_await drop_column(table, generated->id));
     definition = context_.get_table(table);
+  }
+  for (const Trigger& trigger : definition->triggers) {
+    if (does_trigger_read_column(trigger, definition->get_column(column)))
+      SIDEDB_CO_TRY(drop_trigger(*definition, trigger, description));
   }
   const auto has_column = [&](const std::vector<ColumnId>& columns) { return std::ranges::count(columns, column) > 0; };
   const auto constrains_column = [&](const auto& constraint) { return has_column(constraint.columns); };

@@ -15,6 +15,8 @@ class ObjectDropper {
 
   // Tables, views or sequences, which may depend on each other.
   Task<Status> drop_relations(std::set<ObjectId> relations);
+  // Types, functions and extensions. relations, which may depend on them, are dropped as well.
+  Task<Status> drop_user_objects(std::set<ObjectId> objects, std::set<ObjectId> relations = {});
   Task<Status> drop_index(ObjectId table, ObjectId index);
   // The same, but the index stays.
   Task<Status> drop_index_dependents(ObjectId table, ObjectId index);
@@ -30,6 +32,12 @@ class ObjectDropper {
   using ForeignKeyFilter = absl::FunctionRef<bool(const ForeignKey&)>;
 
   Task<Status> drop_relation(ObjectId id);
+  Task<Status> drop_user_object(ObjectId id);
+  // The members of an extension, and the functions that use a type.
+  Task<Status> drop_dependent_objects(uint32_t oid, std::string_view description);
+  // The columns, defaults, constraints, indexes and triggers of table that use a type or a function.
+  Task<Status> drop_dependent_parts(ObjectId table, uint32_t oid, std::string_view description);
+  Status drop_trigger(const Table& table, const Trigger& trigger, std::string_view description);
   Task<Status> drop_table(std::shared_ptr<const Table> table, std::string_view description);
   Task<Status> drop_dependent_defaults(Sequence sequence, std::string_view description);
   Task<Status> drop_default(const Table& table, const Column& column, std::string_view description);
@@ -41,6 +49,7 @@ class ObjectDropper {
 
   DdlContext& context_;
   bool is_cascade_;
+  std::set<ObjectId> dropped_objects_;               // the user objects whose drop has begun
   std::set<ObjectId> targets_;                       // the relations that are dropped in any case
   std::optional<std::set<uint32_t>> possible_oids_;  // list_possible_oids(), computed on first use
 };

@@ -5,8 +5,10 @@
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/materialized_views.h"
+#include "sql/ddl/routine_statements.h"
 #include "sql/ddl/schema_statements.h"
 #include "sql/ddl/table_expressions.h"
+#include "sql/ddl/user_object_statements.h"
 #include "sql/parser/expression_text.h"
 
 namespace sidedb {
@@ -144,6 +146,9 @@ Task<Status> set_comment(DdlContext& context, const PgQuery__CommentStmt& statem
     co_return make_error(ErrorCode::kProgramLimitExceeded, "a comment has at most {} bytes, not {}",
                          kMaximumCommentBytes, comment.size());
   }
+  if (is_user_object_type(statement.objtype)) co_return co_await set_user_object_comment(context, statement);
+  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER)
+    co_return co_await set_trigger_comment(context, statement);
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
     co_return co_await set_schema_comment(context, statement.object->string->sval, statement.comment);
   const std::optional<RelationKind> kind = find_relation_kind(statement.objtype);

@@ -73,6 +73,7 @@ Result<KeyValues> parse_key_values(const Table& table, std::span<const ColumnId>
   KeyValues values(columns.size());
   for (size_t i = 0; i < std::min(columns.size(), row.size()); ++i) {
     if (!row[i]) continue;
+    // The values are only printed, so an enum needs no sort key.
     SIDEDB_ASSIGN(values[i], parse_text_value(table.get_column(columns[i]).type.id, *row[i]));
   }
   return values;

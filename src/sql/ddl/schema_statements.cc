@@ -6,6 +6,7 @@
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/sequence_definition.h"
+#include "sql/ddl/user_object_statements.h"
 #include "sql/parser/expression_text.h"
 #include "sql/system/system_catalog.h"
 
@@ -89,6 +90,7 @@ Task<Status> drop_schemas(DdlContext& context, const PgQuery__DropStmt& statemen
   std::set<ObjectId> relations;
   const SystemCatalog objects(context.get_session());
   std::map<uint32_t, std::string> names_by_oid;
+  std::set<ObjectId> user_objects;
   for (const ParseNode* object : SIDEDB_NODE_LIST(statement, objects)) {
     const std::string name(get_string(*object));
     if (catalog->find_schema(name) == nullptr) {
@@ -103,10 +105,16 @@ Task<Status> drop_schemas(DdlContext& context, const PgQuery__DropStmt& statemen
       if (relation.table) SIDEDB_CO_TRY(co_await context.lock_table(id));
       relations.insert(id);
     }
+    for (const auto& [id, user_object] : catalog->user_objects) {
+      if (user_object->schema_name != name) continue;
+      if (!user_object->extension)
+        SIDEDB_CO_TRY(dropper.require_cascade("schema " + name, describe_user_object(context, *user_object)));
+      user_objects.insert(id);
+    }
     names_by_oid[objects.find_schema(name)->oid] = name;
     SIDEDB_CO_TRY(context.change_catalog(DropSchema{name}));
   }
-  SIDEDB_CO_TRY(co_await dropper.drop_relations(std::move(relations)));
+  SIDEDB_CO_TRY(co_await dropper.drop_user_objects(std::move(user_objects), std::move(relations)));
   for (const auto& [oid, name] : names_by_oid)
     SIDEDB_CO_TRY(co_await dropper.drop_dependent_expressions(oid, "schema " + name));
   co_return Ok{};
@@ -124,6 +132,12 @@ Task<Status> rename_schema(DdlContext& context, std::string old_name, std::strin
   for (const ObjectId id : list_relations(*catalog, old_name)) {
     QualifiedName name{new_name, find_relation(*catalog, id).get_qualified_name().name};
     SIDEDB_CO_TRY(co_await set_relation_name(context, id, std::move(name)));
+  }
+  for (const auto& [id, object] : catalog->user_objects) {
+    if (object->schema_name != old_name) continue;
+    UserObject moved = *object;
+    moved.schema_name = new_name;
+    SIDEDB_CO_TRY(context.change_catalog(PutUserObject{std::move(moved)}));
   }
   co_return context.change_catalog(DropSchema{std::move(old_name)});
 }

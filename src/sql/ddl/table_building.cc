@@ -3,7 +3,9 @@
 #include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/ddl/staged_building.h"
+#include "sql/ddl/user_object_usage.h"
 #include "sql/expression/evaluator.h"
+#include "sql/rows/enum_columns.h"
 
 namespace sidedb {
 namespace {
@@ -41,6 +43,7 @@ Task<Status> copy_rows(DdlContext& context, MapId source, const Table& table, co
   ExecutionContext execution =
       conversion.value ? conversion.expressions->make_context(session) : ExecutionContext{.session = &session};
   const RowBuilder codec(table);
+  const EnumColumns enum_columns(table);
   CellList cells(table.columns.size());
   CellArena arena;
   const auto write_rows = [&](std::span<KeyedRow> rows) -> Task<Result<Flow>> {
@@ -54,6 +57,7 @@ Task<Status> copy_rows(DdlContext& context, MapId source, const Table& table, co
         cells[table.get_column_index(conversion.column)] =
             convert_value_to_cell(table.get_column(conversion.column).type, value, arena);
       }
+      SIDEDB_CO_TRY(enum_columns.resolve_cells(cells, arena));
       SIDEDB_CO_TRY(codec.compute_generated_cells(cells, arena));
       for (size_t i = 0; i < cells.size(); ++i) {
         if (table.columns[i].is_not_null && is_null_cell(cells[i]))
@@ -98,7 +102,8 @@ Task<Result<bool>> choose_staging(DdlContext& context, const Table& table, bool 
 }  // namespace
 
 Task<Status> build_index(DdlContext& context, ObjectId table, Index index) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  const auto definition = std::make_shared<Table>(*context.get_table(table));
+  update_environment(*context.get_catalog(), *definition, index);
   SIDEDB_CO_ASSIGN(const bool is_staged, co_await choose_staging(context, *definition, true));
   const MapId replaced_map = index.id;
   index.object_id = replaced_map ? index.get_object_id() : ObjectId(context.get_next_id());
@@ -118,6 +123,7 @@ Task<Status> build_index(DdlContext& context, ObjectId table, Index index) {
 }
 
 Task<Status> rewrite_table(DdlContext& context, Table definition, ColumnConversion conversion) {
+  update_environment(*context.get_catalog(), definition);
   const MapId source = definition.id;
   const ObjectId id = definition.get_object_id();
   if (conversion.value) definition.columns[definition.get_column_index(conversion.column)].absent_value = {};

@@ -5,6 +5,7 @@
 #include "sql/expression/constant_folding.h"
 #include "sql/parser/expression_text.h"
 #include "sql/system/object_literals.h"
+#include "sql/system/user_object_names.h"
 
 namespace sidedb {
 
@@ -18,6 +19,8 @@ Result<ImmutableExpression> build_immutable_expression(const DdlContext& context
   SIDEDB_ASSIGN(ExpressionPointer value, binder.bind_expression(node));
   SIDEDB_ASSIGN(value, result_type ? binding.coerce_for_assignment(value, *result_type, clause_name)
                                    : binding.resolve_unknown_type(value));
+  if (expressions.get_plan().calls_routines)
+    return make_unsupported_error(fmt::format("an SQL or PL/pgSQL function in {}", clause_name));
   if (value->volatility != Volatility::kImmutable)
     return make_error(ErrorCode::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE", clause_name);
   if (value->is_asynchronous) return make_unsupported_error(fmt::format("this function in {}", clause_name));
@@ -28,6 +31,7 @@ Result<ImmutableExpression> build_immutable_expression(const DdlContext& context
   ImmutableExpression result{.type = value->type};
   SIDEDB_ASSIGN(result.text, format_expression(node));
   SIDEDB_ASSIGN(result.text, map_column_names(result.text, [](std::string_view name) { return std::string(name); }));
+  SIDEDB_ASSIGN(result.text, qualify_names_with_oids(context.get_session(), table, result.text));
   SIDEDB_ASSIGN(result.text, replace_names_by_oids(context.get_session(), table, result.text));
   for (const ColumnSlot& slot : expressions.get_reference().column_slots)
     result.columns.push_back(table.columns[slot.column_index].id);

@@ -12,6 +12,12 @@ void SessionState::begin_statement() {
   engine.begin_statement();
 }
 
+void SessionState::forget_rolled_back_sequences() {
+  if (current_sequence_values.empty()) return;
+  const uint32_t last_id = engine.get_catalog()->last_object_id;
+  absl::erase_if(current_sequence_values, [&](const auto& entry) { return entry.first.value > last_id; });
+}
+
 Status SessionState::check_writable(std::string_view command) const {
   if (!transaction.is_read_only) return Ok{};
   return make_error(ErrorCode::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction", command);

@@ -13,7 +13,9 @@
 namespace sidedb {
 
 class ForeignKeyQueue;
+class RunningStatement;
 class TableConstraints;
+struct CompiledRoutine;
 
 // The properties of the open transaction.
 struct TransactionProperties {
@@ -42,6 +44,15 @@ struct SessionState {
   // Suspends a long statement. A scan worker also pauses it here, for the bulk budget.
   std::function<Task<>()> yield_statement = yield_to_foreground;
 
+  RunningStatement* running_statement = nullptr;  // the innermost one
+  size_t call_depth = 0;                          // of routines
+  uint64_t nested_write_count = 0;                // of the rows that routines have written
+  absl::flat_hash_map<ObjectId, std::shared_ptr<const CompiledRoutine>> compiled_routines;  // a cache
+  // The temporary tables that each commit drops (true) or truncates.
+  std::map<ObjectId, bool> commit_actions;
+
+  // Call it after a rollback, because the ids of its sequences will be those of others.
+  void forget_rolled_back_sequences();
   // Takes the statement's snapshot. Call it after locking the statement's tables.
   void begin_statement();
   // kReadOnlySqlTransaction, naming command, in a read-only transaction.

@@ -29,6 +29,9 @@ class MergeNode : public PlanNode {
       SIDEDB_CO_ASSIGN(constraints, TableConstraints::get_instance(*context.session, target_.table));
     }
     Execution execution{context, TableWriter(target_, context, std::move(constraints)), consume_row};
+    const std::vector<TriggerFlag> operations =
+        execution.writer.has_triggers() ? list_operations() : std::vector<TriggerFlag>();
+    for (const TriggerFlag operation : operations) SIDEDB_CO_TRY(co_await execution.writer.begin_operation(operation));
     const auto merge_row = [&]() -> Task<Result<Flow>> {
       bool is_matched = bool(context.frame.rows[target_.row_index].row);
       if (is_matched) {
@@ -37,7 +40,10 @@ class MergeNode : public PlanNode {
       if (!is_matched) SIDEDB_CO_TRY(co_await merge_unmatched_row(execution));
       co_return Flow::kContinue;
     };
-    co_return co_await input_->produce_rows(context, kAllRows, merge_row);
+    SIDEDB_CO_TRY(co_await input_->produce_rows(context, kAllRows, merge_row));
+    for (size_t i = operations.size(); i > 0; --i)
+      SIDEDB_CO_TRY(co_await execution.writer.end_operation(operations[i - 1]));
+    co_return Ok{};
   }
 
  private:
@@ -47,6 +53,15 @@ class MergeNode : public PlanNode {
     RowConsumer consume_row;
     absl::flat_hash_set<std::string> changed_keys;  // as the join has read them
   };
+
+  // In the order of their BEFORE STATEMENT triggers.
+  std::vector<TriggerFlag> list_operations() const {
+    std::vector<TriggerFlag> operations;
+    if (std::ranges::count(actions_, MergeCommand::kInsert, &MergeAction::command) > 0) operations.push_back(kOnInsert);
+    if (std::ranges::count(actions_, MergeCommand::kUpdate, &MergeAction::command) > 0) operations.push_back(kOnUpdate);
+    if (std::ranges::count(actions_, MergeCommand::kDelete, &MergeAction::command) > 0) operations.push_back(kOnDelete);
+    return operations;
+  }
 
   // Null if no action writes a row.
   Task<Result<const MergeAction*>> choose_action(ExecutionContext& context, bool is_matched) const {
@@ -92,12 +107,14 @@ class MergeNode : public PlanNode {
     ExecutionContext& context = execution.context;
     const KeyedRow& old_row = context.frame.rows[target_.row_index];
     if (action.command == MergeCommand::kUpdate) {
-      SIDEDB_CO_TRY(co_await execution.writer.update_row(old_row, action.assignments));
+      SIDEDB_CO_ASSIGN(const KeyedRow new_row, co_await execution.writer.update_row(old_row, action.assignments));
+      if (!new_row.row) co_return Ok{};  // a trigger has skipped it
     } else {
       // The lock is weaker if an earlier version of the row chose an update.
       SIDEDB_CO_TRY(
           co_await lock_row_with_timeout(*context.session, target_.table->id, old_row.key, RowLockMode::kUpdate, true));
-      SIDEDB_CO_TRY(co_await replace_row(execution, old_row, {}));
+      SIDEDB_CO_ASSIGN(const bool is_deleted, co_await execution.writer.delete_row(old_row));
+      if (!is_deleted) co_return Ok{};
     }
     SIDEDB_CO_TRY(co_await execution.consume_row());
     co_return Ok{};
@@ -109,23 +126,27 @@ class MergeNode : public PlanNode {
     TableWriter& writer = execution.writer;
     KeyedRow new_row;
     SIDEDB_CO_ASSIGN(new_row.row, co_await writer.build_row(action->assignments.column_values));
+    if (!new_row.row) co_return Ok{};
     SIDEDB_CO_ASSIGN(new_row.key, writer.compute_primary_key(*new_row.row));
     SIDEDB_CO_ASSIGN(const RowPointer existing_row, co_await writer.lock_new_key(new_row.key));
     if (existing_row) co_return writer.make_duplicate_key_error(*new_row.row);
-    SIDEDB_CO_TRY(co_await replace_row(execution, {}, new_row));
+    SIDEDB_CO_TRY(co_await insert_row(execution, new_row));
     SIDEDB_CO_TRY(co_await execution.consume_row());
     co_return Ok{};
   }
 
-  // One of the rows is null.
-  Task<Status> replace_row(Execution& execution, KeyedRow old_row, KeyedRow new_row) const {
+  Task<Status> insert_row(Execution& execution, KeyedRow new_row) const {
+    const KeyedRow old_row;
     ExecutionContext& context = execution.context;
     if (const TableConstraints* constraints = execution.writer.get_constraints())
       SIDEDB_CO_TRY(co_await constraints->prepare_write(context, old_row, new_row));
-    const std::string& key = old_row.row ? old_row.key : new_row.key;
+
     if (context.original_rows != nullptr)
-      SIDEDB_CO_TRY(co_await context.original_rows->record_write(target_, key, context));
-    co_return execution.writer.replace_row(old_row, new_row);
+      SIDEDB_CO_TRY(co_await context.original_rows->record_write(target_, new_row.key, context));
+    SIDEDB_CO_TRY(execution.writer.replace_row(old_row, new_row));
+    if (execution.writer.has_triggers())
+      SIDEDB_CO_TRY(co_await execution.writer.add_row_events(old_row.row, new_row.row));
+    co_return Ok{};
   }
 
   PlanNodePointer input_;

@@ -33,6 +33,7 @@ class RowInserter {
   Task<Result<KeyedRow>> insert_row(const ExpressionList& column_values) {
     KeyedRow proposed;
     SIDEDB_CO_ASSIGN(proposed.row, co_await writer_.build_row(column_values));
+    if (!proposed.row) co_return proposed;
     SIDEDB_CO_ASSIGN(proposed.key, writer_.compute_primary_key(*proposed.row));
     if (conflict_clause_.action == ConflictAction::kFail) {
       SIDEDB_CO_ASSIGN(const RowPointer existing_row, co_await writer_.lock_new_key(proposed.key));
@@ -46,17 +47,20 @@ class RowInserter {
     if (context_.original_rows != nullptr)
       SIDEDB_CO_TRY(co_await context_.original_rows->record_write(target_, proposed.key, context_));
     SIDEDB_CO_TRY(writer_.replace_row(kNoRow, proposed));
+    if (writer_.has_triggers()) SIDEDB_CO_TRY(co_await writer_.add_row_events(kNoRow.row, proposed.row));
     if (conflict_clause_.action == ConflictAction::kUpdate) written_keys_.insert(proposed.key);
     co_return proposed;
   }
 
+  TableWriter& get_writer() { return writer_; }
   bool has_batched_checks() const { return unique_checks_ != nullptr; }
   Task<Status> run_batched_checks() { return unique_checks_->check_rows(); }
 
  private:
   Task<Status> check_constraints(const KeyedRow& row) {
     const TableConstraints& constraints = *writer_.get_constraints();
-    if (conflict_clause_.action == ConflictAction::kFail && checked_row_count_++ == kUnbatchedRowCount) {
+    if (conflict_clause_.action == ConflictAction::kFail && !writer_.has_triggers() &&
+        checked_row_count_++ == kUnbatchedRowCount) {
       unique_checks_ = std::make_unique<UniqueCheckBatch>(constraints, context_);
     }
     if (!unique_checks_)
@@ -173,6 +177,10 @@ class InsertNode : public PlanNode {
       SIDEDB_CO_ASSIGN(constraints, TableConstraints::get_instance(*context.session, target_.table));
     }
     RowInserter inserter(target_, conflict_clause_, context, std::move(constraints));
+    TableWriter& writer = inserter.get_writer();
+    const bool has_update_triggers = writer.has_triggers() && conflict_clause_.action == ConflictAction::kUpdate;
+    if (writer.has_triggers()) SIDEDB_CO_TRY(co_await writer.begin_operation(kOnInsert));
+    if (has_update_triggers) SIDEDB_CO_TRY(co_await writer.begin_operation(kOnUpdate));
     const auto insert_rows = [&]() -> Task<Result<Flow>> {
       for (size_t i = 0; i < rows_.size(); ++i) {
         if ((i + 1) % kRowsPerYield == 0 || (i > 0 && is_time_slice_expired()))
@@ -186,6 +194,8 @@ class InsertNode : public PlanNode {
     };
     Status status = co_await input_->produce_rows(context, kAllRows, insert_rows);
     if (inserter.has_batched_checks()) SIDEDB_CO_TRY(co_await inserter.run_batched_checks());
+    if (status && has_update_triggers) SIDEDB_CO_TRY(co_await writer.end_operation(kOnUpdate));
+    if (status && writer.has_triggers()) SIDEDB_CO_TRY(co_await writer.end_operation(kOnInsert));
     co_return status;
   }
 
@@ -216,6 +226,8 @@ class ChangeNode : public PlanNode {
       SIDEDB_CO_ASSIGN(constraints, TableConstraints::get_instance(*context.session, target_.table));
     }
     TableWriter writer(target_, context, std::move(constraints));
+    const TriggerFlag operation = assignments_ ? kOnUpdate : kOnDelete;
+    if (writer.has_triggers()) SIDEDB_CO_TRY(co_await writer.begin_operation(operation));
     // A duplicate is certain only if no remaining row gives the value up. Otherwise the outcome depends on the order of
     // the rows, which in PostgreSQL is their physical order.
     Status violation = Ok{};
@@ -233,17 +245,17 @@ class ChangeNode : public PlanNode {
           co_return Flow::kContinue;
         }
         SIDEDB_CO_TRY(new_row);
+        if (!new_row->row) co_return Flow::kContinue;
         SIDEDB_CO_TRY(target_.load_written_row(context.frame, *std::move(new_row)));
       } else {
-        if (has_constraints_) SIDEDB_CO_TRY(co_await writer.get_constraints()->prepare_write(context, old_row, kNoRow));
-        if (context.original_rows != nullptr)
-          SIDEDB_CO_TRY(co_await context.original_rows->record_write(target_, old_row.key, context));
-        SIDEDB_CO_TRY(writer.replace_row(old_row, kNoRow));
+        SIDEDB_CO_ASSIGN(const bool is_deleted, co_await writer.delete_row(old_row));
+        if (!is_deleted) co_return Flow::kContinue;
       }
       SIDEDB_CO_TRY(co_await consume_row());
       co_return Flow::kContinue;
     };
     SIDEDB_CO_TRY(co_await input_->produce_rows(context, kAllRows, change_row));
+    if (violation && writer.has_triggers()) SIDEDB_CO_TRY(co_await writer.end_operation(operation));
     co_return violation;
   }
 

@@ -51,18 +51,24 @@ Task<Status> OriginalRows::record_write(const TableReference& reference, std::st
   const Table& table = *reference.table;
   if (find_row(table.id, key) != nullptr) co_return Ok{};
   SIDEDB_CO_ASSIGN(const RowPointer row, co_await context.get_engine().read_row(table.id, key));
+  co_return add_row(reference, key, row, context);
+}
+
+Status OriginalRows::add_row(const TableReference& reference, std::string_view key, const RowPointer& row,
+                             ExecutionContext& context) {
+  const Table& table = *reference.table;
   rows_[table.id].emplace(key, row);
-  if (!row) co_return Ok{};
+  if (!row) return Ok{};
   CellList cells;
-  SIDEDB_CO_TRY(reference.decode_row(*row, cells));
+  SIDEDB_TRY(reference.decode_row(*row, cells));
   for (size_t i = 0; i < table.indexes.size(); ++i) {
     std::string index_key;
-    SIDEDB_CO_TRY(reference.codec.append_index_key(index_key, i, cells, key));
+    SIDEDB_TRY(reference.codec.append_index_key(index_key, i, cells, key));
     if (index_key.empty()) continue;
-    SIDEDB_CO_TRY(context.count_buffered_bytes(sizeof(KeyedRow) + index_key.size()));
+    SIDEDB_TRY(context.count_buffered_bytes(sizeof(KeyedRow) + index_key.size()));
     rows_[table.indexes[i].id].try_emplace(std::move(index_key), "");
   }
-  co_return context.count_buffered_bytes(sizeof(KeyedRow) + key.size() + row.get_memory_bytes());
+  return context.count_buffered_bytes(sizeof(KeyedRow) + key.size() + row.get_memory_bytes());
 }
 
 const RowPointer* OriginalRows::find_row(MapId map, std::string_view key) const {

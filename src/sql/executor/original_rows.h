@@ -19,6 +19,9 @@ class OriginalRows {
 
   // Call it before each write of key. It keeps the row of the snapshot, which may be older than the one replaced.
   Task<Status> record_write(const TableReference& reference, std::string_view key, ExecutionContext& context);
+  // The same for a known row, which is null for an insert. key has no original row yet.
+  Status add_row(const TableReference& reference, std::string_view key, const RowPointer& row,
+                 ExecutionContext& context);
   // Null unless the statement has written key.
   const RowPointer* find_row(MapId map, std::string_view key) const;
   // Undoes the statement's writes in batch, which is the result of reading range in direction.

@@ -33,6 +33,9 @@ struct Plan {
   std::deque<TableReference> table_references;
   std::vector<std::pair<SequenceId, QualifiedName>> sequences;  // those resolved by name
   std::vector<std::shared_ptr<const View>> views;
+  std::vector<UserObjectPointer> user_objects;  // the types and functions that it uses
+  ObjectId newest_user_object;                  // of the catalog, if it names one: a newer one may be another overload
+  std::vector<std::shared_ptr<const Table>> row_type_tables;  // those of which it uses only the row type
   std::vector<RelationLock> locks;  // for all of table_references and views, in the order in which they are taken
   std::vector<QualifiedName> shadowing_names;  // the search path would prefer these to a relation that the plan uses
   MapId newest_scanned_index;
@@ -41,6 +44,7 @@ struct Plan {
   PlanNodePointer root;
   TargetWrite target_write;
   std::vector<std::shared_ptr<const Function>> subqueries;  // those that its expressions call
+  std::vector<std::shared_ptr<const Function>> routines;    // the same
   std::shared_ptr<PlanDescription> description;             // only for EXPLAIN
   size_t slot_count = 0;
   std::vector<TypeId> parameter_types;
@@ -53,6 +57,7 @@ struct Plan {
   bool returns_rows = false;
   ResultDependency result_dependency = ResultDependency::kAnyRow;  // applies unless returns_rows or no row is written
   bool must_run_to_completion = false;  // it writes rows, so a portal cannot leave a part of it for later
+  bool calls_routines = false;          // their statements cannot run in a suspended query
   bool reads_system_relation = false;
   ReadSettings read_settings;
   std::vector<ResultColumn> columns;
@@ -69,6 +74,8 @@ struct Plan {
   // True if every table, view and sequence has the definition that the plan was built for. Tables are compared by
   // identity, which also tells a transaction's uncommitted definition from any later one.
   bool is_valid_for(const Catalog& catalog) const;
+  // The part of that test for types and functions.
+  bool has_current_user_objects(const Catalog& catalog) const;
   bool reads_table(MapId table) const;
   void add_privilege_requirement(PrivilegeRequirement requirement);
   // For a relation that search_path has led to.

@@ -41,6 +41,8 @@ Task<Result<RowGenerator>> start_call(const Expression& expression, ExecutionCon
   if (expression.function->is_strict() && std::ranges::any_of(arguments, &Value::is_null)) {
     co_return make_list_generator({});
   }
+  if (const auto start = expression.function->set_returning->start_asynchronously)
+    co_return co_await start({arguments, expression, context});
   const Computation computation(context.session->control);
   SIDEDB_CO_ASSIGN(RowGenerator generator, expression.function->set_returning->start({arguments, expression, context}));
   if (const uint64_t byte_count = computation.get_allocated_bytes(); byte_count > 0)

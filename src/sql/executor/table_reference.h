@@ -27,6 +27,8 @@ struct TableReference {
   TableLockMode lock_mode = TableLockMode::kAccessShare;  // kRowShare if it locks rows, kRowExclusive if it writes them
   std::set<size_t> assigned_columns;                      // the indexes of the columns that an INSERT or UPDATE names
 
+  std::set<size_t> updated_columns;  // those that a SET clause names
+
   bool are_rows_locked() const { return lock_mode != TableLockMode::kAccessShare; }
 
   // As load_row(), for a row that the statement has just written. Does nothing if no expression will read it.

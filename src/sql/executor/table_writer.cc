@@ -7,6 +7,7 @@
 #include "sql/executor/original_rows.h"
 #include "sql/executor/row_rewriter.h"
 #include "sql/expression/evaluator.h"
+#include "sql/routines/table_triggers.h"
 
 namespace sidedb {
 namespace {
@@ -21,6 +22,41 @@ RowPointer take_row(std::string& buffer) {
 }
 
 }  // namespace
+
+TableWriter::TableWriter(const TableReference& reference, ExecutionContext& context,
+                         std::shared_ptr<const TableConstraints> constraints)
+    : reference_(reference),
+      table_(*reference.table),
+      context_(context),
+      constraints_(std::move(constraints)),
+      triggers_(constraints_ ? constraints_->get_triggers() : nullptr) {}
+
+Task<Status> TableWriter::begin_operation(TriggerFlag operation) {
+  return triggers_->fire_before_statement(*context_.session, reference_.updated_columns, operation);
+}
+
+Task<Status> TableWriter::end_operation(TriggerFlag operation) {
+  return triggers_->add_events(context_, get_foreign_key_queue(*context_.session).get_trigger_events(),
+                               reference_.updated_columns, operation, {}, {});
+}
+
+Task<Status> TableWriter::add_row_events(const RowPointer& old_row, const RowPointer& new_row) {
+  return triggers_->add_events(context_, get_foreign_key_queue(*context_.session).get_trigger_events(),
+                               reference_.updated_columns, get_row_operation(old_row, new_row), old_row, new_row);
+}
+
+Task<Status> TableWriter::check_row_is_unchanged(const KeyedRow& old_row) {
+  SIDEDB_CO_ASSIGN(const RowPointer row, co_await context_.get_engine().read_latest_row(table_.id, old_row.key));
+  if (row && *row == *old_row.row) co_return Ok{};
+  co_return Error{ErrorCode::kTriggeredDataChangeViolation,
+                  "tuple to be changed was already modified by an operation triggered by the current command", "",
+                  "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows."};
+}
+
+Status TableWriter::hide_from_enclosing_statements(std::string_view key, const RowPointer& old_row) const {
+  const RunningStatement* statement = context_.session->running_statement;
+  return statement != nullptr && statement->is_nested() ? statement->hide_write(reference_, key, old_row) : Ok{};
+}
 
 Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_values, const RowPointer* old_row) {
   std::string& buffer = context_.session->row_buffer;
@@ -47,7 +83,15 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
   }
   if (!writer.finish_row())
     co_return make_error(ErrorCode::kDataCorrupted, "malformed row in table \"{}\"", table_.name);
-  if (reference_.codec.has_generated_columns()) {
+  if (triggers_ != nullptr) {
+    const RowPointer replaced_row = old_row != nullptr ? *old_row : RowPointer();
+    SIDEDB_CO_ASSIGN(const RowPointer fired_row,
+                     co_await triggers_->fire_before_row(*context_.session, reference_.updated_columns, replaced_row,
+                                                         take_row(buffer)));
+    if (!fired_row) co_return fired_row;
+    buffer = *fired_row;
+  }
+  if (reference_.codec.has_generated_columns() || triggers_ != nullptr) {
     SIDEDB_CO_TRY(complete_row(buffer));
   } else if (violated_column != nullptr) {
     co_return make_null_value_error(*violated_column, buffer);
@@ -125,7 +169,10 @@ Error TableWriter::make_duplicate_key_error(std::string_view row) {
 Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const RowAssignments& assignments) {
   KeyedRow new_row{old_row.key};
   SIDEDB_CO_ASSIGN(new_row.row, co_await build_row(assignments.column_values, &old_row.row));
-  if (!assignments.changes_keys && context_.original_rows == nullptr) {
+  if (!new_row.row) co_return new_row;
+  if (has_nested_writes()) SIDEDB_CO_TRY(co_await check_row_is_unchanged(old_row));
+  if (!assignments.changes_keys && context_.original_rows == nullptr && triggers_ == nullptr) {
+    SIDEDB_CO_TRY(hide_from_enclosing_statements(old_row.key, old_row.row));
     SIDEDB_CO_TRY(context_.get_engine().write_row(table_.id, new_row.key, new_row.row));
     co_return new_row;
   }
@@ -151,7 +198,25 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
     SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, new_row.key, context_));
   }
   SIDEDB_CO_TRY(replace_row(old_row, new_row));
+  if (triggers_ != nullptr) SIDEDB_CO_TRY(co_await add_row_events(old_row.row, new_row.row));
   co_return new_row;
+}
+
+Task<Result<bool>> TableWriter::delete_row(const KeyedRow& old_row) {
+  const KeyedRow no_row;
+  if (triggers_ != nullptr) {
+    SIDEDB_CO_ASSIGN(
+        const RowPointer fired_row,
+        co_await triggers_->fire_before_row(*context_.session, reference_.updated_columns, old_row.row, no_row.row));
+    if (!fired_row) co_return false;
+  }
+  if (has_nested_writes()) SIDEDB_CO_TRY(co_await check_row_is_unchanged(old_row));
+  if (constraints_) SIDEDB_CO_TRY(co_await constraints_->prepare_write(context_, old_row, no_row));
+  if (context_.original_rows != nullptr)
+    SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, old_row.key, context_));
+  SIDEDB_CO_TRY(replace_row(old_row, no_row));
+  if (triggers_ != nullptr) SIDEDB_CO_TRY(co_await add_row_events(old_row.row, no_row.row));
+  co_return true;
 }
 
 Result<std::vector<std::string>> TableWriter::list_unique_values(const RowPointer& row) {
@@ -170,6 +235,7 @@ Task<Result<bool>> TableWriter::frees_rejected_value(const KeyedRow& old_row, co
   SIDEDB_CO_ASSIGN(const std::vector<std::string> old_values, list_unique_values(old_row.row));
   for (size_t i = 0; i < old_values.size(); ++i) {
     if (old_values[i].empty() || old_values[i] != rejected_values[i]) continue;
+    if (triggers_ != nullptr) co_return true;  // they must not fire
     const Result<RowPointer> new_row = co_await build_row(assignments.column_values, &old_row.row);
     if (!new_row) co_return false;  // the statement fails in every order
     SIDEDB_CO_ASSIGN(const std::vector<std::string> new_values, list_unique_values(*new_row));
@@ -179,6 +245,8 @@ Task<Result<bool>> TableWriter::frees_rejected_value(const KeyedRow& old_row, co
 }
 
 Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row) {
+  if (old_row.row) SIDEDB_TRY(hide_from_enclosing_statements(old_row.key, old_row.row));
+  if (new_row.row && new_row.key != old_row.key) SIDEDB_TRY(hide_from_enclosing_statements(new_row.key, {}));
   EngineSession& engine = context_.get_engine();
   if (old_row.row && old_row.key != new_row.key) {
     SIDEDB_TRY(engine.write_row(table_.id, old_row.key, nullptr));

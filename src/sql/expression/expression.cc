@@ -125,7 +125,10 @@ ExpressionPointer make_logical_expression(ExpressionKind kind, ExpressionList op
 }
 
 bool are_expressions_equal(const Expression& left, const Expression& right) {
-  if (left.kind != right.kind || left.index != right.index || left.function != right.function) return false;
+  if (left.kind != right.kind || left.index != right.index) return false;
+  if (left.function != right.function && (left.function == nullptr || right.function == nullptr ||
+                                          !left.function->routine || left.function->routine != right.function->routine))
+    return false;
   if (left.kind == ExpressionKind::kSlot) return true;  // the types differ at most by a cast that changes no value
   if (left.type != right.type || left.node_count != right.node_count) return false;
   // The text tells 1.0 from 1.00 and 0 from -0, and is the same for two NaNs.

@@ -2,6 +2,7 @@
 #include "common/interruption.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/functions/text_search.h"
+#include "types/array_assignment.h"
 #include "types/array_format.h"
 #include "types/input_error.h"
 #include "types/utf8.h"
@@ -197,6 +198,11 @@ Result<RowGenerator> start_fields(const FunctionCall& call) {
 }  // namespace
 
 void register_array_functions(FunctionRegistry& registry) {
+  constexpr auto assign_element = [](const FunctionCall& call) {
+    return assign_array_element(get_element_type(call.get_result_type()), call.arguments[0], call.arguments.subspan(2),
+                                call.arguments[1]);
+  };
+  registry.add_function({kAssignElementFunction, {kAnyType}, kAnyType, assign_element, Function::kAcceptsNull});
   constexpr uint8_t kAcceptsNull = Function::kAcceptsNull;
   constexpr TypeId kArray = kAnyCompatibleArray;
   registry.add_function({kArrayFunction, {kAnyElement}, kAnyArray, construct_array, kAcceptsNull});

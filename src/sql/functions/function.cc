@@ -1,4 +1,6 @@
 #include "sql/functions/function.h"
+#include "sql/functions/enum_functions.h"
+#include "sql/functions/extensions.h"
 #include "sql/functions/record_functions.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/session_activity.h"
@@ -15,10 +17,13 @@ void register_scalar_functions(FunctionRegistry& registry) {
   register_datetime_functions(registry);
   register_datetime_field_functions(registry);
   register_encoding_functions(registry);
+  register_enum_functions(registry);
+  register_extension_functions(registry);
   register_formatting_functions(registry);
   register_json_functions(registry);
   register_jsonb_modification_functions(registry);
   register_mathematical_functions(registry);
+  register_network_functions(registry);
   register_pattern_functions(registry);
   register_quoting_functions(registry);
   register_record_functions(registry);

@@ -18,7 +18,7 @@ constexpr bool is_polymorphic_array_type(TypeId type) {
 }
 constexpr bool is_polymorphic_type(TypeId type) {
   return is_polymorphic_array_type(type) || type == TypeId::kAnyElement || type == TypeId::kAnyNonArray ||
-         type == TypeId::kAnyCompatible;
+         type == TypeId::kAnyCompatible || type == TypeId::kAnyEnum;
 }
 
 struct FunctionCall {
@@ -83,6 +83,7 @@ struct Function {
   Task<Result<Value>> (*compute_asynchronously)(FunctionCall call) = nullptr;
   std::optional<Aggregate> aggregate;
   std::shared_ptr<const SetReturningFunction> set_returning;
+  ObjectId routine;  // that a function named kRoutineCallName calls
 
   Volatility get_volatility() const {
     if ((flags & kVolatile) != 0) return Volatility::kVolatile;
@@ -127,8 +128,11 @@ constexpr std::string_view kGreatestFunction = "GREATEST";
 constexpr std::string_view kLeastFunction = "LEAST";
 constexpr std::string_view kArrayFunction = "ARRAY";
 constexpr std::string_view kStackArraysFunction = "ARRAY OF ARRAYS";
-constexpr std::string_view kArrayElementFunction = "ARRAY ELEMENT";  // array, subscript, ...
-constexpr std::string_view kArraySliceFunction = "ARRAY SLICE";      // array, lower bound, upper bound, ...
+constexpr std::string_view kArrayElementFunction = "ARRAY ELEMENT";    // array, subscript, ...
+constexpr std::string_view kArraySliceFunction = "ARRAY SLICE";        // array, lower bound, upper bound, ...
+constexpr std::string_view kAssignElementFunction = "ASSIGN ELEMENT";  // array, element, subscript, ...
+// Every call of an SQL or PL/pgSQL routine has a Function of its own with this name.
+constexpr std::string_view kRoutineCallName = "of a user";
 // Completes a regclass or the like, or an array of them, from the catalog (types/object_reference.h).
 constexpr std::string_view kResolveObjectFunction = "RESOLVE OBJECT";
 // (count, sum, sum of squares, is_sample, takes_root): the variance or standard deviation of numerics.
@@ -158,6 +162,7 @@ void register_formatting_functions(FunctionRegistry& registry);
 void register_json_functions(FunctionRegistry& registry);
 void register_jsonb_modification_functions(FunctionRegistry& registry);
 void register_mathematical_functions(FunctionRegistry& registry);
+void register_network_functions(FunctionRegistry& registry);
 void register_pattern_functions(FunctionRegistry& registry);
 void register_quoting_functions(FunctionRegistry& registry);
 void register_regular_expression_functions(FunctionRegistry& registry);

@@ -11,7 +11,11 @@ std::vector<ResultColumn> list_named_columns(const Expression& call);
 
 // The value of a set-returning call whose columns are in the slots from first_slot on.
 ExpressionPointer make_set_call_result(const Expression& call, size_t first_slot);
+// Empty unless type is the row type of a table, of a view or of a function's OUT parameters.
+std::vector<ResultColumn> list_row_type_columns(const Catalog& catalog, SqlType type);
+// The same, and for the records of a built-in function. It fails if they are not known.
+Result<std::vector<ResultColumn>> list_record_columns(const Catalog& catalog, SqlType type);
 // (record).name
-Result<ExpressionPointer> select_record_field(ExpressionPointer record, std::string_view name);
+Result<ExpressionPointer> select_record_field(const Catalog& catalog, ExpressionPointer record, std::string_view name);
 
 }  // namespace sidedb

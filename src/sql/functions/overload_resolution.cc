@@ -29,10 +29,12 @@ std::optional<TypeId> deduce_element_type(const Function& function, std::span<co
     const TypeId parameter = function.get_parameter_type(i);
     permits_casts |= parameter == kAnyCompatible || parameter == kAnyCompatibleArray;
     if (!is_polymorphic_type(parameter) || types[i] == kUnknown) continue;
+    if (parameter == kAnyEnum && !is_enum_type(types[i])) return std::nullopt;
     const bool expects_array = is_polymorphic_array_type(parameter);
     if (is_array_type(types[i]) ? parameter == kAnyNonArray : expects_array) return std::nullopt;
     element_types.push_back(expects_array ? get_element_type(types[i]) : types[i]);
   }
+  if (element_types.empty() && std::ranges::count(function.parameter_types, kAnyEnum) > 0) return std::nullopt;
   if (element_types.empty()) return permits_casts ? kText : kUnknown;
   const Result<TypeId> common_type = select_common_type(element_types, "argument");
   const bool is_consistent = common_type && std::ranges::all_of(element_types, [&](TypeId type) {
@@ -120,8 +122,8 @@ std::string format_signature(std::string_view name, std::span<const TypeId> type
 }  // namespace
 
 bool is_preferred_type(TypeId type) {
-  return type == kDouble || type == kOid || type == kText || type == kTimestampTz || type == kInterval ||
-         type == kBoolean;
+  return type == kDouble || type == kOid || type == kInet || type == kText || type == kTimestampTz ||
+         type == kInterval || type == kBoolean;
 }
 
 TypeCategory get_type_category(TypeId type) {
@@ -129,6 +131,8 @@ TypeCategory get_type_category(TypeId type) {
   if (is_string_type(type)) return TypeCategory::kString;
   if (is_datetime_type(type) || type == kTime) return TypeCategory::kDatetime;
   if (is_array_type(type)) return TypeCategory::kArray;
+  if (is_enum_type(type)) return TypeCategory::kEnum;
+  if (is_network_type(type)) return TypeCategory::kNetwork;
   if (type == kAnyType || type == kVoid || is_polymorphic_type(type)) return TypeCategory::kPseudo;
   if (type == kInternalChar || type == kNodeTree) return TypeCategory::kInternal;
   if (type == kBoolean) return TypeCategory::kBoolean;

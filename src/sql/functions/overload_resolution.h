@@ -12,6 +12,8 @@ enum class TypeCategory : char {
   kArray = 'A',
   kBoolean = 'B',
   kDatetime = 'D',
+  kEnum = 'E',
+  kNetwork = 'I',
   kNumber = 'N',
   kPseudo = 'P',
   kString = 'S',

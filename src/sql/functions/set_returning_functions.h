@@ -14,6 +14,7 @@ struct SetReturningFunction {
   // The generator must not refer to call.arguments. It may refer to the rest of call.
   Result<RowGenerator> (*start)(const FunctionCall& call) = nullptr;
   std::vector<ResultColumn> columns;  // empty: one of the call's type, which is named after the function
+  Task<Result<RowGenerator>> (*start_asynchronously)(FunctionCall call) = nullptr;  // in place of start
 };
 
 inline bool is_set_returning_call(const Expression& expression) {

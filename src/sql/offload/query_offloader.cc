@@ -1,9 +1,11 @@
 #include "sql/offload/query_offloader.h"
 
+#include "catalog/user_object_lookup.h"
 #include "pgwire/frontend_messages.h"
 #include "pgwire/message_io.h"
 #include "sql/bulk_ddl.h"
 #include "types/binary_format.h"
+#include "types/enum_value.h"
 
 namespace sidedb {
 namespace {
@@ -26,7 +28,8 @@ SessionDescription describe_session(const SessionState& session) {
                                  transaction.is_read_only,
                                  transaction.is_deferrable,
                                  transaction.start_timestamp,
-                                 transaction.statement_timestamp};
+                                 transaction.statement_timestamp,
+                                 settings.get_temporary_schema()};
   for (SessionSettings::Setting& setting : settings.list_assigned_settings()) {
     if (!is_role_setting(setting.name))
       description.settings.emplace_back(std::move(setting.name), std::move(setting.value));
@@ -49,6 +52,15 @@ Status QueryOffloader::check_is_possible(std::string_view command_tag) const {
   const auto locked_table_count = std::ranges::count_if(plan_.table_references, &TableReference::are_rows_locked);
   if (locked_table_count > (command_tag == "SELECT" ? 0 : 1))
     return make_offload_refusal("it has a locking clause or a data-modifying WITH query");
+  for (const TableReference& reference : plan_.table_references) {
+    if (reference.are_rows_locked() && context_.session->commit_actions.contains(reference.table->get_object_id()))
+      return make_offload_refusal("its target has an ON COMMIT action");
+  }
+  const auto fires_triggers = [](const TableReference& reference) {
+    return reference.are_rows_locked() && std::ranges::any_of(reference.table->triggers, &Trigger::is_enabled);
+  };
+  if (plan_.calls_routines || std::ranges::any_of(plan_.table_references, fires_triggers))
+    return make_offload_refusal("it calls a user-defined function or fires a trigger");
   if (plan_.reads_system_relation) return make_offload_refusal("it reads a system relation");
   return Ok{};
 }
@@ -106,12 +118,20 @@ Task<Result<OffloadedRows>> QueryOffloader::run_query(OffloadedQuery query) {
 Task<Status> QueryOffloader::produce_rows(const OffloadedRows& rows, std::span<const TypeId> types,
                                           std::span<Value> values, RowConsumer consume_row) {
   SIDEDB_CO_TRY(context_.count_buffered_bytes(rows.messages.size()));
+  std::map<size_t, std::string> enum_definitions;  // by column
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (const UserObjectPointer type = find_user_type(*context_.get_engine().get_catalog(), types[i]))
+      enum_definitions[i] = encode_enum_definition(*type);
+  }
   std::string_view messages = rows.messages;
   while (const std::optional<FrontendMessage> message = split_message(messages)) {
     if (context_.count_memory_row()) SIDEDB_CO_TRY(co_await context_.yield_and_check_interruption());
     ByteReader reader(message->body.substr(sizeof(uint16_t)));
     for (size_t i = 0; i < types.size(); ++i) {
       SIDEDB_CO_ASSIGN(values[i], decode_parameter(types[i], {read_nullable_field(reader), WireFormat::kBinary}, {}));
+    }
+    for (const auto& [i, definition] : enum_definitions) {
+      SIDEDB_CO_ASSIGN(values[i], resolve_enum_value(definition, types[i], values[i]));
     }
     SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
     if (flow == Flow::kStop) break;

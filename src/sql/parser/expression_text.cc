@@ -201,7 +201,7 @@ Result<std::string> format_expression(const ParseNode& expression) {
 }
 
 Result<ParsedExpression> parse_expression(std::string_view text) {
-  SIDEDB_ASSIGN(auto tree, ParseTree::parse(fmt::format("SELECT {}", text)));
+  SIDEDB_ASSIGN(auto tree, ParseTree::parse(fmt::format("{}{}", kExpressionPrefix, text)));
   if (tree->get_statement_count() != 1 || tree->get_statement(0).select_stmt->n_target_list != 1)
     return make_error(ErrorCode::kSyntaxError, "\"{}\" is not a single expression", text);
   return ParsedExpression{std::move(tree)};

@@ -7,6 +7,9 @@
 
 namespace sidedb {
 
+// The locations in a parsed expression count this text before it.
+constexpr std::string_view kExpressionPrefix = "SELECT ";
+
 struct ParsedExpression {
   std::shared_ptr<const ParseTree> tree;
 

@@ -167,8 +167,10 @@ Task<Result<ExecutionResult>> BaseSession::execute_session_statement(Portal& por
   const ParsedStatement& statement = get_parsed_statement(portal);
   PortalStore& portals = connection_.get_portals();
   switch (statement.get_node().node_case) {
-    case PG_QUERY__NODE__NODE_PREPARE_STMT:
-      co_return co_await prepare_named_statement(*this, portals, statement);
+    case PG_QUERY__NODE__NODE_PREPARE_STMT: {
+      const auto resolve_name = [this](const PgQuery__TypeName& type_name) { return resolve_type_name(type_name); };
+      co_return co_await prepare_named_statement(*this, portals, statement, resolve_name);
+    }
     case PG_QUERY__NODE__NODE_EXECUTE_STMT:
       co_return co_await execute_named_statement(*this, portals, portal, writer);
     case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT: {
@@ -190,6 +192,8 @@ Task<Result<ExecutionResult>> BaseSession::execute_session_statement(Portal& por
     case PG_QUERY__NODE__NODE_DISCARD_STMT: {
       const PgQuery__DiscardMode target = statement.get_node().discard_stmt->target;
       SIDEDB_CO_ASSIGN(const std::string_view command_tag, execute_discard(target));
+      if (target == PG_QUERY__DISCARD_MODE__DISCARD_ALL || target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP)
+        SIDEDB_CO_TRY(co_await discard_temporary_objects());
       // Otherwise a later error in the pipeline would restore the settings.
       if (target == PG_QUERY__DISCARD_MODE__DISCARD_ALL)
         SIDEDB_CO_TRY(co_await transaction_.commit_implicit_transaction());
@@ -251,7 +255,7 @@ Result<std::string_view> BaseSession::execute_deallocate(std::string_view name) 
   return "DEALLOCATE";
 }
 
-// Plans are always current, and there are no temporary tables.
+// Plans are always current.
 Result<std::string_view> BaseSession::execute_discard(PgQuery__DiscardMode target) {
   if (target == PG_QUERY__DISCARD_MODE__DISCARD_PLANS) return "DISCARD PLANS";
   if (target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) return "DISCARD TEMP";

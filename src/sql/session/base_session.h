@@ -53,6 +53,8 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   virtual void release_advisory_locks() {}
   // An empty channel stands for all.
   virtual Status unlisten(std::string_view /*channel*/) { return Ok{}; }
+  virtual Task<Status> discard_temporary_objects() { co_return Ok{}; }
+  virtual Result<SqlType> resolve_type_name(const PgQuery__TypeName& type_name) { return resolve_type(type_name); }
 
   Task<Result<ExecutionResult>> execute_session_statement(Portal& portal, ResultWriter& writer);
   Result<ShowResult> read_settings(const PgQuery__VariableShowStmt& statement) const;

@@ -8,6 +8,7 @@
 #include "sql/executor/plan_iterator.h"
 #include "sql/expression/constant_folding.h"
 #include "sql/offload/large_write.h"
+#include "sql/routines/running_statement.h"
 #include "sql/session/plan_variants.h"
 #include "sql/system/system_catalog.h"
 
@@ -73,11 +74,12 @@ Task<Result<PlanPointer>> lock_tables(Portal& portal, ExecutionContext& context)
   }
 }
 
-// An index that was created or rebuilt after a transaction's snapshot has no entries in that snapshot.
-MapId get_newest_usable_index(const SessionState& session, const Plan& plan) {
-  if (!has_transaction_snapshot(session.transaction.isolation_level) || !plan.newest_scanned_index)
-    return MapId::get_maximum();
-  uint32_t newest_id = *session.transaction.snapshot_object_id;
+}  // namespace
+
+MapId get_newest_usable_index(const SessionState& session, const Plan& plan, bool keeps_snapshot) {
+  const bool has_one_snapshot = has_transaction_snapshot(session.transaction.isolation_level);
+  if ((!has_one_snapshot && !keeps_snapshot) || !plan.newest_scanned_index) return MapId::get_maximum();
+  uint32_t newest_id = has_one_snapshot ? *session.transaction.snapshot_object_id : MapId::get_maximum().value;
   for (const TableReference& reference : plan.table_references) {
     for (const Index& index : reference.table->indexes) {
       if (!session.engine.is_map_in_snapshot(index.id))
@@ -86,6 +88,10 @@ MapId get_newest_usable_index(const SessionState& session, const Plan& plan) {
   }
   return MapId(newest_id);
 }
+
+namespace {
+
+bool has_row_count(const Plan& plan) { return !plan.description && plan.command_tag != "CALL"; }
 
 void prefetch_plan_rows(const Plan& plan, std::span<const Value> parameters, EngineSession& engine) {
   RowKeyList keys;
@@ -115,7 +121,7 @@ Status buffer_current_row(const Plan& plan, const ExecutionContext& context, Buf
 Task<Status> buffer_rows(const Plan& plan, ExecutionContext& context, Portal& portal) {
   auto result = std::make_unique<BufferedResult>();
   result->command_tag = plan.command_tag;
-  result->has_row_count = !plan.description;
+  result->has_row_count = has_row_count(plan);
   const auto buffer_row = [&]() -> Task<Result<Flow>> {
     SIDEDB_CO_TRY(buffer_current_row(plan, context, *result));
     co_return Flow::kContinue;
@@ -207,7 +213,9 @@ void forget_sequence_values(SessionState& session, const Plan& plan) {
   }
 }
 
-bool can_suspend(const Plan& plan) { return plan.returns_rows && !plan.must_run_to_completion && !plan.description; }
+bool can_suspend(const Plan& plan) {
+  return plan.returns_rows && !plan.must_run_to_completion && !plan.calls_routines && !plan.description;
+}
 
 // Returns false, and leaves context as it is, if the query must run to its end now.
 bool try_suspend_query(const PlanPointer& plan, ExecutionContext& context, Portal& portal) {
@@ -274,6 +282,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
   ExecutionContext context{.session = &session};
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(portal, context));
   SIDEDB_CO_TRY(begin_execution(portal, plan, context));
+  const RunningStatement running(session, plan.get(), &context);
   if (plan->returns_rows && writer.get_remaining_row_count() != kAllRows) {
     if (!try_suspend_query(plan, context, portal)) SIDEDB_CO_TRY(co_await buffer_rows(*plan, context, portal));
     co_return co_await static_cast<PendingResult&>(*portal.state).write_rows(writer);
@@ -300,7 +309,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
   }
   if (!plan->returns_rows && row_count > 0 && !context.depends_on_undurable_row)
     session.engine.set_result_dependency(plan->result_dependency);
-  co_return ExecutionResult{plan->command_tag, plan->description ? std::nullopt : std::optional(row_count)};
+  co_return ExecutionResult{plan->command_tag, has_row_count(*plan) ? std::optional(row_count) : std::nullopt};
 }
 
 Task<Result<ExecutionResult>> BufferedResult::write_rows(ResultWriter& writer) {

@@ -31,6 +31,10 @@ struct BufferedResult final : PendingResult {
 // the rows, portal gets a PendingResult.
 Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer);
 
+// An index that was created or rebuilt after the snapshot has no entries in it. Unless the transaction has only one,
+// there is none after the table's lock, apart from a statement that keeps_snapshot.
+MapId get_newest_usable_index(const SessionState& session, const Plan& plan, bool keeps_snapshot = false);
+
 // Takes Plan::locks.
 Task<Status> lock_relations(EngineSession& engine, const Plan& plan);
 

@@ -1,6 +1,7 @@
 // The tables of pg_catalog that describe schemas, types, functions and the session.
 #include <charconv>
 
+#include "catalog/user_object_lookup.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/role_catalogs.h"
@@ -18,7 +19,7 @@ void generate_schemas(const SystemCatalog& catalog, SystemRowSink add_row) {
 }
 
 constexpr std::string_view kTypeColumns = R"(
-    oid oid, typname name, typnamespace oid, typowner oid 10, typlen int2, typbyval bool, typtype char,
+    oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typbyval bool, typtype char,
     typcategory char, typispreferred bool, typisdefined bool t, typdelim char \054, typrelid oid,
     typsubscript regproc -, typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc,
     typsend regproc, typmodin regproc -, typmodout regproc -, typanalyze regproc -, typalign char, typstorage char,
@@ -32,6 +33,7 @@ struct TypeIdentity {
   char kind = 'b';
   char category = 'U';
   uint32_t relation_oid = 0;
+  uint32_t owner_oid = kAdministratorRole.value;
 };
 
 // The other properties are those of type.
@@ -41,15 +43,28 @@ void add_type_row(const TypeIdentity& identity, TypeId type, SystemRowSink add_r
     return make_object_reference({get_procedure_oid(function), function.name});
   };
   const TypeProperties properties = get_type_properties(type);
-  add_row({identity.oid, identity.name, identity.schema_oid, get_type_size(type), properties.is_by_value, identity.kind,
-           identity.category, is_preferred_type(type), identity.relation_oid,
+  add_row({identity.oid, identity.name, identity.schema_oid, identity.owner_oid, get_type_size(type),
+           properties.is_by_value, identity.kind, identity.category, is_preferred_type(type), identity.relation_oid,
            type == TypeId::kName ? TypeId::kInternalChar : get_element_type(type),
            identity.relation_oid == 0 ? get_array_type(type) : TypeId::kUnspecified, refer_to_function("in"),
            refer_to_function("out"), refer_to_function("recv"), refer_to_function("send"), properties.alignment,
            properties.storage, properties.collation});
 }
 
-void generate_builtin_types(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
+void add_user_types(const SystemCatalog& catalog, SystemRowSink add_row) {
+  for (const auto& [id, object] : catalog.get_catalog().user_objects) {
+    if (!object->is_type()) continue;
+    const TypeId type = get_type_id(*object);
+    const uint32_t schema_oid = catalog.find_schema(object->schema_name)->oid;
+    const uint32_t owner_oid = get_owner_oid(catalog, describe_object(*object));
+    add_type_row({compute_oid(id), object->name, schema_oid, 'e', 'E', 0, owner_oid}, type, add_row);
+    add_type_row({compute_oid(id) + 1, "_" + object->name, schema_oid, 'b', 'A', 0, owner_oid}, get_array_type(type),
+                 add_row);
+  }
+}
+
+void generate_types(const SystemCatalog& catalog, SystemRowSink add_row) {
+  add_user_types(catalog, add_row);
   for (const TypeId type : list_types()) {
     const bool has_records = type == TypeId::kRecord || get_element_type(type) == TypeId::kRecord;
     const TypeCategory category = has_records ? TypeCategory::kPseudo : get_type_category(type);
@@ -65,28 +80,6 @@ void generate_row_type(const SystemCatalog& catalog, const RelationEntry& relati
   const uint32_t schema_oid = catalog.find_schema(relation.schema_name)->oid;
   add_type_row({relation.get_row_type_oid(), relation.name, schema_oid, 'c', 'C', relation.oid}, TypeId::kRecord,
                add_row);
-}
-
-constexpr std::string_view kProcedureColumns = R"(
-    oid oid, proname name, pronamespace oid 11, proowner oid 10, prolang oid 12, procost float4 1, prorows float4 0,
-    provariadic oid, prosupport regproc -, prokind char, prosecdef bool f, proleakproof bool f, proisstrict bool,
-    proretset bool, provolatile char, proparallel char s, pronargs int2, pronargdefaults int2 0, prorettype oid,
-    proargtypes oidvector, proallargtypes _oid NULL, proargmodes _char NULL, proargnames _text NULL,
-    proargdefaults pg_node_tree NULL, protrftypes _oid NULL, prosrc text, probin text NULL,
-    prosqlbody pg_node_tree NULL, proconfig _text NULL, proacl _aclitem NULL)";
-
-void generate_procedures(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
-  for (const Function& function : list_procedures()) {
-    std::vector<int64_t> types;
-    types.reserve(function.parameter_types.size());
-    for (const TypeId type : function.parameter_types) types.push_back(get_signature_type_oid(type));
-    const char kind = !function.aggregate ? 'f' : function.aggregate->compute_in_window != nullptr ? 'w' : 'a';
-    add_row({get_procedure_oid(function), function.name, (function.flags & Function::kVariadic) != 0 ? types.back() : 0,
-             kind, function.is_strict(), function.set_returning != nullptr,
-             "isv"[static_cast<size_t>(function.get_volatility())], types.size(),
-             get_signature_type_oid(function.result_type), make_integer_array(TypeId::kOidVector, types),
-             function.name});
-  }
 }
 
 constexpr std::string_view kOperatorClassColumns = R"(
@@ -119,10 +112,6 @@ void generate_constant_row(const SystemCatalog& /*catalog*/, SystemRowSink add_r
 
 constexpr std::string_view kTablespaceColumns =
     "oid oid 1663, spcname name pg_default, spcowner oid 10, spcacl _aclitem NULL, spcoptions _text NULL";
-
-constexpr std::string_view kLanguageColumns = R"(
-    oid oid 12, lanname name internal, lanowner oid 10, lanispl bool f, lanpltrusted bool f, lanplcallfoid oid 0,
-    laninline oid 0, lanvalidator oid 0, lanacl _aclitem NULL)";
 
 constexpr std::string_view kDatabaseColumns = R"(
     oid oid 5, datname name, datdba oid 10, encoding int4 6, datlocprovider char, datistemplate bool f,
@@ -182,13 +171,13 @@ void generate_settings(const SystemCatalog& catalog, SystemRowSink add_row) {
 std::vector<SystemRelation> define_builtin_catalogs() {
   return {
       {kPgNamespaceOid, "pg_namespace", "oid oid, nspname name, nspowner oid, nspacl _aclitem", generate_schemas},
-      {1247, "pg_type", kTypeColumns, generate_builtin_types, generate_row_type},
-      {1255, "pg_proc", kProcedureColumns, generate_procedures},
+      {1247, "pg_type", kTypeColumns, generate_types, generate_row_type},
+
       {2616, "pg_opclass", kOperatorClassColumns, generate_operator_classes},
       {3456, "pg_collation", kCollationColumns, generate_collations},
       {2601, "pg_am", "oid oid, amname name, amhandler regproc -, amtype char", generate_access_methods},
       {1213, "pg_tablespace", kTablespaceColumns, generate_constant_row},
-      {2612, "pg_language", kLanguageColumns, generate_constant_row},
+
       {1262, "pg_database", kDatabaseColumns, generate_database},
       {0, "pg_settings", kSettingColumns, generate_settings},
   };

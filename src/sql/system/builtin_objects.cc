@@ -30,6 +30,8 @@ constexpr OperatorClass kOperatorClasses[] = {{1978, kInteger},
                                               {10022, kInterval},
                                               {10038, kTime},
                                               {10065, kUuid},
+                                              {10015, kInet},
+                                              {10069, kAnyEnum},
                                               {10088, kJsonb},
                                               // Under the C collation they order strings as the default classes do.
                                               {4217, kText, "text_pattern_ops"},
@@ -57,7 +59,7 @@ TypeProperties get_type_properties(TypeId type) {
   if (size == 1 || type == kName || type == kUuid || type == kUnknown) properties.alignment = 'c';
   if (size == 2) properties.alignment = 's';
   if (size == 8 || type == kInterval || type == kAclItem || type == kRecord) properties.alignment = 'd';
-  if (size == -1 && !is_vector_type(type)) properties.storage = type == kNumeric ? 'm' : 'x';
+  if (size == -1 && !is_vector_type(type)) properties.storage = type == kNumeric || is_network_type(type) ? 'm' : 'x';
   if (is_string_type(type) || type == kNodeTree)
     properties.collation = type == kName ? kCCollationOid : kDefaultCollationOid;
   return properties;
@@ -67,11 +69,15 @@ std::span<const OperatorClass> list_operator_classes() { return kOperatorClasses
 
 std::string OperatorClass::get_name() const {
   if (!special_name.empty()) return std::string(special_name);
-  return fmt::format("{}_ops", type == kAnyArray ? "array" : get_catalog_type_name(type));
+  return fmt::format("{}_ops", type == kAnyArray ? "array" : type == kAnyEnum ? "enum" : get_catalog_type_name(type));
 }
 
 uint32_t get_operator_class_oid(TypeId type, std::string_view name) {
-  const TypeId input_type = is_array_type(type) ? kAnyArray : type == kVarchar ? kText : type;
+  const TypeId input_type = is_array_type(type)  ? kAnyArray
+                            : is_enum_type(type) ? kAnyEnum
+                            : type == kVarchar   ? kText
+                            : type == kCidr      ? kInet
+                                                 : type;
   const auto* found = std::ranges::find_if(kOperatorClasses, [&](const OperatorClass& candidate) {
     if (name.empty()) return candidate.type == input_type;
     return candidate.get_name() == name &&
@@ -86,13 +92,15 @@ std::span<const Function> list_procedures() {
     std::vector<Function> result;
     for (const auto& [name, overloads] : FunctionRegistry::get_instance().get_all_overloads())
       std::ranges::copy_if(overloads, std::back_inserter(result), is_callable_by_name);
-    for (const TypeId type : list_types()) {
+    std::vector<TypeId> types = list_types();
+    types.push_back(static_cast<TypeId>(kFirstUserOid));  // for all enums
+    for (const TypeId type : types) {
       const auto add_conversion = [&](std::string_view suffix, TypeId source, TypeId target) {
         const auto [name, is_new] = conversion_names.insert(get_conversion_function_name(type, suffix));
         if (is_new) result.push_back({*name, {source}, target});
         if (is_new && *name == "array_in") result.back().parameter_types = {source, kOid, kInteger};
       };
-      const TypeId value_type = is_plain_array_type(type) ? kAnyArray : type;
+      const TypeId value_type = is_plain_array_type(type) ? kAnyArray : is_enum_type(type) ? kAnyEnum : type;
       add_conversion("in", kCStringType, value_type);
       add_conversion("out", value_type, kText);
       add_conversion("recv", kBytea, value_type);
@@ -110,9 +118,9 @@ std::span<const Function> find_procedures(std::string_view name) {
 
 std::string get_conversion_function_name(TypeId type, std::string_view suffix) {
   if (is_plain_array_type(type)) return fmt::format("array_{}", suffix);
-  const bool has_underscore = is_datetime_type(type) || is_json_type(type) || type == kTime || type == kInterval ||
-                              type == kNumeric || type == kUuid || type == kRecord || type == kVoid ||
-                              type == kNodeTree;
+  const bool has_underscore = is_datetime_type(type) || is_enum_type(type) || is_network_type(type) ||
+                              is_json_type(type) || type == kTime || type == kInterval || type == kNumeric ||
+                              type == kUuid || type == kRecord || type == kVoid || type == kNodeTree;
   return fmt::format("{}{}{}", get_catalog_type_name(type), has_underscore ? "_" : "", suffix);
 }
 

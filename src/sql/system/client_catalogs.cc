@@ -22,13 +22,6 @@ void generate_casts(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
   }
 }
 
-constexpr std::string_view kTriggerColumns = R"(
-    trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar,
-    event_object_catalog name, event_object_schema name, event_object_table name, action_order int4,
-    action_condition varchar, action_statement varchar, action_orientation varchar, action_timing varchar,
-    action_reference_old_table name, action_reference_new_table name, action_reference_old_row name,
-    action_reference_new_row name, created timestamptz)";
-
 // These two list their objects. SideDB does not keep the counters.
 constexpr std::string_view kTableBlocksQuery = R"(
 SELECT pg_class.oid AS relid, nspname AS schemaname, relname, NULL::int8 AS heap_blks_read, NULL::int8 AS heap_blks_hit,
@@ -50,7 +43,7 @@ std::vector<SystemRelation> define_client_catalogs() {
        generate_casts},
       {.name = "pg_statio_all_tables", .view_query = kTableBlocksQuery},
       {.name = "pg_stat_user_indexes", .view_query = kIndexUsageQuery},
-      {.name = "triggers", .column_declarations = kTriggerColumns, .schema_name = kInformationSchemaName},
+
       {2602, "pg_amop",
        "oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, amopstrategy int2, amoppurpose char, amopopr "
        "oid, amopmethod oid, amopsortfamily oid"},

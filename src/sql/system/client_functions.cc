@@ -1,8 +1,10 @@
+#include "catalog/user_object_lookup.h"
 #include "sql/access/access_checks.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/object_lookup.h"
 #include "sql/system/role_catalogs.h"
+#include "sql/system/routine_catalogs.h"
 #include "sql/system/system_catalog.h"
 #include "types/array.h"
 #include "types/object_reference.h"
@@ -68,16 +70,18 @@ Result<RowGenerator> start_sequence_data(const FunctionCall& call) {
 
 // NULL for the kinds of objects that have no privileges in SideDB.
 Result<Value> get_default_access_list(const FunctionCall& call) {
-  const std::map<std::string_view, ObjectKind> kinds = {{"r", ObjectKind::kTable},
-                                                        {"s", ObjectKind::kSequence},
-                                                        {"n", ObjectKind::kSchema},
-                                                        {"d", ObjectKind::kDatabase}};
+  const std::map<std::string_view, ObjectKind> kinds = {{"r", ObjectKind::kTable},    {"s", ObjectKind::kSequence},
+                                                        {"n", ObjectKind::kSchema},   {"T", ObjectKind::kType},
+                                                        {"f", ObjectKind::kFunction}, {"d", ObjectKind::kDatabase}};
   const auto kind = kinds.find(call.get_string(0));
   if (kind == kinds.end()) return Value();
   return make_default_access_list(get_system_catalog(call.context), kind->second, RoleId(call.get_integer(1)));
 }
 
 Result<Value> get_function_definition(const FunctionCall& call) {
+  const SystemCatalog& catalog = get_system_catalog(call.context);
+  if (const UserObjectPointer object = find_user_routine(catalog.get_catalog(), call.get_integer(0)))
+    return Value::make_string(format_routine_definition(catalog, *object));
   if (find_procedure(call.get_integer(0)) == nullptr) return Value();
   return Error{ErrorCode::kFeatureNotSupported, "the definition of a built-in function is not supported"};
 }

@@ -1,3 +1,4 @@
+#include "catalog/user_object_lookup.h"
 #include "sql/access/access_checks.h"
 #include "sql/binder/bind_context.h"
 #include "sql/functions/set_returning_functions.h"
@@ -7,6 +8,7 @@
 #include "sql/system/object_definitions.h"
 #include "sql/system/object_lookup.h"
 #include "sql/system/relation_sizes.h"
+#include "sql/system/routine_catalogs.h"
 #include "sql/system/view_printer.h"
 #include "types/object_reference.h"
 #include "types/scalar_text.h"
@@ -101,13 +103,25 @@ Result<Value> get_last_sequence_value(const FunctionCall& call) {
   return value ? Value::make_integer(*value) : Value();
 }
 
+Result<Value> get_trigger_definition(const FunctionCall& call) {
+  return make_string_or_null(format_trigger_definition(get_system_catalog(call.context), call.get_integer(0),
+                                                       call.arguments.size() == 2 && call.arguments[1].get_boolean()));
+}
+
 Result<Value> get_function_arguments(const FunctionCall& call) {
+  const SystemCatalog& catalog = get_system_catalog(call.context);
+  if (const UserObjectPointer object = find_user_routine(catalog.get_catalog(), call.get_integer(0)))
+    return Value::make_string(format_routine_arguments(catalog, *object->get_routine(),
+                                                       call.expression.function->name == "pg_get_function_arguments"));
   const Function* procedure = find_procedure(call.get_integer(0));
   if (procedure == nullptr) return Value();
   return Value::make_string(format_parameter_types(get_system_catalog(call.context), *procedure, ", "));
 }
 
 Result<Value> get_function_result(const FunctionCall& call) {
+  const SystemCatalog& catalog = get_system_catalog(call.context);
+  if (const UserObjectPointer object = find_user_routine(catalog.get_catalog(), call.get_integer(0)))
+    return make_string_or_null(format_routine_result(catalog, *object->get_routine()));
   const Function* procedure = find_procedure(call.get_integer(0));
   if (procedure == nullptr) return Value();
   const uint32_t type_oid = get_signature_type_oid(procedure->result_type);
@@ -124,6 +138,11 @@ Result<Value> get_object_comment(const FunctionCall& call) {
   const int64_t oid = call.get_integer(0);
   if (const RelationEntry* relation = catalog.find_relation(oid)) return get_comment(relation, "pg_class");
   if (const SchemaEntry* schema = catalog.find_schema(oid)) return get_comment(schema, "pg_namespace");
+  if (const UserObjectPointer object = find_user_object(catalog.get_catalog(), oid);
+      object && compute_oid(object->id) == oid)
+    return get_comment(object.get(), object->is_type()                  ? "pg_type"
+                                     : object->get_routine() != nullptr ? "pg_proc"
+                                                                        : "pg_extension");
   return get_comment(catalog.find_constraint(oid), "pg_constraint");
 }
 
@@ -167,7 +186,8 @@ Result<RowGenerator> start_empty_set(const FunctionCall& /*call*/) { return make
 
 // SideDB has no objects of these kinds, so each function has PostgreSQL's result for that case.
 void register_absent_object_functions(FunctionRegistry& registry) {
-  registry.add_with_optional_parameters({"pg_get_triggerdef", {kOid, kBoolean}, kText, return_null, kStable}, 1);
+  registry.add_with_optional_parameters({"pg_get_triggerdef", {kOid, kBoolean}, kText, get_trigger_definition, kStable},
+                                        1);
   for (const std::string_view name : {"pg_get_partkeydef", "pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
                                       "pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody"})
     registry.add_function({name, {kOid}, kText, return_null, kStable});

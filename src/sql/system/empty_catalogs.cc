@@ -5,12 +5,10 @@ namespace sidedb {
 
 std::vector<SystemRelation> define_empty_catalogs() {
   return {
-      {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
+
       {3466, "pg_event_trigger",
        "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags _text"},
-      {3079, "pg_extension",
-       "oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text, "
-       "extconfig _oid, extcondition _text"},
+
       {2328, "pg_foreign_data_wrapper",
        "oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _aclitem, fdwoptions _text"},
       {1417, "pg_foreign_server",
@@ -40,11 +38,7 @@ std::vector<SystemRelation> define_empty_catalogs() {
       {3381, "pg_statistic_ext",
        "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxkeys int2vector, "
        "stxstattarget int2, stxkind _char, stxexprs pg_node_tree"},
-      {2620, "pg_trigger",
-       "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, "
-       "tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, tgdeferrable bool, "
-       "tginitdeferred bool, tgnargs int2, tgattr int2vector, tgargs bytea, tgqual pg_node_tree, tgoldtable name, "
-       "tgnewtable name"},
+
   };
 }
 

@@ -10,7 +10,9 @@
 #include "sql/parser/quoting.h"
 #include "sql/system/object_literals.h"
 #include "sql/system/object_lookup.h"
+#include "sql/system/user_object_names.h"
 #include "types/object_reference.h"
+#include "types/oid_qualifier.h"
 
 namespace sidedb {
 namespace {
@@ -214,6 +216,17 @@ class ExpressionPrinter {
   Result<Fragment> print_call(const PgQuery__FuncCall& call) {
     const std::string_view name = get_string(*SIDEDB_NODE_LIST(call, funcname).back());
     SIDEDB_ASSIGN(std::vector<Fragment> arguments, print_nodes(SIDEDB_NODE_LIST(call, args)));
+    if (const auto oid = parse_oid_qualifier(get_string(*call.funcname[0]))) {
+      const std::vector<TypeId> types =
+          find_user_routine(catalog_.get_catalog(), *oid)->get_routine()->list_input_types();
+      for (size_t i = 0; i < std::min(arguments.size(), types.size()); ++i) {
+        if (is_polymorphic_type(types[i]) || is_array_type(types[i]) || types[i] == kRecord || call.func_variadic != 0)
+          return make_unsupported_error(name);
+        SIDEDB_TRY(add_cast(arguments[i], {types[i]}));
+      }
+      return Fragment{
+          fmt::format("{}.{}({})", format_oid_qualifier(*oid), quote_identifier(name), join_arguments(arguments))};
+    }
     const bool is_plain = call.funcformat == PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL;
     if (!is_plain && name == "btrim" && arguments.size() == 1 && arguments[0].type != kUnknown)
       return Fragment{fmt::format("TRIM(BOTH FROM {})", join_arguments(arguments))};
@@ -299,8 +312,8 @@ std::string print_stored_expression(const SystemCatalog& catalog, const Table& t
                                     SqlType type, bool is_pretty) {
   const std::string text = replace_oids_by_names(catalog, table, stored_text);
   Result<std::string> result = ExpressionPrinter(catalog, table, is_pretty).print_expression(text, type);
-  if (result) return *std::move(result);
-  return is_pretty ? text : fmt::format("({})", text);
+  if (!result) result = is_pretty ? text : fmt::format("({})", text);
+  return print_user_object_names(catalog.get_catalog(), catalog.get_search_path(), *std::move(result));
 }
 
 std::string print_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check,

@@ -20,6 +20,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar(3) AS is_insertable_into, 'NO'::varchar(3) AS is_typed,
        NULL::varchar AS commit_action
 FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind IN ('r', 'v')
+      AND NOT pg_is_other_temp_schema(relnamespace)
       AND (pg_has_role(relowner, 'USAGE')
            OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"columns", R"(
@@ -27,7 +28,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        attnum::int AS ordinal_position,
        CASE attgenerated WHEN '' THEN pg_get_expr(adbin, adrelid) END::varchar AS column_default,
        CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar(3) AS is_nullable,
-       CASE typcategory WHEN 'A' THEN 'ARRAY' ELSE format_type(atttypid, NULL) END::varchar AS data_type,
+       CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END::varchar AS data_type,
        CASE WHEN typcategory = 'S' AND atttypmod >= 0 THEN atttypmod - 4 END AS character_maximum_length,
        CASE WHEN typcategory <> 'S' OR typname = 'name' THEN NULL WHEN atttypmod >= 0 THEN (atttypmod - 4) * 4
             ELSE 1 << 30 END AS character_octet_length,
@@ -46,7 +47,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        CASE attcollation WHEN 950 THEN 'pg_catalog'::name END AS collation_schema,
        CASE attcollation WHEN 950 THEN 'C'::name END AS collation_name, NULL::name AS domain_catalog,
        NULL::name AS domain_schema, NULL::name AS domain_name, current_database() AS udt_catalog,
-       'pg_catalog'::name AS udt_schema, typname AS udt_name, NULL::name AS scope_catalog, NULL::name AS scope_schema,
+       (SELECT nspname FROM pg_namespace WHERE oid = typnamespace) AS udt_schema, typname AS udt_name, NULL::name AS scope_catalog, NULL::name AS scope_schema,
        NULL::name AS scope_name, NULL::int AS maximum_cardinality, attnum::name AS dtd_identifier,
        'NO'::varchar(3) AS is_self_referencing,
        CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar(3) AS is_identity,
@@ -60,7 +61,7 @@ FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace JOIN pg_attri
      JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
      LEFT JOIN (pg_sequence JOIN pg_depend ON objid = seqrelid AND deptype = 'i')
             ON refobjid = attrelid AND refobjsubid = attnum
-WHERE relkind IN ('r', 'v') AND attnum > 0
+WHERE relkind IN ('r', 'v') AND attnum > 0 AND NOT pg_is_other_temp_schema(relnamespace)
       AND (pg_has_role(relowner, 'USAGE')
            OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"views", R"(

@@ -1,3 +1,4 @@
+#include "catalog/user_object_lookup.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/object_lookup.h"
@@ -59,14 +60,17 @@ Result<Value> find_named_object(const FunctionCall& call) {
 Result<Value> format_type(const FunctionCall& call) {
   if (call.arguments[0].is_null()) return Value();
   const auto type = static_cast<TypeId>(call.get_integer(0));
-  if (is_supported_type(type) && !call.arguments[1].is_null())
+  if (is_supported_type(type) && call.get_integer(0) < kFirstUserOid && !call.arguments[1].is_null())
     return Value::make_string(format_type_with_modifier({type, static_cast<int32_t>(call.get_integer(1))}));
   const std::string name = format_object_name(get_system_catalog(call.context), kRegtype, call.get_integer(0));
   return Value::make_string(type == kUnspecified ? "-" : name.empty() ? "???" : name);
 }
 
-// True, or NULL if no object has the OID.
-Value test_existence(const FunctionCall& call, TypeId reference_type, int64_t oid) {
+// NULL if no object has the OID.
+Value test_visibility(const FunctionCall& call, TypeId reference_type, int64_t oid) {
+  const SystemCatalog& catalog = get_system_catalog(call.context);
+  if (const UserObjectPointer object = find_user_object(catalog.get_catalog(), oid))
+    return Value::make_boolean(is_user_object_visible(catalog.get_catalog(), *object, catalog.get_search_path()));
   const bool exists = !format_object_name(get_system_catalog(call.context), reference_type, oid).empty();
   return exists ? Value::make_boolean(true) : Value();
 }
@@ -80,12 +84,25 @@ Result<Value> is_table_visible(const FunctionCall& call) {
 Result<Value> is_type_visible(const FunctionCall& call) {
   const SystemCatalog& catalog = get_system_catalog(call.context);
   const RelationEntry* relation = catalog.find_row_type(call.get_integer(0));
-  return relation == nullptr ? test_existence(call, kRegtype, call.get_integer(0))
+  return relation == nullptr ? test_visibility(call, kRegtype, call.get_integer(0))
                              : Value::make_boolean(catalog.is_visible(*relation));
 }
 
 Result<Value> is_function_visible(const FunctionCall& call) {
-  return test_existence(call, kRegproc, call.get_integer(0));
+  return test_visibility(call, kRegproc, call.get_integer(0));
+}
+
+Result<Value> get_own_temporary_schema(const FunctionCall& call) {
+  const SystemCatalog& catalog = get_system_catalog(call.context);
+  const SchemaEntry* schema = catalog.find_schema(resolve_schema_alias("pg_temp", catalog.get_search_path()));
+  return Value::make_integer(schema == nullptr ? 0 : schema->oid);
+}
+
+Result<Value> is_other_temporary_schema(const FunctionCall& call) {
+  const SystemCatalog& catalog = get_system_catalog(call.context);
+  const SchemaEntry* schema = catalog.find_schema(call.get_integer(0));
+  return Value::make_boolean(schema != nullptr && is_temporary_schema(schema->name) &&
+                             std::ranges::count(catalog.get_search_path(), schema->name) == 0);
 }
 
 Result<Value> return_true(const FunctionCall& /*call*/) { return Value::make_boolean(true); }
@@ -116,6 +133,8 @@ void register_lookup_functions(FunctionRegistry& registry) {
   registry.add_function({"format_type", {kOid, kInteger}, kText, format_type, kStable | Function::kAcceptsNull});
   registry.add_function({"current_schema", {}, kName, get_current_schema, kStable});
   registry.add_function({"current_schemas", {kBoolean}, get_array_type(kName), list_current_schemas, kStable});
+  registry.add_function({"pg_my_temp_schema", {}, kOid, get_own_temporary_schema, kStable});
+  registry.add_function({"pg_is_other_temp_schema", {kOid}, kBoolean, is_other_temporary_schema, kStable});
   registry.add_function({"pg_table_is_visible", {kOid}, kBoolean, is_table_visible, kStable});
   registry.add_function({"pg_type_is_visible", {kOid}, kBoolean, is_type_visible, kStable});
   registry.add_function({"pg_function_is_visible", {kOid}, kBoolean, is_function_visible, kStable});

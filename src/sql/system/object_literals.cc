@@ -22,8 +22,10 @@ namespace {
 using ReferenceMapper = absl::FunctionRef<Result<Value>(TypeId type, ObjectReference reference)>;
 using LiteralTypes = std::map<const ParseNode*, TypeId>;
 
+constexpr std::array kReferenceTypes = {TypeId::kRegclass, TypeId::kRegtype, TypeId::kRegnamespace};
+
 // Only the binder knows the type of a literal without a cast, as in pg_relation_size('orders').
-Result<LiteralTypes> find_object_literals(const ParseNode& root,
+Result<LiteralTypes> find_object_literals(const ParseNode& root, std::span<const TypeId> types,
                                           absl::FunctionRef<Status(const BindOptions&)> bind_root) {
   std::set<const ParseNode*> own_nodes;  // the binder also sees those of the views that root reads
   visit_nodes(root, [&](const ParseNode& node) {
@@ -42,15 +44,14 @@ Result<LiteralTypes> find_object_literals(const ParseNode& root,
     if (known_type != type) known_type = TypeId::kUnspecified;  // the operand of IN can be read as several types
   };
   SIDEDB_TRY(bind_root(options));
-  std::erase_if(literals, [](const auto& literal) {
-    constexpr std::array kTypes = {TypeId::kRegclass, TypeId::kRegtype, TypeId::kRegnamespace};
-    return std::ranges::count(kTypes, get_scalar_type(literal.second)) == 0;
-  });
+  std::erase_if(literals,
+                [&](const auto& literal) { return std::ranges::count(types, get_scalar_type(literal.second)) == 0; });
   return literals;
 }
 
-Result<LiteralTypes> find_object_literals(const Catalog& catalog, const Table& table, const ParseNode& root) {
-  return find_object_literals(root, [&](const BindOptions& options) -> Status {
+Result<LiteralTypes> find_object_literals(const Catalog& catalog, const Table& table, const ParseNode& root,
+                                          std::span<const TypeId> types = kReferenceTypes) {
+  return find_object_literals(root, types, [&](const BindOptions& options) -> Status {
     RowExpressions expressions(std::make_shared<const Table>(table));
     BindContext context(catalog, options, expressions.get_plan());
     SIDEDB_TRY(ExpressionBinder(context, {"DEFAULT", {&expressions.get_plan().table_references.front()}})
@@ -59,8 +60,9 @@ Result<LiteralTypes> find_object_literals(const Catalog& catalog, const Table& t
   });
 }
 
-Result<LiteralTypes> find_object_literals(const Catalog& catalog, const View& view, const ParseNode& root) {
-  return find_object_literals(root, [&](const BindOptions& options) -> Status {
+Result<LiteralTypes> find_object_literals(const Catalog& catalog, const View& view, const ParseNode& root,
+                                          std::span<const TypeId> types = kReferenceTypes) {
+  return find_object_literals(root, types, [&](const BindOptions& options) -> Status {
     Plan plan;
     BindContext context(catalog, options, plan);
     const auto view_scope = context.enter_view(&view);
@@ -79,30 +81,29 @@ Result<std::string> map_literal_text(TypeId type, std::string_view text, Referen
   return format_value(type, mapped);
 }
 
-Result<std::string> map_object_literals(const Catalog& catalog, const Table& table, std::string_view text,
-                                        ReferenceMapper map_reference) {
+Result<std::string> map_literals(const Catalog& catalog, const Table& table, std::string_view text,
+                                 std::span<const TypeId> types, LiteralMapper map_literal) {
   if (!absl::StrContains(text, '\'')) return std::string(text);
   SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
-  SIDEDB_ASSIGN(const LiteralTypes literals, find_object_literals(catalog, table, parsed.get_node()));
+  SIDEDB_ASSIGN(const LiteralTypes literals, find_object_literals(catalog, table, parsed.get_node(), types));
   if (literals.empty()) return std::string(text);
   for (const auto& [node, type] : literals) {
-    SIDEDB_TRY(map_string_literal(
-        *node, [&](std::string_view literal) { return map_literal_text(type, literal, map_reference); }));
+    SIDEDB_TRY(map_string_literal(*node, [&](std::string_view literal) { return map_literal(type, literal); }));
   }
   return format_expression(parsed.get_node());
 }
 
 // Replaces only the tokens of the literals, because a view keeps the text that its author wrote.
-Result<std::string> map_object_literals(const Catalog& catalog, const View& view, ReferenceMapper map_reference) {
+Result<std::string> map_literals(const Catalog& catalog, const View& view, std::span<const TypeId> types,
+                                 LiteralMapper map_literal) {
   const std::string& text = view.definition;
   if (text.find_first_of("'$") == std::string::npos) return text;
   SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
-  SIDEDB_ASSIGN(const LiteralTypes literals, find_object_literals(catalog, view, tree->get_statement(0)));
+  SIDEDB_ASSIGN(const LiteralTypes literals, find_object_literals(catalog, view, tree->get_statement(0), types));
   if (literals.empty()) return text;
   std::map<size_t, std::string> values_by_offset;
   for (const auto& [node, type] : literals) {
-    SIDEDB_ASSIGN(values_by_offset[node->a_const->location],
-                  map_literal_text(type, node->a_const->sval->sval, map_reference));
+    SIDEDB_ASSIGN(values_by_offset[node->a_const->location], map_literal(type, node->a_const->sval->sval));
   }
   SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
   std::string result;
@@ -118,6 +119,19 @@ Result<std::string> map_object_literals(const Catalog& catalog, const View& view
     copied_end = tokens[i].end;
   }
   return result.append(text, copied_end);
+}
+
+Result<std::string> map_object_literals(const Catalog& catalog, const Table& table, std::string_view text,
+                                        ReferenceMapper map_reference) {
+  return map_literals(catalog, table, text, kReferenceTypes, [&](TypeId type, std::string_view literal) {
+    return map_literal_text(type, literal, map_reference);
+  });
+}
+
+Result<std::string> map_object_literals(const Catalog& catalog, const View& view, ReferenceMapper map_reference) {
+  return map_literals(catalog, view, kReferenceTypes, [&](TypeId type, std::string_view literal) {
+    return map_literal_text(type, literal, map_reference);
+  });
 }
 
 auto make_name_resolver(const SessionState& session) {
@@ -173,6 +187,18 @@ std::string replace_oids_by_names(const SystemCatalog& catalog, const Table& tab
 std::string replace_oids_by_names(const SystemCatalog& catalog, const View& view) {
   Result<std::string> result = map_object_literals(catalog.get_catalog(), view, make_oid_printer(catalog));
   return result ? *std::move(result) : view.definition;
+}
+
+Result<std::string> map_typed_literals(const Catalog& catalog, const Table& table, std::string_view text,
+                                       TypeId element_type, LiteralMapper map_literal) {
+  return map_literals(catalog, table, text, {&element_type, 1}, map_literal);
+}
+
+Result<std::string> map_typed_literals(const Catalog& catalog, const View& view, TypeId element_type,
+                                       LiteralMapper map_literal) {
+  // A view that no longer binds has nothing to keep.
+  Result<std::string> text = map_literals(catalog, view, {&element_type, 1}, map_literal);
+  return text.has_error(ErrorCode::kFeatureNotSupported) ? view.definition : text;
 }
 
 std::set<uint32_t> list_possible_oids(const Catalog& catalog) {

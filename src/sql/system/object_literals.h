@@ -15,6 +15,12 @@ Result<std::string> replace_names_by_oids(const SessionState& session, const Vie
 // The inverse, for printing. The result is text if that cannot be bound.
 std::string replace_oids_by_names(const SystemCatalog& catalog, const Table& table, std::string_view text);
 std::string replace_oids_by_names(const SystemCatalog& catalog, const View& view);
+// Replaces the text of each literal of element_type, or of an array of it.
+using LiteralMapper = absl::FunctionRef<Result<std::string>(TypeId type, std::string_view text)>;
+Result<std::string> map_typed_literals(const Catalog& catalog, const Table& table, std::string_view text,
+                                       TypeId element_type, LiteralMapper map_literal);
+Result<std::string> map_typed_literals(const Catalog& catalog, const View& view, TypeId element_type,
+                                       LiteralMapper map_literal);
 // The OIDs of all literals in catalog, and possibly other numbers. It binds nothing, so it is fast.
 std::set<uint32_t> list_possible_oids(const Catalog& catalog);
 // Whether a literal of text has the OID. As in PostgreSQL, the elements of an array literal do not count.

@@ -5,10 +5,14 @@
 
 #include "catalog/privileges.h"
 #include "sql/access/access_checks.h"
+#include "sql/binder/bind_context.h"
 #include "sql/functions/postgres_names.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
+#include "sql/routines/routine_types.h"
 #include "sql/system/builtin_objects.h"
+#include "sql/system/user_object_names.h"
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -18,6 +22,7 @@ using enum TypeId;
 constexpr std::pair<TypeId, std::string_view> kPseudoTypeNames[] = {{kAnyType, "\"any\""},
                                                                     {kAnyArray, "anyarray"},
                                                                     {kAnyElement, "anyelement"},
+                                                                    {kAnyEnum, "anyenum"},
                                                                     {kAnyNonArray, "anynonarray"},
                                                                     {kAnyCompatible, "anycompatible"},
                                                                     {kAnyCompatibleArray, "anycompatiblearray"},
@@ -54,7 +59,7 @@ Result<std::shared_ptr<const ParseTree>> parse_object_name(std::string_view obje
 Result<uint32_t> resolve_type_text(const SystemCatalog& catalog, std::string_view text) {
   SIDEDB_ASSIGN(const auto tree, parse_object_name("TYPE", text));
   const PgQuery__TypeName& type_name = *tree->get_statement(0).drop_stmt->objects[0]->type_name;
-  const Result<SqlType> type = resolve_type(type_name);
+  const Result<SqlType> type = resolve_type(type_name, catalog.get_catalog(), catalog.get_search_path());
   if (type) return static_cast<uint32_t>(type->id);
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(type_name, names)));
   const RelationEntry* relation = catalog.find_relation(name.schema_name, name.name);
@@ -78,7 +83,7 @@ std::span<const Function> find_named_procedures(const QualifiedName& name) {
   return find_procedures(name.name);
 }
 
-Result<uint32_t> resolve_signature(std::string_view text) {
+Result<uint32_t> resolve_signature(const SystemCatalog& catalog, std::string_view text) {
   SIDEDB_ASSIGN(const auto tree, parse_object_name("FUNCTION", text));
   const PgQuery__ObjectWithArgs& signature = *tree->get_statement(0).drop_stmt->objects[0]->object_with_args;
   if (signature.args_unspecified != 0)
@@ -87,18 +92,26 @@ Result<uint32_t> resolve_signature(std::string_view text) {
   std::vector<TypeId> types;
   for (const ParseNode* node : SIDEDB_NODE_LIST(signature, objargs)) {
     const bool is_cstring = get_string(*SIDEDB_NODE_LIST(*node->type_name, names).back()) == "cstring";
-    SIDEDB_ASSIGN(const SqlType type, is_cstring ? SqlType{kCStringType} : resolve_type(*node->type_name));
+    SIDEDB_ASSIGN(const SqlType type, is_cstring ? SqlType{kCStringType}
+                                                 : resolve_routine_type(*node->type_name, catalog.get_catalog(),
+                                                                        catalog.get_search_path()));
     types.push_back(type.id);
   }
   for (const Function& procedure : find_named_procedures(name)) {
     if (procedure.parameter_types == types) return get_procedure_oid(procedure);
+  }
+  for (const UserObjectPointer& object : list_user_routines(catalog.get_catalog(), name, catalog.get_search_path())) {
+    if (object->get_routine()->list_input_types() == types) return compute_oid(object->id);
   }
   return make_missing_function_error(name, text);
 }
 
 std::string format_type_oid(const SystemCatalog& catalog, int64_t oid) {
   const auto type = static_cast<TypeId>(oid);
-  if (is_supported_type(type) || type == kVoid) return format_type_name(type);
+  if (const UserObjectPointer object = find_user_type(catalog.get_catalog(), type))
+    return format_user_object_name(catalog.get_catalog(), catalog.get_search_path(), *object) +
+           (is_array_type(type) ? "[]" : "");
+  if ((is_supported_type(type) && oid < kFirstUserOid) || type == kVoid) return format_type_name(type);
   for (const auto& [pseudo_type, name] : kPseudoTypeNames) {
     if (get_signature_type_oid(pseudo_type) == oid) return std::string(name);
   }
@@ -110,7 +123,7 @@ std::string format_type_oid(const SystemCatalog& catalog, int64_t oid) {
 
 Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId reference_type, std::string_view name) {
   if (reference_type == kRegtype) return resolve_type_text(catalog, name);
-  if (reference_type == kRegprocedure) return resolve_signature(name);
+  if (reference_type == kRegprocedure) return resolve_signature(catalog, name);
   if (reference_type == kRegclass && !parse_qualified_name(name)) {
     const std::string& database = catalog.get_session().connection.get_startup_request().database;
     if (!absl::ConsumePrefix(&name, quote_identifier(database) + "."))
@@ -129,8 +142,11 @@ Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId refere
   }
   if (reference_type == kRegproc) {
     const std::span<const Function> overloads = find_named_procedures(parsed);
-    if (overloads.size() == 1) return get_procedure_oid(overloads.front());
-    if (overloads.empty()) return make_missing_function_error(parsed, name);
+    const std::vector<UserObjectPointer> routines =
+        list_user_routines(catalog.get_catalog(), parsed, catalog.get_search_path());
+    if (overloads.size() + routines.size() == 1)
+      return routines.empty() ? get_procedure_oid(overloads.front()) : compute_oid(routines.front()->id);
+    if (overloads.empty() && routines.empty()) return make_missing_function_error(parsed, name);
     return make_error(ErrorCode::kAmbiguousFunction, "more than one function named \"{}\"", name);
   }
   if (!parsed.schema_name.empty()) return make_error(ErrorCode::kInvalidName, "invalid name syntax: \"{}\"", name);
@@ -152,6 +168,15 @@ std::string format_object_name(const SystemCatalog& catalog, TypeId reference_ty
   if (reference_type == kRegnamespace) {
     const SchemaEntry* schema = catalog.find_schema(oid);
     return schema == nullptr ? "" : quote_identifier(schema->name);
+  }
+  if (const UserObjectPointer object = find_user_routine(catalog.get_catalog(), oid)) {
+    std::string name = format_user_object_name(catalog.get_catalog(), catalog.get_search_path(), *object);
+    if (reference_type == kRegproc) return name;
+    Function signature;
+    for (const RoutineParameter& parameter : object->get_routine()->parameters) {
+      if (parameter.is_input()) signature.parameter_types.push_back(get_external_type(parameter.type).id);
+    }
+    return fmt::format("{}({})", name, format_parameter_types(catalog, signature, ","));
   }
   const Function* procedure = find_procedure(oid);
   if (procedure == nullptr) return "";

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include "catalog/user_object_lookup.h"
 #include "sql/access/access_checks.h"
 #include "sql/parser/quoting.h"
 #include "sql/system/catalog_functions.h"
@@ -126,8 +127,10 @@ Result<bool> test_database(const PrivilegeTest& test) {
   return test_object(test, NamedObject{ObjectKind::kDatabase, kDatabaseObject}, ObjectKind::kDatabase);
 }
 
-// Types and functions are built in, and every role may use them.
-Result<bool> test_built_in_object(const PrivilegeTest& test) {
+// Every role may use the built-in ones.
+Result<bool> test_type_or_function(const PrivilegeTest& test) {
+  if (const UserObjectPointer object = find_user_object(test.catalog.get_catalog(), test.object_oid))
+    return test_object(test, describe_object(*object), describe_object(*object).kind);
   return !test.privilege_names.empty() || test.roles.is_superuser;
 }
 
@@ -170,8 +173,8 @@ void register_privilege_functions(FunctionRegistry& registry) {
   add_privilege_function(registry, "has_sequence_privilege", test_privileges<kRegclass, test_sequence>);
   add_privilege_function(registry, "has_schema_privilege", test_privileges<kRegnamespace, test_schema>);
   add_privilege_function(registry, "has_database_privilege", test_privileges<kUnspecified, test_database>);
-  add_privilege_function(registry, "has_type_privilege", test_privileges<kRegtype, test_built_in_object>);
-  add_privilege_function(registry, "has_function_privilege", test_privileges<kRegprocedure, test_built_in_object>);
+  add_privilege_function(registry, "has_type_privilege", test_privileges<kRegtype, test_type_or_function>);
+  add_privilege_function(registry, "has_function_privilege", test_privileges<kRegprocedure, test_type_or_function>);
   add_privilege_function(registry, "pg_has_role", test_privileges<kRegrole, test_role>);
 }
 

@@ -2,9 +2,13 @@
 #include <algorithm>
 
 #include "sql/ddl/column_definition.h"
+#include "sql/ddl/user_object_usage.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/object_definitions.h"
 #include "sql/system/role_catalogs.h"
+#include "sql/system/routine_catalogs.h"
+#include "sql/system/user_object_catalogs.h"
+#include "sql/system/user_object_names.h"
 #include "types/array.h"
 #include "types/record.h"
 
@@ -14,7 +18,7 @@ namespace {
 constexpr std::string_view kClassColumns = R"(
     oid oid, relname name, relnamespace oid, reltype oid, reloftype oid 0, relowner oid, relam oid,
     relfilenode oid 0, reltablespace oid 0, relpages int4 0, reltuples float4 -1, relallvisible int4 0,
-    reltoastrelid oid 0, relhasindex bool, relisshared bool f, relpersistence char p, relkind char, relnatts int2,
+    reltoastrelid oid 0, relhasindex bool, relisshared bool f, relpersistence char, relkind char, relnatts int2,
     relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool f, relrowsecurity bool f,
     relforcerowsecurity bool f, relispopulated bool, relreplident char, relispartition bool f, relrewrite oid 0,
     relfrozenxid xid 0, relminmxid xid 0, relacl _aclitem, reloptions _text, relpartbound pg_node_tree NULL)";
@@ -33,10 +37,13 @@ void generate_class(const SystemCatalog& catalog, const RelationEntry& relation,
                                  : relation.kind == ClassKind::kIndex ? kBtreeMethodOid
                                                                       : 0;
   // PostgreSQL implements foreign keys as triggers, and psql looks for them only if relhastriggers is set.
-  const bool has_triggers = !table.foreign_keys.empty() || !table.referencing_tables.empty();
+  const bool has_triggers = !table.foreign_keys.empty() || !table.referencing_tables.empty() || !table.triggers.empty();
   const std::optional<NamedObject> object = find_secured_object(relation);
   add_row({relation.oid, relation.name, catalog.find_schema(relation.schema_name)->oid, relation.get_row_type_oid(),
            get_owner_oid(catalog, object), access_method, !table.primary_key.empty() || !table.indexes.empty(),
+           is_temporary_schema(relation.schema_name)                  ? 't'
+           : relation.table != nullptr && relation.table->is_unlogged ? 'u'
+                                                                      : 'p',
            table.is_materialized_view() ? 'm' : static_cast<char>(relation.kind),
            is_table ? table.last_column_id.value : relation.list_columns().size(), table.checks.size(),
            relation.kind == ClassKind::kView || table.is_materialized_view(), has_triggers, table.is_populated,
@@ -213,6 +220,7 @@ void generate_rule(const SystemCatalog& /*catalog*/, const RelationEntry& relati
 }
 
 void generate_schema_comments(const SystemCatalog& catalog, SystemRowSink add_row) {
+  generate_user_object_comments(catalog, add_row);
   for (const SchemaEntry& schema : catalog.list_schemas()) {
     if (!schema.comment.empty()) add_row({schema.oid, kPgNamespaceOid, 0, schema.comment});
   }
@@ -227,36 +235,39 @@ void generate_comments(const SystemCatalog& /*catalog*/, const RelationEntry& re
   for (const ConstraintEntry& constraint : list_constraints(*relation.table)) {
     if (!constraint.comment.empty()) add_row({constraint.oid, kPgConstraintOid, 0, constraint.comment});
   }
+  for (const Trigger& trigger : relation.table->triggers) {
+    if (!trigger.comment.empty()) add_row({compute_oid(trigger.id), kPgTriggerOid, 0, trigger.comment});
+  }
 }
 
 constexpr std::string_view kDependencyColumns =
-    "classid oid, objid oid, objsubid int4 0, refclassid oid, refobjid oid, refobjsubid int4, deptype char";
+    "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char";
 
 void add_constraint_dependencies(const ConstraintEntry& constraint, SystemRowSink add_row) {
   const auto add_column_dependencies = [&](ObjectId table, std::span<const ColumnId> columns, char type) {
     for (const ColumnId column : columns)
-      add_row({kPgConstraintOid, constraint.oid, kPgClassOid, compute_oid(table), column.value, type});
+      add_row({kPgConstraintOid, constraint.oid, 0, kPgClassOid, compute_oid(table), column.value, type});
   };
   add_column_dependencies(constraint.table->get_object_id(), constraint.columns, 'a');
   if (const ForeignKey* key = constraint.foreign_key) {
     add_column_dependencies(key->referenced_table, key->referenced_columns, 'n');
-    add_row({kPgConstraintOid, constraint.oid, kPgClassOid, constraint.index_oid, 0, 'n'});
+    add_row({kPgConstraintOid, constraint.oid, 0, kPgClassOid, constraint.index_oid, 0, 'n'});
   } else if (constraint.check != nullptr) {
     add_column_dependencies(constraint.table->get_object_id(), constraint.columns, 'n');
   } else {
-    add_row({kPgClassOid, constraint.index_oid, kPgConstraintOid, constraint.oid, 0, 'i'});
+    add_row({kPgClassOid, constraint.index_oid, 0, kPgConstraintOid, constraint.oid, 0, 'i'});
   }
 }
 
 void add_rule_dependencies(const View& view, SystemRowSink add_row) {
   const uint32_t oid = compute_oid(view.id);
-  add_row({kPgRewriteOid, oid, kPgClassOid, oid, 0, 'i'});
+  add_row({kPgRewriteOid, oid, 0, kPgClassOid, oid, 0, 'i'});
   for (const ViewRelation& source : view.relations) {
     const uint32_t source_oid = compute_oid(source.object_id);
     if (std::ranges::none_of(source.columns, &ViewColumn::is_referenced))
-      add_row({kPgRewriteOid, oid, kPgClassOid, source_oid, 0, 'n'});
+      add_row({kPgRewriteOid, oid, 0, kPgClassOid, source_oid, 0, 'n'});
     for (const ViewColumn& column : source.columns) {
-      if (column.is_referenced) add_row({kPgRewriteOid, oid, kPgClassOid, source_oid, column.id.value, 'n'});
+      if (column.is_referenced) add_row({kPgRewriteOid, oid, 0, kPgClassOid, source_oid, column.id.value, 'n'});
     }
   }
 }
@@ -266,20 +277,44 @@ void add_default_dependencies(const Catalog& catalog, const Table& table, System
   for (const Column& column : table.columns) {
     if (!has_default_expression(column)) continue;
     for (const SequenceId sequence : list_default_sequences(catalog, column))
-      add_row({kPgAttrdefOid, compute_default_oid(table, column), kPgClassOid, compute_oid(ObjectId(sequence.value)), 0,
-               'n'});
+      add_row({kPgAttrdefOid, compute_default_oid(table, column), 0, kPgClassOid, compute_oid(ObjectId(sequence.value)),
+               0, 'n'});
+  }
+}
+
+// pg_dump needs them to create types and functions first.
+void add_user_object_dependencies(const Catalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
+  if (relation.index != nullptr)
+    add_usage_dependencies(catalog, kPgClassOid, relation.oid, 0, list_used_objects(*relation.index), add_row);
+  if (relation.view != nullptr)
+    add_usage_dependencies(catalog, kPgRewriteOid, relation.oid, 0, list_used_objects(*relation.view), add_row);
+  if (!relation.is_user_table()) return;
+  const Table& table = *relation.table;
+  for (const Column& column : table.columns) {
+    add_usage_dependencies(catalog, kPgClassOid, relation.oid, column.id.value, list_used_objects(column), add_row);
+    add_usage_dependencies(catalog, kPgAttrdefOid, compute_default_oid(table, column), 0,
+                           list_named_oids(column.default_value.expression), add_row);
+  }
+  for (const CheckConstraint& check : table.checks)
+    add_usage_dependencies(catalog, kPgConstraintOid, compute_oid(check.id), 0, list_named_oids(check.expression),
+                           add_row);
+  for (const Trigger& trigger : table.triggers) {
+    add_row({kPgTriggerOid, compute_oid(trigger.id), 0, kPgClassOid, relation.oid, 0, 'a'});
+    add_usage_dependencies(catalog, kPgTriggerOid, compute_oid(trigger.id), 0, list_used_objects(trigger), add_row);
   }
 }
 
 void generate_dependencies(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
+  if (!catalog.get_catalog().user_objects.empty())
+    add_user_object_dependencies(catalog.get_catalog(), relation, add_row);
   const auto add_owner = [&](const Table& table, ColumnId column, char type) {
-    add_row({kPgClassOid, relation.oid, kPgClassOid, compute_oid(table.get_object_id()), column.value, type});
+    add_row({kPgClassOid, relation.oid, 0, kPgClassOid, compute_oid(table.get_object_id()), column.value, type});
   };
   if (relation.index != nullptr && !relation.index->is_constraint) {
     for (const ColumnId column : relation.index->list_read_columns()) add_owner(*relation.table, column, 'a');
   }
   if (relation.system != nullptr || relation.kind == ClassKind::kIndex) return;
-  add_row({kPgClassOid, relation.oid, kPgNamespaceOid, catalog.find_schema(relation.schema_name)->oid, 0, 'n'});
+  add_row({kPgClassOid, relation.oid, 0, kPgNamespaceOid, catalog.find_schema(relation.schema_name)->oid, 0, 'n'});
   if (relation.view != nullptr) {
     add_rule_dependencies(*relation.view, add_row);
   } else if (relation.table != nullptr) {
@@ -307,7 +342,7 @@ std::vector<SystemRelation> define_relation_catalogs() {
       {kPgRewriteOid, "pg_rewrite", kRuleColumns, nullptr, generate_rule, "ev_class"},
       {2609, "pg_description", "objoid oid, classoid oid, objsubid int4, description text", generate_schema_comments,
        generate_comments},
-      {2608, "pg_depend", kDependencyColumns, nullptr, generate_dependencies},
+      {2608, "pg_depend", kDependencyColumns, generate_user_object_dependencies, generate_dependencies},
   };
 }
 

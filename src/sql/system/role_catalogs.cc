@@ -101,7 +101,7 @@ std::vector<DefaultPrivilegeEntry> list_default_privileges(const SystemCatalog& 
 
 void generate_default_privileges(const SystemCatalog& catalog, SystemRowSink add_row) {
   for (const auto& [oid, schema_oid, key, grants] : list_default_privileges(catalog)) {
-    const char type = key.kind == ObjectKind::kTable ? 'r' : key.kind == ObjectKind::kSequence ? 'S' : 'n';
+    const char type = "rrSn Tf"[static_cast<size_t>(key.kind)];
     add_row({oid, key.creator.value, schema_oid, type, format_grants(get_access(catalog), grants, key.creator)});
   }
 }
@@ -155,7 +155,7 @@ uint32_t get_owner_oid(const SystemCatalog& catalog, const std::optional<NamedOb
 }
 
 Value make_default_access_list(const SystemCatalog& catalog, ObjectKind kind, RoleId owner) {
-  Grants grants{{owner, get_all_privileges(kind)}};
+  Grants grants = get_grants({owner}, kind);
   if (kind == ObjectKind::kDatabase) grants[kPublicRole] = kConnectPrivilege | kTemporaryPrivilege;
   return format_grants(get_access(catalog), grants, owner);
 }

@@ -172,10 +172,11 @@ std::vector<std::string_view> SystemCatalog::list_searched_schemas(bool includes
   std::vector<std::string_view> names;
   for (const std::string& name : session_.connection.get_settings().get_search_path()) {
     const SchemaEntry* schema = find_schema(name);
-    if (schema != nullptr && std::ranges::count(names, name) == 0) names.push_back(schema->name);
+    if (schema != nullptr && std::ranges::count(names, name) == 0 && (includes_implicit || !is_temporary_schema(name)))
+      names.push_back(schema->name);
   }
   if (includes_implicit && std::ranges::count(names, kCatalogSchemaName) == 0)
-    names.insert(names.begin(), kCatalogSchemaName);
+    names.insert(names.begin() + (!names.empty() && is_temporary_schema(names.front()) ? 1 : 0), kCatalogSchemaName);
   return names;
 }
 
@@ -204,6 +205,7 @@ const RelationEntry* SystemCatalog::find_relation(std::string_view schema_name, 
     searched_schemas_ = list_searched_schemas(/*includes_implicit=*/true);
     search_path_hash_ = hash;
   }
+  schema_name = resolve_schema_alias(schema_name, get_search_path());
   using Names = std::span<const std::string_view>;
   for (const std::string_view candidate : schema_name.empty() ? Names(searched_schemas_) : Names(&schema_name, 1)) {
     const auto found = relations_by_name_.find({candidate, name});

@@ -104,6 +104,7 @@ class SystemCatalog {
 
   const Catalog& get_catalog() const { return *catalog_; }
   const SessionState& get_session() const { return session_; }
+  const SearchPath& get_search_path() const { return session_.connection.get_settings().get_search_path(); }
   // The schemas of the search path that exist, after pg_catalog if that is implicit and includes_implicit is set.
   std::vector<std::string_view> list_searched_schemas(bool includes_implicit) const;
 

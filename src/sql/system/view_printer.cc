@@ -14,6 +14,7 @@
 #include "sql/parser/quoting.h"
 #include "sql/parser/tokens.h"
 #include "sql/system/object_literals.h"
+#include "sql/system/user_object_names.h"
 
 namespace sidedb {
 namespace {
@@ -298,7 +299,7 @@ Result<std::string> print_view_query(const SystemCatalog& catalog, const Relatio
   printed_view.definition = text;
   const QueryNames query_names = collect_names(catalog.get_catalog(), printed_view, tree->get_statement(0));
   ViewTextEditor(catalog, printed_view, tokens, query_names).edit_text(text);
-  text.erase(0, tokens.front().begin);
+  text = print_user_object_names(catalog.get_catalog(), catalog.get_search_path(), text.substr(tokens.front().begin));
   if (query_names.has_view_column_names) return fmt::format(" {};", text);
   std::vector<std::string> names;
   names.reserve(view.view->columns.size());

@@ -1,0 +1,187 @@
+#include "sql/ddl/temporary_objects.h"
+
+#include "catalog/materialized_view.h"
+#include "catalog/user_object_lookup.h"
+#include "sql/access/access_checks.h"
+#include "sql/constraints/foreign_key_queue.h"
+#include "sql/ddl/column_definition.h"
+#include "sql/ddl/object_dropper.h"
+#include "sql/ddl/table_building.h"
+#include "sql/ddl/user_object_usage.h"
+
+namespace sidedb {
+namespace {
+
+bool is_temporary_object(const Catalog& catalog, ObjectId id) {
+  if (const UserObjectPointer object = find_user_object(catalog, compute_oid(id)))
+    return is_temporary_schema(object->schema_name);
+  const CatalogRelation relation = find_relation(catalog, id);
+  return relation && is_temporary_schema(relation.get_qualified_name().schema_name);
+}
+
+Status check_used_objects(const Catalog& catalog, ObjectId id, std::string_view schema_name,
+                          const std::set<uint32_t>& used_oids) {
+  const bool is_temporary = is_temporary_schema(schema_name);
+  if (id.value <= catalog.last_object_id && is_temporary != is_temporary_object(catalog, id))
+    return Error{ErrorCode::kFeatureNotSupported, "cannot move objects into or out of temporary schemas"};
+  for (const uint32_t oid : used_oids) {
+    if (is_temporary || !is_temporary_object(catalog, ObjectId((oid - kFirstUserOid) / kOidsPerObject))) continue;
+    Error error = make_unsupported_error("a permanent object that depends on a temporary one");
+    error.hint = "Create it as TEMPORARY, or in schema pg_temp.";
+    return error;
+  }
+  return Ok{};
+}
+
+std::set<uint32_t> list_view_dependencies(const View& view) {
+  std::set<uint32_t> oids = list_used_objects(view);
+  for (const ViewRelation& relation : view.relations) oids.insert(compute_oid(relation.object_id));
+  return oids;
+}
+
+Status check_table_dependencies(const Catalog& catalog, const Table& table) {
+  for (const ForeignKey& key : table.foreign_keys) {
+    if (key.referenced_table == table.get_object_id() ||
+        is_temporary_object(catalog, key.referenced_table) == is_temporary_schema(table.schema_name))
+      continue;
+    return Error{ErrorCode::kInvalidTableDefinition, "a foreign key cannot join a temporary table and a permanent one"};
+  }
+  std::set<uint32_t> oids =
+      table.is_materialized_view() ? list_view_dependencies(*make_defining_view(table)) : list_used_objects(table);
+  for (const Column& column : table.columns) {
+    for (const SequenceId sequence : list_default_sequences(catalog, column))
+      oids.insert(compute_oid(ObjectId(sequence.value)));
+  }
+  return check_used_objects(catalog, table.get_object_id(), table.schema_name, oids);
+}
+
+// Tables come after the sequences that they own.
+std::vector<CatalogChange> list_schema_drops(const Catalog& catalog, std::string_view schema_name) {
+  std::vector<CatalogChange> changes;
+  for (const auto& [id, sequence] : catalog.sequences) {
+    if (sequence.schema_name == schema_name) changes.emplace_back(DropSequence{id});
+  }
+  for (const auto& [id, view] : catalog.views) {
+    if (view->schema_name == schema_name) changes.emplace_back(DropView{id});
+  }
+  for (const auto& [id, table] : catalog.tables) {
+    if (table->schema_name == schema_name) changes.emplace_back(DropTable{id});
+  }
+  for (const auto& [id, object] : catalog.user_objects) {
+    if (object->schema_name == schema_name) changes.emplace_back(DropUserObject{id});
+  }
+  return changes;
+}
+
+Task<Status> run_commit_actions(SessionState& session) {
+  SIDEDB_CO_TRY(co_await get_foreign_key_queue(session).check_deferred_events(session, true));
+  session.transaction.foreign_key_queue = nullptr;
+  DdlContext context(session, true);
+  context.ignore_open_queries();
+  std::erase_if(session.commit_actions, [&](const auto& entry) {
+    const std::shared_ptr<const Table> table = context.get_catalog()->find_table(entry.first);
+    // An uncommitted drop may yet fail, so the entry of a table without ON COMMIT DROP stays.
+    return table ? table->schema_name != session.connection.get_settings().get_temporary_schema() : entry.second;
+  });
+  for (const auto& [id, drops_table] : session.commit_actions) {
+    const std::shared_ptr<const Table> table = context.get_catalog()->find_table(id);
+    if (!table) continue;
+    if (!drops_table) {
+      Lsn lsn;
+      SIDEDB_CO_TRY(co_await session.engine.lock_table(table->id, TableLockMode::kAccessShare));
+      session.begin_statement();
+      SIDEDB_CO_ASSIGN(const RowBatch batch, co_await session.engine.read_latest_range(table->id, {}, 1, lsn));
+      if (batch.rows.empty() && !batch.remaining) continue;
+    }
+    SIDEDB_CO_TRY(co_await context.lock_schema());
+    SIDEDB_CO_TRY(co_await context.lock_table(id));
+    if (!drops_table) {
+      SIDEDB_CO_TRY(replace_maps(context, *table));
+      continue;
+    }
+    ObjectDropper dropper(context, PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
+    std::set<ObjectId> relations{id};
+    SIDEDB_CO_TRY(co_await dropper.drop_relations(std::move(relations)));
+  }
+  co_return Ok{};
+}
+
+}  // namespace
+
+Result<std::string> prepare_temporary_schema(const DdlContext& context) {
+  SessionState& session = context.get_session();
+  const PrivilegeRequirement requirement{
+      {ObjectKind::kDatabase, kDatabaseObject, session.connection.get_startup_request().database}, kTemporaryPrivilege};
+  SIDEDB_TRY(get_authorization(session).check_requirements({&requirement, 1}));
+  SessionSettings& settings = session.connection.get_settings();
+  // The name outlives a rollback, so it cannot be derived from an ObjectId.
+  if (settings.get_temporary_schema().empty())
+    settings.set_temporary_schema(fmt::format("{}{}", kTemporarySchemaPrefix, get_environment().draw_random()));
+  const std::string& name = settings.get_temporary_schema();
+  if (context.get_catalog()->find_schema(name) != nullptr) return name;
+  const ObjectId id(context.get_next_id());
+  SIDEDB_TRY(context.change_catalog(PutSchema{{id, name}}));
+  // The session may change its role. The schema's objects have their own owners.
+  SIDEDB_TRY(context.change_catalog(
+      ChangeAccess{.objects = {{id, {.grants = Grants{{kPublicRole, kUsagePrivilege | kCreatePrivilege}}}}}}));
+  return name;
+}
+
+Status set_persistence(const DdlContext& context, Table& table, const PgQuery__RangeVar& name,
+                       PgQuery__OnCommitAction action) {
+  table.is_unlogged = *name.relpersistence == 'u';
+  if (action > PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP && !is_temporary_schema(table.schema_name))
+    return Error{ErrorCode::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables"};
+  std::map<ObjectId, bool>& actions = context.get_session().commit_actions;
+  actions.erase(table.get_object_id());  // of a table that was rolled back
+  if (action >= PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DELETE_ROWS)
+    actions[table.get_object_id()] = action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DROP;
+  return Ok{};
+}
+
+Status check_temporary_dependencies(const Catalog& catalog, const CatalogChange& change) {
+  if (const auto* put = std::get_if<PutTable>(&change)) return check_table_dependencies(catalog, put->table);
+  if (const auto* put = std::get_if<PutView>(&change))
+    return check_used_objects(catalog, put->view.id, put->view.schema_name, list_view_dependencies(put->view));
+  if (const auto* put = std::get_if<PutSequence>(&change))
+    return check_used_objects(catalog, put->sequence.get_object_id(), put->sequence.schema_name, {});
+  if (const auto* put = std::get_if<PutUserObject>(&change))
+    return check_used_objects(catalog, put->object.id, put->object.schema_name, list_used_objects(put->object));
+  return Ok{};
+}
+
+bool has_temporary_objects(const Catalog& catalog, std::string_view schema_name) {
+  return !schema_name.empty() && !list_schema_drops(catalog, schema_name).empty();
+}
+
+Task<Status> drop_temporary_objects(EngineSession& engine, std::string schema_name) {
+  if (schema_name.empty() || engine.get_catalog()->find_schema(schema_name) == nullptr) co_return Ok{};
+  SIDEDB_CO_TRY(co_await engine.lock_schema());
+  for (CatalogChange& change : list_schema_drops(*engine.get_catalog(), schema_name)) {
+    if (const auto* drop = std::get_if<DropTable>(&change))
+      SIDEDB_CO_TRY(co_await engine.lock_table(drop->table, TableLockMode::kAccessExclusive));
+    SIDEDB_CO_TRY(engine.change_catalog(std::move(change)));
+  }
+  co_return engine.change_catalog(DropSchema{std::move(schema_name)});
+}
+
+Task<> drop_objects_of_ended_session(std::unique_ptr<EngineSession> engine, std::string schema_name) {
+  engine->clear_interrupt();
+  engine->release_advisory_locks();
+  // After any other error this node is no longer the primary, or cannot write, and the next term drops the schema.
+  for (Status status = Error{ErrorCode::kDeadlockDetected}; status.has_error(ErrorCode::kDeadlockDetected);) {
+    engine->begin_transaction();
+    status = co_await drop_temporary_objects(*engine, schema_name);
+    if (!status) engine->rollback();
+    if (status) status = co_await engine->commit();
+  }
+}
+
+Task<Status> run_commit_actions_and_commit(SessionState& session) {
+  const Status status = co_await run_commit_actions(session);
+  if (status) co_return co_await check_foreign_keys_and_commit(session);
+  session.engine.rollback();
+  co_return status;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,35 @@
+#include "sql/routines/error_conditions.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+constexpr std::pair<std::string_view, std::string_view> kConditionCodes[] = {
+#include "error_conditions.inc"
+};
+
+}  // namespace
+
+Result<std::vector<ErrorCode>> resolve_error_condition(std::string_view text) {
+  const auto is_code_character = [](char character) {
+    return absl::ascii_isdigit(character) || absl::ascii_isupper(character);
+  };
+  if (text.size() == 5 && std::ranges::all_of(text, is_code_character))
+    return std::vector{static_cast<ErrorCode>(pack_sqlstate(text))};
+  std::vector<ErrorCode> codes;
+  for (const auto& [name, sqlstate] : kConditionCodes) {
+    if (name == text) codes.push_back(static_cast<ErrorCode>(pack_sqlstate(sqlstate)));
+  }
+  if (codes.empty())
+    return make_error(ErrorCode::kUndefinedObject, "unrecognized exception condition \"{:.200}\"", text);
+  return codes;
+}
+
+bool matches_error_condition(ErrorCode code, ErrorCode condition) {
+  return code == condition || format_sqlstate(code).substr(0, 2) + "000" == format_sqlstate(condition);
+}
+
+}  // namespace sidedb

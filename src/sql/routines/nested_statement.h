@@ -1,0 +1,67 @@
+// The SQL statements that a routine runs within another statement.
+#pragma once
+
+#include "sql/parser/parse_tree.h"
+#include "sql/routines/running_statement.h"
+#include "sql/routines/variables.h"
+#include "sql/session/statement_runner.h"
+
+namespace sidedb {
+
+// The state of one call of a routine.
+struct CallFrame {
+  SessionState& session;
+  std::span<const VariableName> names;
+  std::vector<Variable> variables;
+  bool prefers_columns = false;  // as VariableResolver
+  // The statements of a STABLE or IMMUTABLE routine use the snapshot of the calling one, and cannot write.
+  bool is_volatile = true;
+};
+
+struct NestedResult {
+  std::vector<ResultColumn> columns;
+  ValueRows rows;
+  uint64_t row_count = 0;  // as in the command tag
+  bool is_query = false;   // SELECT, INSERT, UPDATE, DELETE or MERGE
+  bool returns_rows = false;
+  MemoryCharge memory;
+};
+
+// It keeps its plan between executions, and belongs to one session.
+class NestedStatement {
+ public:
+  // text has one statement, which sees the variables of scope.
+  static Result<NestedStatement> parse_statement(std::string_view text, VariableScope scope);
+
+  const ParseNode& get_node() const { return tree_->get_statement(0); }
+  // It keeps at most row_limit rows, and ends a query without side effects after them.
+  Task<Result<NestedResult>> run_statement(CallFrame& frame, uint64_t row_limit = kAllRows) const;
+  // Binds it without running it, and returns the result columns.
+  Result<std::vector<ResultColumn>> describe_statement(const CallFrame& frame) const;
+
+ private:
+  struct BoundPlan {
+    std::shared_ptr<const Plan> plan;
+    std::vector<VariableBindings::Parameter> parameters;
+    uint64_t search_path_hash = 0;
+    TimeZone time_zone;
+  };
+  struct Execution {
+    std::shared_ptr<const BoundPlan> bound;
+    std::vector<Value> parameters;
+  };
+
+  Result<Execution> bind_plan(const CallFrame& frame, MapId newest_usable_index = MapId::get_maximum()) const;
+  Result<Execution> find_or_bind_plan(const CallFrame& frame) const;
+  Task<Result<Execution>> begin_execution(const CallFrame& frame) const;
+  Task<Result<NestedResult>> run_utility_statement(CallFrame& frame) const;
+
+  std::shared_ptr<const ParseTree> tree_;
+  VariableScope scope_;
+  mutable std::shared_ptr<const BoundPlan> bound_;
+};
+
+// One NestedStatement for each statement of text.
+Result<std::vector<NestedStatement>> parse_nested_statements(std::string_view text, VariableScope scope);
+
+}  // namespace sidedb
