@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "catalog/databases.h"
 #include "catalog/privileges.h"
 
 namespace sidedb {
@@ -57,6 +58,12 @@ void remove_dropped_entries(AccessControl& access, const absl::flat_hash_set<Obj
   }
 }
 
+void forget_oldest_dropped_database(std::map<std::string, Database>& databases) {
+  auto dropped = databases | std::views::filter([](const auto& entry) { return entry.second.is_dropped; });
+  if (std::cmp_less_equal(std::ranges::distance(dropped), kMaximumDroppedDatabaseCount)) return;
+  databases.erase(std::ranges::min_element(dropped, {}, [](const auto& entry) { return entry.second.id; }).base());
+}
+
 }  // namespace
 
 const AccessPointer& get_initial_access() {
@@ -103,6 +110,8 @@ void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
     access.login_options.erase(id);
     for (auto& [member_id, member] : access.roles) member.memberships.erase(id);
   }
+  for (const auto& [name, database] : change.databases) access.databases[name] = database;
+  if (!change.databases.empty()) forget_oldest_dropped_database(access.databases);
   for (const auto& [id, object] : change.objects) access.objects[id] = object;
   for (const auto& [key, grants] : change.default_privileges) access.default_privileges[key] = grants;
   for (const auto& [id, options] : change.login_options) {

@@ -84,6 +84,12 @@ struct LoginOptions {
   bool operator==(const LoginOptions&) const = default;
 };
 
+// One of CREATE DATABASE. A dropped one keeps its name, which would otherwise denote the default database.
+struct Database {
+  ObjectId id;
+  bool is_dropped = false;
+};
+
 struct AccessControl {
   std::map<RoleId, DatabaseRole> roles;
   RoleId last_role = kLastBuiltInRole;
@@ -97,6 +103,7 @@ struct AccessControl {
   Lsn forgotten_revocation_lsn = Lsn::get_maximum();
   std::map<RoleId, Lsn> role_revocation_lsns;    // the last record that had the role in ChangeAccess::revoked_roles
   std::map<RoleId, LoginOptions> login_options;  // none has the default value
+  std::map<std::string, Database> databases;
 };
 using AccessPointer = std::shared_ptr<const AccessControl>;
 
@@ -114,6 +121,7 @@ struct ChangeAccess {
   std::map<DefaultPrivilegeKey, Grants> default_privileges;  // empty grants remove the entry
   std::vector<RoleId> revoked_roles;  // they lose their ownership of, and their grants on, all dropped objects
   std::map<RoleId, LoginOptions> login_options;
+  std::map<std::string, Database> databases;
 };
 
 }  // namespace sidedb

@@ -29,7 +29,8 @@ VersionStamp OpenLoad::get_stamp(MapId map, Lsn publish_lsn) const {
 
 std::shared_ptr<const Table> Catalog::find_table(std::string_view name) const {
   const auto* table = find_value_if(tables, [&](const auto& candidate) {
-    return candidate->name == name && candidate->schema_name == kDefaultSchemaName && !candidate->is_staging;
+    return candidate->name == name && candidate->schema_name == kDefaultSchemaName && candidate->database == database &&
+           !candidate->is_staging;
   });
   return table ? *table : nullptr;
 }
@@ -53,7 +54,8 @@ std::shared_ptr<const View> Catalog::find_view(ObjectId id) const {
 }
 
 const Schema* Catalog::find_schema(std::string_view name) const {
-  const auto schema = std::ranges::find(schemas, name, &Schema::name);
+  const auto schema = std::ranges::find_if(
+      schemas, [&](const Schema& candidate) { return candidate.name == name && candidate.database == database; });
   return schema == schemas.end() ? nullptr : &*schema;
 }
 
@@ -65,7 +67,7 @@ std::shared_ptr<const Table> Catalog::find_table_of_index(std::string_view index
 
 const Sequence* Catalog::find_sequence(std::string_view name) const {
   return find_value_if(sequences, [&](const Sequence& sequence) {
-    return sequence.name == name && sequence.schema_name == kDefaultSchemaName;
+    return sequence.name == name && sequence.schema_name == kDefaultSchemaName && sequence.database == database;
   });
 }
 

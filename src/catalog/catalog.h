@@ -78,6 +78,7 @@ struct Catalog {
   std::shared_ptr<const std::vector<ReleaseHold>> released_holds = std::make_shared<std::vector<ReleaseHold>>();
   CharacterRules character_rules = CharacterRules::kAscii;  // of the default collation; see StartTerm
   SharedMap<ObjectId, UserObjectPointer> user_objects;
+  ObjectId database;  // in which names are searched; only a result of select_database() has another than the default
   SettingOverrides settings;
   std::shared_ptr<const BackupState> backup = std::make_shared<BackupState>();
 

@@ -171,7 +171,9 @@ class ChangeApplier {
   }
 
   Status apply(const PutSchema& change) {
-    std::erase_if(catalog_.schemas, [&](const Schema& schema) { return schema.name == change.schema.name; });
+    std::erase_if(catalog_.schemas, [&](const Schema& schema) {
+      return schema.name == change.schema.name && schema.database == change.schema.database;
+    });
     catalog_.schemas.push_back(change.schema);
     record_object_id(change.schema.id);
     ++catalog_.schema_version;
@@ -179,7 +181,9 @@ class ChangeApplier {
   }
 
   Status apply(const DropSchema& change) {
-    std::erase_if(catalog_.schemas, [&](const Schema& schema) { return schema.name == change.name; });
+    std::erase_if(catalog_.schemas, [&](const Schema& schema) {
+      return schema.name == change.name && schema.database == change.database;
+    });
     ++catalog_.schema_version;
     return Ok{};
   }

@@ -75,6 +75,7 @@ struct PutSchema {
 
 struct DropSchema {
   std::string name;
+  ObjectId database;
 };
 
 // Creates a view or replaces its definition.

@@ -44,17 +44,19 @@ std::optional<std::vector<std::string>> split_identifiers(std::string_view text,
 CatalogRelation find_relation_in_schema(const Catalog& catalog, std::string_view schema_name, std::string_view name) {
   using enum RelationKind;
   for (const auto& [id, table] : catalog.tables) {
-    if (table->is_staging || table->schema_name != schema_name) continue;
+    if (table->is_staging || table->schema_name != schema_name || table->database != catalog.database) continue;
     if (table->name == name) return {kTable, table};
     if (!table->primary_key.empty() && table->primary_key_name == name) return {kPrimaryKey, table};
     const auto index = std::ranges::find(table->indexes, name, &Index::name);
     if (index != table->indexes.end()) return {.kind = kIndex, .table = table, .index = &*index};
   }
   for (const auto& [id, view] : catalog.views) {
-    if (view->name == name && view->schema_name == schema_name) return {.kind = kView, .view = view};
+    if (view->name == name && view->schema_name == schema_name && view->database == catalog.database)
+      return {.kind = kView, .view = view};
   }
   for (const auto& [id, sequence] : catalog.sequences) {
-    if (sequence.name == name && sequence.schema_name == schema_name) return {.kind = kSequence, .sequence = &sequence};
+    if (sequence.name == name && sequence.schema_name == schema_name && sequence.database == catalog.database)
+      return {.kind = kSequence, .sequence = &sequence};
   }
   return {};
 }

@@ -12,7 +12,7 @@ constexpr size_t kMaximumReleasedNames = 1024;
 
 std::optional<uint64_t> hash_name(const std::shared_ptr<const Table>& table) {
   if (!table || table->is_staging) return std::nullopt;
-  return compute_checksum(table->name, compute_checksum(table->schema_name));
+  return compute_checksum(table->name, compute_checksum(table->schema_name) + table->database.value);
 }
 
 // No other table than table has had the name after the result.

@@ -22,6 +22,7 @@ struct Schema {
   ObjectId id;  // zero for the initial schema
   std::string name;
   std::string comment;
+  ObjectId database;  // here and below: see catalog/databases.h
 };
 
 // Classifies a default for loaders, which have no expression evaluator.
@@ -234,6 +235,7 @@ struct Table {
   bool has_disabled_foreign_keys =
       false;                 // after DISABLE TRIGGER ALL, writes to it are not checked and have no actions
   bool is_unlogged = false;  // only shown: every table is durable
+  ObjectId database;
 
   bool is_materialized_view() const { return !view_definition.empty(); }
   // The identity of the table for its whole life.
@@ -254,6 +256,7 @@ struct View {
   std::vector<Column> columns;  // they correspond to its result columns by position
   std::vector<ViewRelation> relations;
   std::string comment;
+  ObjectId database;
 
   // Views are locked as tables are. No map has this id, because maps and objects share one counter.
   MapId get_lock_id() const { return MapId(id.value); }
@@ -275,6 +278,7 @@ struct Sequence {
   int64_t declared_start = 1;  // START WITH
   std::string comment;
   int64_t cache_size = 1;  // only shown: the primary decides how many values it reserves
+  ObjectId database;
 
   ObjectId get_object_id() const { return ObjectId(id.value); }
 };

@@ -72,6 +72,7 @@ struct UserObject {
   std::variant<EnumType, UserRoutine, Extension> definition;
   std::string comment;
   ObjectId extension;  // that it is a member of
+  ObjectId database;
 
   const EnumType* get_enum() const { return std::get_if<EnumType>(&definition); }
   const UserRoutine* get_routine() const { return std::get_if<UserRoutine>(&definition); }

@@ -1,5 +1,6 @@
 #include "pgwire/wire_server.h"
 
+#include "catalog/databases.h"
 #include "pgwire/authentication.h"
 #include "pgwire/connection_limits.h"
 #include "pgwire/peer_monitor.h"
@@ -47,8 +48,9 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
   connection->get_settings().set_login(login);
   Result<CancelKey> key = registry_->add_connection(connection, login.role, resumed_key);
   if (key && !resumed_role) {
-    const Status status = co_await check_connection_limits(options_.cluster, *registry_, login,
-                                                           connection->get_startup_request().database);
+    const std::string& database = connection->get_startup_request().database;
+    Status status = check_database_exists(*login.access, database);
+    if (status) status = co_await check_connection_limits(options_.cluster, *registry_, login, database);
     if (!status) registry_->remove_connection(std::exchange(key, status.get_error())->process_id);
   }
   // hand_off_connections() may have run during the login.

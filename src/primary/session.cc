@@ -453,6 +453,7 @@ OffloadService* Session::get_offload_service() {
 }
 
 Status Session::change_catalog(CatalogChange change) {
+  assign_database(change, database_.get_database());
   const auto removal_guard = shared_.sequencer.defer_server_removals();
   if (auto* put = std::get_if<PutTable>(&change)) shared_.page_servers.assign_replicas(*get_catalog(), *put);
   if (const auto* put = std::get_if<PutSequence>(&change);

@@ -1,6 +1,7 @@
 // The implementation of EngineSession.
 #pragma once
 
+#include "catalog/databases.h"
 #include "primary/engine_state.h"
 #include "primary/locks/session_locks.h"
 #include "primary/notifications/session_notifications.h"
@@ -48,7 +49,9 @@ class Session final : public EngineSession {
   void interrupt(Error error) override { owner_.interrupt(std::move(error)); }
   void clear_interrupt() override { owner_.clear_interrupt(); }
 
-  const CatalogPointer& get_catalog() override { return catalog_.get_catalog(); }
+  const CatalogPointer& get_catalog() override { return database_.select_objects(catalog_.get_catalog()); }
+  void set_database(ObjectId database) override { database_.set_database(database); }
+  const CatalogPointer& get_cluster_catalog() override { return catalog_.get_catalog(); }
   Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy) override;
   bool may_have_strong_lock(MapId table) override { return shared_.table_locks.may_have_strong_request(table); }
   Task<Status> lock_schema() override {
@@ -172,6 +175,7 @@ class Session final : public EngineSession {
   TransactionState transaction_;
   LockOwner& owner_;
   SessionCatalog catalog_;
+  DatabaseSelector database_;
   SessionLocks locks_;
   std::unique_ptr<Savepoints> savepoints_;               // null if there is none
   std::unique_ptr<ReadSet> reads_;                       // null unless the transaction is kSerializable

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "catalog/access_change.h"
+#include "catalog/databases.h"
 #include "catalog/load_holds.h"
 #include "runtime/wall_clock.h"
 #include "types/unix_time.h"
@@ -93,6 +94,10 @@ void SnapshotManager::release_position() {
 }
 
 Task<Result<SnapshotPointer>> SnapshotManager::pin_position() {
+  if (!database_) {
+    database_ =
+        find_database_id(context_.get_authorization().get_access(), context_.connection.get_startup_request().database);
+  }
   SIDEDB_CO_ASSIGN(const Lsn lsn, co_await resolve_selected_lsn());
   if (transaction_snapshot_) {
     if (!lsn || lsn == transaction_snapshot_->get_lsn()) co_return transaction_snapshot_;
@@ -105,7 +110,7 @@ Task<Result<SnapshotPointer>> SnapshotManager::pin_position() {
     SIDEDB_CO_ASSIGN(latest_lsn, co_await context_.run_interruptibly(context_.services.snapshots.read_latest_lsn()));
   }
   co_return co_await context_.run_interruptibly(
-      context_.services.snapshots.pin_snapshot(lsn ? lsn : latest_lsn, /*is_recent=*/!lsn));
+      context_.services.snapshots.pin_snapshot(lsn ? lsn : latest_lsn, /*is_recent=*/!lsn, database_));
 }
 
 void SnapshotManager::update_access(AccessPointer access) {

@@ -35,6 +35,7 @@ class SnapshotManager {
   void update_access(AccessPointer access);
 
   QueryContext& context_;
+  std::optional<ObjectId> database_;  // set by the first statement, because an earlier position may lack the database
   SnapshotPointer transaction_snapshot_;  // if has_transaction_snapshot(), after the first query
   std::string transaction_label_;         // the kSnapshotLoadSetting that has selected it
   // The last time that was resolved. Log nodes know older times less exactly, so it keeps its position.

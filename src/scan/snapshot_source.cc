@@ -1,4 +1,5 @@
 #include "scan/snapshot_source.h"
+#include "catalog/databases.h"
 
 namespace sidedb {
 namespace {
@@ -15,11 +16,14 @@ constexpr uint64_t kDefaultShardRowCount = 100'000;
 
 class SnapshotSource::Snapshot final : public TableSource {
  public:
-  Snapshot(SnapshotSource& source, ReadLease::Pin pin, CatalogPointer catalog)
-      : source_(source), pin_(std::move(pin)), catalog_(std::move(catalog)) {}
+  Snapshot(SnapshotSource& source, ReadLease::Pin pin, CatalogPointer catalog, std::optional<ObjectId> database)
+      : source_(source),
+        pin_(std::move(pin)),
+        catalog_(std::move(catalog)),
+        selected_catalog_(database ? select_database(catalog_, *database) : catalog_) {}
 
   Lsn get_lsn() const override { return pin_.get_deleter().lsn; }
-  const Catalog& get_catalog() const override { return *catalog_; }
+  const Catalog& get_catalog() const override { return *selected_catalog_; }
 
   uint64_t estimate_row_count(MapId table) const override {
     const uint64_t shard_count = catalog_->find_map(table)->shards.size();
@@ -45,6 +49,7 @@ class SnapshotSource::Snapshot final : public TableSource {
   SnapshotSource& source_;
   ReadLease::Pin pin_;
   CatalogPointer catalog_;
+  CatalogPointer selected_catalog_;
 };
 
 SnapshotSource::SnapshotSource(const ClusterConfig& cluster, const Settings& settings, ReadLease& lease,
@@ -66,17 +71,18 @@ Task<Result<LsnBounds>> SnapshotSource::find_lsn_at_time(int64_t unix_microsecon
   co_return co_await log_reader_->find_lsn_at_time(lsn, unix_microseconds, kLogTimeout);
 }
 
-Task<Result<SnapshotPointer>> SnapshotSource::pin_snapshot(Lsn lsn, bool is_recent) {
+Task<Result<SnapshotPointer>> SnapshotSource::pin_snapshot(Lsn lsn, bool is_recent, std::optional<ObjectId> database) {
   ReadLease::Pin pin = lease_.add_pin(lsn);
   if (!is_recent) lease_.request_renewal();
-  return create_snapshot(std::move(pin), std::nullopt);
+  return create_snapshot(std::move(pin), std::nullopt, database);
 }
 
 Task<Result<SnapshotPointer>> SnapshotSource::borrow_snapshot(Lsn lsn, Lsn catalog_lsn) {
   return create_snapshot(ReadLease::Pin(nullptr, {lsn}), catalog_lsn);
 }
 
-Task<Result<SnapshotPointer>> SnapshotSource::create_snapshot(ReadLease::Pin pin, std::optional<Lsn> catalog_lsn) {
+Task<Result<SnapshotPointer>> SnapshotSource::create_snapshot(ReadLease::Pin pin, std::optional<Lsn> catalog_lsn,
+                                                              std::optional<ObjectId> database) {
   Result<CatalogPointer> result = newest_catalog_;
   if (newest_catalog_->lsn != catalog_lsn) result = co_await page_client_->read_catalog_at(pin.get_deleter().lsn);
   if (!result) co_return describe_read_failure(result.get_error());
@@ -84,7 +90,7 @@ Task<Result<SnapshotPointer>> SnapshotSource::create_snapshot(ReadLease::Pin pin
   if (catalog->lsn > newest_catalog_->lsn) newest_catalog_ = catalog;
   std::erase_if(pinned_catalogs_, [&](const auto& other) { return other.expired() || other.lock() == catalog; });
   pinned_catalogs_.push_back(catalog);
-  co_return std::make_shared<const Snapshot>(*this, std::move(pin), catalog);
+  co_return std::make_shared<const Snapshot>(*this, std::move(pin), catalog, database);
 }
 
 Task<CatalogPointer> SnapshotSource::get_routing_catalog(MapId map, bool is_stale) {

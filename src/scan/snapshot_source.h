@@ -24,7 +24,8 @@ class SnapshotSource {
   // Considers every commit that was acknowledged before the call.
   Task<Result<LsnBounds>> find_lsn_at_time(int64_t unix_microseconds);
   // lsn is committed. is_recent: it has just been returned by read_latest_lsn().
-  Task<Result<SnapshotPointer>> pin_snapshot(Lsn lsn, bool is_recent);
+  // With database, its catalog has only the objects of that one.
+  Task<Result<SnapshotPointer>> pin_snapshot(Lsn lsn, bool is_recent, std::optional<ObjectId> database = std::nullopt);
   // For a position that another worker has pinned, and at which Catalog::lsn is catalog_lsn.
   Task<Result<SnapshotPointer>> borrow_snapshot(Lsn lsn, Lsn catalog_lsn);
   // Refreshes the snapshots' row count estimates, unless they are recent and no load was published since. It waits
@@ -49,7 +50,8 @@ class SnapshotSource {
  private:
   class Snapshot;
 
-  Task<Result<SnapshotPointer>> create_snapshot(ReadLease::Pin pin, std::optional<Lsn> catalog_lsn);
+  Task<Result<SnapshotPointer>> create_snapshot(ReadLease::Pin pin, std::optional<Lsn> catalog_lsn,
+                                                std::optional<ObjectId> database = std::nullopt);
   Task<CatalogPointer> get_routing_catalog(MapId map, bool is_stale);
 
   ReadLease& lease_;

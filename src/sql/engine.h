@@ -89,6 +89,10 @@ class CatalogAccess {
  public:
   // The newest catalog plus the open transaction's own changes. Callable outside a transaction too.
   virtual const CatalogPointer& get_catalog() = 0;
+  // Before any other call. get_catalog() then has only the objects of database, to which new objects belong.
+  virtual void set_database(ObjectId /*database*/) {}
+  // As get_catalog(), with the objects of all databases.
+  virtual const CatalogPointer& get_cluster_catalog() { return get_catalog(); }
   // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
   virtual Status change_catalog(CatalogChange change) = 0;
   // The same for existing roles and grants. Revocations commit without the schema lock, so until the commit, edit runs

@@ -1,5 +1,6 @@
 #include "sql/sql_session.h"
 
+#include "catalog/databases.h"
 #include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/constraints/foreign_key_queue.h"
@@ -24,11 +25,12 @@ struct StatementRequest {
 };
 
 // Neither sql nor a schema name has a NUL, so the key is unambiguous.
-std::string make_cache_key(const StatementRequest& request, const SessionSettings& settings) {
+std::string make_cache_key(const StatementRequest& request, const SessionSettings& settings, ObjectId database) {
   constexpr size_t kTypicalSuffixBytes = 32;
   std::string key;
   key.reserve(request.sql.size() + request.parameter_types.size_bytes() + kTypicalSuffixBytes);
   key.append(request.sql).push_back('\0');
+  append_fixed(key, database.value);
   append_fixed(key, request.has_extracted_literals);
   append_fixed(key, static_cast<uint32_t>(request.parameter_types.size()));
   for (const TypeId type : request.parameter_types) append_fixed(key, type);
@@ -43,7 +45,11 @@ class SqlSession final : public BaseSession, public RestorableSession {
       : BaseSession(connection),
         engine_(std::move(engine)),
         statement_cache_(statement_cache),
-        state_{*engine_, connection, settings, get_transaction()} {}
+        state_{*engine_, connection, settings, get_transaction()},
+        database_(
+            find_database_id(*engine_->get_cluster_catalog()->access, connection.get_startup_request().database)) {
+    engine_->set_database(database_);
+  }
 
   ~SqlSession() override {
     if (temporary_schema_.empty() || engine_->get_catalog()->find_schema(temporary_schema_) == nullptr) return;
@@ -190,7 +196,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
   StatementPointer find_cached_statement(const StatementRequest& request) {
     if (!StatementCache::can_hold_key(request.sql.size())) return nullptr;
     StatementPointer statement =
-        statement_cache_.find_statement(make_cache_key(request, get_connection().get_settings()));
+        statement_cache_.find_statement(make_cache_key(request, get_connection().get_settings(), database_));
     if (!statement || !statement->plan) return statement;
     const bool is_reusable = !statement->has_replaced_plan &&
                              statement->time_zone == get_connection().get_settings().get_time_zone() &&
@@ -246,7 +252,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
       statement->columns = statement->plan->columns;
     }
     if (!depends_on_session(*statement) && StatementCache::can_hold_key(sql.size())) {
-      statement_cache_.insert_statement(make_cache_key(request, get_connection().get_settings()), statement,
+      statement_cache_.insert_statement(make_cache_key(request, get_connection().get_settings(), database_), statement,
                                         statement->uncounted_bytes);
     }
     return statement;
@@ -306,6 +312,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
   std::unique_ptr<EngineSession> engine_;
   StatementCache& statement_cache_;
   SessionState state_;
+  ObjectId database_;
   std::string temporary_schema_;  // at the last commit; the connection may be destroyed first
 };
 

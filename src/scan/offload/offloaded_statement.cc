@@ -102,7 +102,7 @@ Status OffloadedStatement::restore_session(const SessionDescription& session) {
 Task<Status> OffloadedStatement::prepare_query(OffloadedQuery query) {
   const bool reads_hidden_keys = bool(query.view.keyed_table);
   SIDEDB_CO_ASSIGN(const auto tables, co_await context_.run_interruptibly(TransactionTables::create(
-                                          context_.services.snapshots, std::move(query.view))));
+                                          context_.services.snapshots, std::move(query.view), query.session.database)));
   tables_ = tables;
   SIDEDB_CO_TRY(restore_session(query.session));
   if (!tables->is_committed_state()) SIDEDB_CO_TRY(settings_.set_startup_value(kDistributionSetting, "off"));
@@ -139,7 +139,7 @@ Task<Status> OffloadedStatement::prepare_query(OffloadedQuery query) {
 }
 
 Task<Status> OffloadedStatement::prepare_administrator_query(std::string text, Lsn lsn) {
-  SIDEDB_CO_ASSIGN(tables_, co_await context_.services.snapshots.pin_snapshot(lsn, /*is_recent=*/false));
+  SIDEDB_CO_ASSIGN(tables_, co_await context_.services.snapshots.pin_snapshot(lsn, /*is_recent=*/false, ObjectId()));
   const int64_t timestamp = get_unix_microseconds() - kUnixEpochOffsetMicroseconds;
   SIDEDB_CO_TRY(restore_session({.session_role = kAdministratorRole,
                                  .session_user_name = std::string(kAdministratorName),

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "catalog/databases.h"
 #include "common/serialization.h"
 #include "storage/scan/scan_batch_writer.h"
 
@@ -48,7 +49,8 @@ class CombinedStream final : public BatchStream {
 }  // namespace
 
 Task<Result<std::shared_ptr<const TransactionTables>>> TransactionTables::create(SnapshotSource& snapshots,
-                                                                                 TransactionView view) {
+                                                                                 TransactionView view,
+                                                                                 std::string database_name) {
   const auto tables = std::make_shared<TransactionTables>();
   SIDEDB_CO_ASSIGN(tables->snapshot_, co_await snapshots.pin_snapshot(view.snapshot_lsn, /*is_recent=*/true));
   SnapshotPointer definitions = tables->snapshot_;
@@ -57,7 +59,7 @@ Task<Result<std::shared_ptr<const TransactionTables>>> TransactionTables::create
   }
   SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
                    definitions->get_catalog().apply(view.catalog_changes, Lsn(view.catalog_lsn.value + 1)));
-  tables->catalog_ = *catalog;
+  tables->catalog_ = *select_database(catalog, find_database_id(*catalog->access, database_name));
   // These two locate the stored rows, also for the fragments on other workers.
   tables->catalog_.lsn = tables->snapshot_->get_catalog().lsn;
   tables->catalog_.maps = tables->snapshot_->get_catalog().maps;

@@ -8,7 +8,8 @@ namespace sidedb {
 
 class TransactionTables final : public TableSource {
  public:
-  static Task<Result<std::shared_ptr<const TransactionTables>>> create(SnapshotSource& snapshots, TransactionView view);
+  static Task<Result<std::shared_ptr<const TransactionTables>>> create(SnapshotSource& snapshots, TransactionView view,
+                                                                       std::string database_name);
 
   // Whether the statement's tables are those of the log at get_lsn(), so that other workers can read them.
   bool is_committed_state() const { return is_committed_state_; }

@@ -3,6 +3,7 @@
 
 #include "catalog/user_object_lookup.h"
 #include "sql/access/access_statements.h"
+#include "sql/ddl/database_statements.h"
 #include "sql/ddl/user_object_statements.h"
 #include "sql/system/system_relation.h"
 
@@ -137,7 +138,7 @@ Result<std::vector<NamedObject>> list_objects(const DdlContext& context, const P
       SIDEDB_ASSIGN(const UserObjectPointer object, resolve_user_object(context, statement.objtype, *node));
       objects.push_back(describe_object(*object));
     } else if (kind == ObjectKind::kDatabase) {
-      // Every database name denotes the one database.
+      SIDEDB_TRY(check_is_default_database(context, get_string(*node)));
       objects.push_back({kind, kDatabaseObject, std::string(get_string(*node))});
     } else {
       SIDEDB_ASSIGN(objects.emplace_back(), kind == ObjectKind::kSchema
@@ -256,6 +257,9 @@ Task<Status> change_default_privileges(DdlContext& context, const PgQuery__Alter
   SIDEDB_CO_ASSIGN(const auto keys, list_default_keys(context, SIDEDB_NODE_LIST(statement, options), kind));
   SIDEDB_CO_ASSIGN(const GrantEdit edit, editor.make_edit(kind));
   for (const DefaultPrivilegeKey& key : keys) {
+    if (!key.schema)
+      SIDEDB_CO_TRY(
+          check_is_default_database(context, context.get_session().connection.get_startup_request().database));
     if ((kind == ObjectKind::kType || kind == ObjectKind::kFunction) && !key.schema && !edit.is_grant &&
         std::ranges::count(edit.grantees, kPublicRole) > 0)
       co_return make_unsupported_error("revoking a default privilege on types or functions from PUBLIC");

@@ -5,6 +5,7 @@
 #include "catalog/access_change.h"
 #include "common/serialization.h"
 #include "sql/access/access_statements.h"
+#include "sql/ddl/database_statements.h"
 #include "sql/session/setting_statements.h"
 
 namespace sidedb {
@@ -65,8 +66,9 @@ Status change_defaults(const DdlContext& context, RoleId id, SettingValues Login
                             [list, edit = std::move(edit)](LoginOptions& options) { edit(options.*list); });
 }
 
-// Every database name denotes the one database, which the administrator owns.
+// The administrator owns every database.
 Status check_owns_database(const DdlContext& context, std::string_view name) {
+  SIDEDB_TRY(check_is_default_database(context, name));
   if (get_authorization(context.get_session()).get_current_roles().is_superuser) return Ok{};
   return make_error(ErrorCode::kInsufficientPrivilege, "must be owner of database {}", name);
 }
@@ -95,6 +97,7 @@ Task<Status> alter_role_defaults(DdlContext& context, const PgQuery__AlterRoleSe
     co_return Error{ErrorCode::kInsufficientPrivilege, "permission denied to alter role",
                     "Only superusers change the defaults of other roles."};
   }
+  SIDEDB_CO_TRY(check_is_default_database(context, statement.database));
   const auto list = *statement.database == '\0' ? &LoginOptions::settings : &LoginOptions::database_settings;
   co_return change_defaults(context, id, list, *statement.setstmt);
 }

@@ -179,7 +179,7 @@ bool is_in_session(const DdlContext& context, RoleId role) {
 Status check_is_droppable(const DdlContext& context, RoleId role) {
   if (is_in_session(context, role)) return Error{ErrorCode::kObjectInUse, "current user cannot be dropped"};
   // Without the entries of dropped objects.
-  const AccessPointer access = apply_access_change(*context.get_catalog(), {});
+  const AccessPointer access = apply_access_change(*context.get_session().engine.get_cluster_catalog(), {});
   const auto refers_to_role = [&](const auto& entry) {
     return entry.second.owner == role || (entry.second.grants && entry.second.grants->contains(role));
   };

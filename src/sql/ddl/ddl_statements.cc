@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include "sql/access/access_statements.h"
+#include "sql/ddl/database_statements.h"
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/routine_statements.h"
 #include "sql/ddl/user_object_statements.h"
@@ -100,6 +101,10 @@ Result<Command> make_access_command(DdlContext& context, const ParseNode& node) 
       return Command{"ALTER ROLE", alter_role(context, *node.alter_role_stmt)};
     case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
       return Command{"ALTER ROLE", alter_role_defaults(context, *node.alter_role_set_stmt)};
+    case PG_QUERY__NODE__NODE_CREATEDB_STMT:
+      return Command{"CREATE DATABASE", create_database(context, *node.createdb_stmt)};
+    case PG_QUERY__NODE__NODE_DROPDB_STMT:
+      return Command{"DROP DATABASE", drop_database(context, *node.dropdb_stmt)};
     case PG_QUERY__NODE__NODE_ALTER_DATABASE_SET_STMT:
       return Command{"ALTER DATABASE", alter_database_defaults(context, *node.alter_database_set_stmt)};
     case PG_QUERY__NODE__NODE_ALTER_DATABASE_STMT:

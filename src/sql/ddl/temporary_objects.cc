@@ -157,12 +157,16 @@ bool has_temporary_objects(const Catalog& catalog, std::string_view schema_name)
 Task<Status> drop_temporary_objects(EngineSession& engine, std::string schema_name) {
   if (schema_name.empty() || engine.get_catalog()->find_schema(schema_name) == nullptr) co_return Ok{};
   SIDEDB_CO_TRY(co_await engine.lock_schema());
-  for (CatalogChange& change : list_schema_drops(*engine.get_catalog(), schema_name)) {
+  co_return co_await drop_whole_schema(engine, engine.get_catalog(), {.name = std::move(schema_name)});
+}
+
+Task<Status> drop_whole_schema(EngineSession& engine, CatalogPointer catalog, Schema schema) {
+  for (CatalogChange& change : list_schema_drops(*catalog, schema.name)) {
     if (const auto* drop = std::get_if<DropTable>(&change))
       SIDEDB_CO_TRY(co_await engine.lock_table(drop->table, TableLockMode::kAccessExclusive));
     SIDEDB_CO_TRY(engine.change_catalog(std::move(change)));
   }
-  co_return engine.change_catalog(DropSchema{std::move(schema_name)});
+  co_return engine.change_catalog(DropSchema{std::move(schema.name), schema.database});
 }
 
 Task<> drop_objects_of_ended_session(std::unique_ptr<EngineSession> engine, std::string schema_name) {

@@ -22,4 +22,8 @@ Task<> drop_objects_of_ended_session(std::unique_ptr<EngineSession> engine, std:
 // As check_foreign_keys_and_commit(), with SessionState::commit_actions.
 Task<Status> run_commit_actions_and_commit(SessionState& session);
 
+// For a schema of catalog on whose objects nothing outside its database, or its session, depends. The schema lock is
+// held.
+Task<Status> drop_whole_schema(EngineSession& engine, CatalogPointer catalog, Schema schema);
+
 }  // namespace sidedb

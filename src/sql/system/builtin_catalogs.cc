@@ -1,6 +1,7 @@
 // The tables of pg_catalog that describe schemas, types, functions and the session.
 #include <charconv>
 
+#include "catalog/databases.h"
 #include "catalog/user_object_lookup.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/builtin_objects.h"
@@ -114,17 +115,24 @@ constexpr std::string_view kTablespaceColumns =
     "oid oid 1663, spcname name pg_default, spcowner oid 10, spcacl _aclitem NULL, spcoptions _text NULL";
 
 constexpr std::string_view kDatabaseColumns = R"(
-    oid oid 5, datname name, datdba oid 10, encoding int4 6, datlocprovider char, datistemplate bool f,
+    oid oid, datname name, datdba oid 10, encoding int4 6, datlocprovider char, datistemplate bool f,
     datallowconn bool t, dathasloginevt bool f, datconnlimit int4, datfrozenxid xid 0, datminmxid xid 0,
     dattablespace oid 1663, datcollate text C, datctype text C, datlocale text, daticurules text NULL,
     datcollversion text NULL, datacl _aclitem NULL)";
 
 void generate_database(const SystemCatalog& catalog, SystemRowSink add_row) {
   const std::string& name = catalog.get_session().connection.get_startup_request().database;
-  const auto connection_limit = get_login_options(*catalog.get_catalog().access, kPublicRole).connection_limit;
-  if (catalog.get_catalog().character_rules == CharacterRules::kAscii)
-    return add_row({name, 'c', connection_limit, nullptr});
-  add_row({name, 'b', connection_limit, "C.UTF-8"});
+  const AccessControl& access = *catalog.get_catalog().access;
+  const auto add_database = [&](std::string_view database_name, ObjectId id) {
+    const auto connection_limit = get_login_options(access, kPublicRole).connection_limit;
+    if (catalog.get_catalog().character_rules == CharacterRules::kAscii)
+      return add_row({compute_database_oid(id), database_name, 'c', connection_limit, nullptr});
+    add_row({compute_database_oid(id), database_name, 'b', connection_limit, "C.UTF-8"});
+  };
+  add_database(find_database_id(access, name) ? kAdministratorName : name, ObjectId());
+  for (const auto& [database_name, database] : access.databases) {
+    if (!database.is_dropped) add_database(database_name, database.id);
+  }
 }
 
 constexpr std::string_view kSettingColumns = R"(

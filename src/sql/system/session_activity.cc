@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/databases.h"
 #include "pgwire/activity/cluster_sessions.h"
 #include "sql/system/system_catalog.h"
 
@@ -52,9 +53,9 @@ Task<Status> generate_activity_rows(ExecutionContext& context, SystemRowSink add
     const bool is_visible = authorization.get_current_roles().has_privileges_of(session.role);
     const bool is_waiting = !session.locks.empty() && !session.locks.back().is_granted;
     const bool has_wait_event = is_visible && (is_waiting || session.state != "active");
-    add_row({kDatabaseOid, session.database, session.process_id, session.role.value,
-             role != nullptr ? SystemValue(role->name) : nullptr, session.application_name,
-             select_or_null(is_visible, session.session_start),
+    add_row({compute_database_oid(find_database_id(authorization.get_access(), session.database)), session.database,
+             session.process_id, session.role.value, role != nullptr ? SystemValue(role->name) : nullptr,
+             session.application_name, select_or_null(is_visible, session.session_start),
              select_or_null(is_visible && session.transaction_start, session.transaction_start.value_or(0)),
              select_or_null(is_visible && session.query_start, session.query_start.value_or(0)),
              select_or_null(is_visible, session.state_change),
@@ -71,7 +72,10 @@ Task<Status> generate_lock_rows(ExecutionContext& context, SystemRowSink add_row
   for (const SessionActivity& session : *sessions) {
     for (const LockActivity& lock : session.locks) {
       const bool is_advisory = lock.advisory_key_parts != 0;
-      add_row({lock.type, select_or_null(lock.type != "transactionid", kDatabaseOid),
+      add_row({lock.type,
+               select_or_null(lock.type != "transactionid",
+                              compute_database_oid(
+                                  find_database_id(get_session_authorization(context).get_access(), session.database))),
                select_or_null(lock.relation_oid != 0, lock.relation_oid),
                select_or_null(is_advisory, lock.advisory_key >> 32),
                select_or_null(is_advisory, static_cast<uint32_t>(lock.advisory_key)),

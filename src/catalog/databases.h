@@ -1,0 +1,44 @@
+// The databases of a cluster share one catalog, in which each schema and object has the id of its database. The default
+// database has id zero, and every name that no other database has or had.
+#pragma once
+
+#include "catalog/catalog.h"
+
+namespace sidedb {
+
+// Of the dropped databases, so many keep their names.
+constexpr size_t kMaximumDroppedDatabaseCount = 1000;
+
+// In pg_database.
+inline uint32_t compute_database_oid(ObjectId database) { return database ? compute_oid(database) + 1 : 5; }
+
+// Also finds a dropped database.
+ObjectId find_database_id(const AccessControl& access, std::string_view name);
+// kInvalidCatalogName if name is that of a dropped database.
+Status check_database_exists(const AccessControl& access, std::string_view name);
+
+// catalog without the schemas and objects of other databases.
+CatalogPointer select_database(const CatalogPointer& catalog, ObjectId database);
+// Gives database to the schema or object of change, unless it has one.
+void assign_database(CatalogChange& change, ObjectId database);
+
+// select_database() for a series of catalogs, most of which equal the previous one.
+class DatabaseSelector {
+ public:
+  // Precedes select_objects().
+  void set_database(ObjectId database) { database_ = database; }
+  ObjectId get_database() const { return database_; }
+
+  const CatalogPointer& select_objects(const CatalogPointer& catalog) {
+    if (catalog->access->databases.empty()) return catalog;
+    if (catalog != source_) selection_ = select_database(source_ = catalog, database_);
+    return selection_;
+  }
+
+ private:
+  ObjectId database_;
+  CatalogPointer source_;
+  CatalogPointer selection_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,79 @@
+"""CREATE DATABASE and DROP DATABASE."""
+
+import psycopg
+import pytest
+from psycopg import errors
+from support.loading import run_load, write_csv
+
+SCHEMA = """
+CREATE SCHEMA freight; CREATE TYPE mode AS ENUM ('{0}');
+CREATE TABLE items (id serial PRIMARY KEY, mode mode DEFAULT '{0}'); CREATE VIEW freight.modes AS SELECT mode FROM items;
+CREATE FUNCTION get_name() RETURNS text LANGUAGE sql AS $$SELECT '{0}'$$; INSERT INTO items DEFAULT VALUES"""
+RELATION_COUNT = "SELECT count(*) FROM pg_class WHERE relnamespace = 'public'::regnamespace"
+
+
+def fetch_value(connection, query):
+    return connection.execute(query).fetchone()[0]
+
+
+def test_databases_have_separate_objects(create_cluster):
+    cluster = create_cluster()
+    with cluster.connect_primary(dbname="any_name") as default:
+        default.execute(SCHEMA.format("default"))
+        default.execute("CREATE DATABASE second ENCODING 'utf-8' TEMPLATE template0")
+        with cluster.connect_primary(dbname="second") as second:
+            assert fetch_value(second, RELATION_COUNT) == 0
+            second.execute(SCHEMA.format("second"))
+            second.execute("INSERT INTO items (id) SELECT generate_series(2, 30000); CREATE INDEX ON items (mode)")
+            with (
+                cluster.connect_scan(dbname="second") as scan,
+                scan.cursor().copy("COPY items (id) FROM STDIN") as copy,
+            ):
+                copy.write_row([0])
+            for connection, name in ((default, "default"), (second, "second")):
+                assert fetch_value(connection, "SELECT get_name()") == name
+            second.execute("SET sidedb.statement_row_budget = 100")
+            assert fetch_value(second, "SELECT count(*) FROM items") == 30001
+    run_load(cluster, "--table", "items", write_csv(cluster.directory / "items.csv", [(5,)], ["id"]))
+    cluster.stop()
+    cluster.start()
+    for connect in (cluster.connect_primary, cluster.connect_scan):
+        for database, row, relation_count in (("sidedb", ("default", 2), 3), ("second", ("second", 30001), 4)):
+            with connect(dbname=database) as connection:
+                assert connection.execute("SELECT mode, count(*) FROM freight.modes GROUP BY 1").fetchall() == [row]
+                assert fetch_value(connection, RELATION_COUNT) == relation_count
+    with cluster.connect_primary() as default:
+        assert default.execute("SELECT datname FROM pg_database ORDER BY 1").fetchall() == [("second",), ("sidedb",)]
+        default.execute("DROP DATABASE second")
+        with pytest.raises(psycopg.OperationalError, match='database "second" does not exist'):
+            cluster.connect_primary(dbname="second")
+        default.execute("CREATE DATABASE second")
+        with cluster.connect_primary(dbname="second") as second:
+            assert fetch_value(second, RELATION_COUNT) == 0
+            second.execute("DROP SCHEMA public")
+        assert fetch_value(default, "SELECT count(*) FROM freight.modes") == 2
+
+
+def test_database_statements_are_checked(cluster, administrator):
+    administrator.execute("CREATE ROLE tester")
+    administrator.execute("CREATE DATABASE tests")
+    with cluster.connect_primary(dbname="alias"), cluster.connect_primary(dbname="tests") as tests:
+        tests.execute("CREATE TABLE items (id int); ALTER TABLE items OWNER TO tester")
+        for statement, error in {
+            "CREATE DATABASE tests": errors.DuplicateDatabase,
+            "CREATE DATABASE alias": errors.DuplicateDatabase,
+            "CREATE DATABASE postgres": errors.DuplicateDatabase,
+            "CREATE DATABASE copy TEMPLATE tests": errors.FeatureNotSupported,
+            "SELECT 1; CREATE DATABASE other": errors.ActiveSqlTransaction,
+            "DROP DATABASE alias": errors.InvalidCatalogName,
+            "DROP DATABASE tests": errors.ObjectInUse,
+            "DROP ROLE tester": errors.DependentObjectsStillExist,
+            "GRANT CREATE ON DATABASE tests TO tester": errors.FeatureNotSupported,
+            "ALTER DATABASE tests SET search_path = ''": errors.FeatureNotSupported,
+        }.items():
+            with pytest.raises(error):
+                administrator.execute(statement)
+    with cluster.connect_primary(options="-c role=tester") as tester, pytest.raises(errors.InsufficientPrivilege):
+        tester.execute("DROP DATABASE tests")
+    administrator.execute("DROP DATABASE tests")
+    administrator.execute("DROP ROLE tester")
