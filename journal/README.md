@@ -125,6 +125,9 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [Joining a large table with a small one on many workers](lookup-join.md)
 - [Caching key ranges on the primary](range-cache.md)
 - [The night at real size](real-size-night.md)
+- [Several databases](databases.md)
+- [Functions, triggers and temporary objects](routines.md)
+- [Enums, and names in stored expressions](user-types.md)
 
 ## Bugs
 

@@ -312,7 +312,9 @@ def test_a_hot_shard_is_split(loaded_cluster):
     with cluster.connect_primary() as connection:
 
         def read_first_rows(_iteration):
-            assert connection.execute("SELECT id FROM rates ORDER BY id LIMIT 2").fetchall() == [(0,), (1,)]
+            # The primary's range cache would answer a shorter read.
+            query = "SELECT count(*), max(id) FROM (SELECT id FROM rates ORDER BY id LIMIT 1000) first_rows"
+            assert connection.execute(query).fetchone() == (1000, 999)
 
         with repeat_in_background(read_first_rows):
             wait_until(lambda: cluster.get_status()["shards"] >= shard_count + 2, "the first shard was split twice")

@@ -97,6 +97,7 @@ def test_a_repeated_copy_keeps_later_commits(small_cluster):
             for row in EXTRACTED_ROWS:
                 copy.write_row(row)
 
+    time.sleep(1.1)  # so that the log shows the fixture's rows as durable before the first run's start time
     settings = "SET sidedb.load_label = 'night'; SET sidedb.load_on_conflict = 'keep-newer'"
     with small_cluster.connect_scan() as scan:
         scan.execute(settings)

@@ -1,0 +1,15 @@
+# Several databases
+
+Test runners create a database, use it and drop it. Until then every name in a URL denoted the one database, and those URLs must keep working.
+
+| Option | Verdict |
+| --- | --- |
+| A catalog for each database | Page servers, loaders and the controller would each need all of them |
+| Prefixed schema names, translated at the session | Copies each table's definition, whose identity the plan cache and the statistics rely on |
+| **A database id on each schema and object** | Chosen. A session sees a filtered copy of the catalog, which shares the definitions. A cluster without a second database makes no copy |
+
+A name that no created database has denotes the default one. That has two dangers. After `DROP DATABASE test`, a test suite would run in the default database, so the
+last 1,000 dropped names are kept and refused at login. And `CREATE DATABASE app` would hide the tables from clients that use `app` as an alias, so it is refused while such a
+session exists. A session resolves its name to an id once.
+
+Still shared by all databases: advisory locks, notification channels, privileges on the database and its defaults. The commands of `sidedb` name only tables of the default database.
