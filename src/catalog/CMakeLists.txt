@@ -1,1 +1,1 @@
-sidedb_add_library(catalog sidedb_common)
+sidedb_add_library(catalog sidedb_types)

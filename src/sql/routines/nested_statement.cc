@@ -7,9 +7,9 @@
 #include "sql/parser/database_qualifiers.h"
 #include "sql/routines/routine_execution.h"
 #include "sql/session/lock_statement.h"
+#include "sql/session/notification_statements.h"
 #include "sql/session/plan_execution.h"
 #include "sql/session/statement_size.h"
-#include "sql/session/notification_statements.h"
 
 namespace sidedb {
 namespace {
