@@ -7,7 +7,8 @@ from support.loading import run_load, write_csv
 
 SCHEMA = """
 CREATE SCHEMA freight; CREATE TYPE mode AS ENUM ('{0}');
-CREATE TABLE items (id serial PRIMARY KEY, mode mode DEFAULT '{0}'); CREATE VIEW freight.modes AS SELECT mode FROM items;
+CREATE TABLE items (id serial PRIMARY KEY, mode mode DEFAULT '{0}');
+CREATE VIEW freight.modes AS SELECT mode FROM items;
 CREATE FUNCTION get_name() RETURNS text LANGUAGE sql AS $$SELECT '{0}'$$; INSERT INTO items DEFAULT VALUES"""
 RELATION_COUNT = "SELECT count(*) FROM pg_class WHERE relnamespace = 'public'::regnamespace"
 
