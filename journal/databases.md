@@ -13,3 +13,6 @@ last 1,000 dropped names are kept and refused at login. And `CREATE DATABASE app
 session exists. A session resolves its name to an id once.
 
 Still shared by all databases: advisory locks, notification channels, privileges on the database and its defaults. The commands of `sidedb` name only tables of the default database.
+
+The first version had a serious bug: `COPY FROM` on the scan endpoint reads the catalog itself instead of through its snapshot, so it loaded into the default database's table of the same name. Any
+code that resolves a session's names must call `select_database()` first.

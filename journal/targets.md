@@ -151,31 +151,33 @@ mean more than the durations.
 
 ## Applications
 
-The targets are that real frameworks run unchanged, and that no indexed ORM query costs over 3 times PostgreSQL's CPU. Neither is met.
+The targets are that real frameworks run unchanged, and that no indexed ORM query costs over 3 times PostgreSQL's CPU. The first is met for 10 of the 11 scripts, apart from five steps that
+need features for later. The second has not been measured.
 
-Steps that pass in model-written scripts for each client, at the commit that added the row builder and, in parentheses, at a3b7a83:
+Steps that pass in model-written scripts for each client and, in parentheses, at a3b7a83. Each ran once: the left column on the first build of the commit that added enums, and the right one
+on the commit that added `CREATE DATABASE`, both before their last rebase.
 
 | Client | Steps | Client | Steps |
 | --- | --- | --- | --- |
-| Active Record | 7 of 9 (0) | Prisma's schema engine | 3 of 4 (0) |
-| Django, an application | 8 of 13 (5) | Knex | 4 of 5 (4) |
-| Django, a large table, with offloading on | 10 of 11 (3) | Liquibase | 5 of 5 (1) |
-| SQLAlchemy and Alembic | 4 of 6 (4) | `pg_dump` | 1 of 1 (0) |
-| TypeORM | 7 of 9 (4) | PgBouncer | 3 of 3 (3) |
-| Sequelize | 7 of 10 (4) | dbt | Not run |
+| Active Record | 9 of 9 (0) | Django, an application | 10 of 13 (5): not `JSON_OBJECT`, GIN, text search |
+| SQLAlchemy and Alembic | 6 of 6 (4) | Django, a large table, with offloading on | 10 of 11 (3) |
+| TypeORM | 9 of 9 (4) | Knex | 4 of 5 (4): not `jsonpath` |
+| Sequelize | 9 of 10 (4): not ranges | Liquibase | 5 of 5 (1) |
+| Prisma's schema engine | 4 of 4 (0) | `pg_dump`; PgBouncer | 1 of 1 (0); 3 of 3 (3) |
 
-Done: the [row builder](row-builder.md), partial and expression indexes, `NULLS` order, `INCLUDE`, generated columns, `pg_dump` with one
-job, `IntervalStyle = iso_8601`, database-qualified names, and most catalogs that frameworks read. The random comparisons do not
-cover these features, and their effect on the booking transactions has not been timed.
+The miss is Django making a column of a large table required. It runs DDL and a large `UPDATE` in one transaction, which cannot be offloaded and fails with `54000`.
+
+Done: the [row builder](row-builder.md), partial and expression indexes, generated columns, [Unicode case mapping](bug-ascii-only-case.md), [enums](user-types.md), `inet`,
+[functions, triggers and temporary objects](routines.md), and [databases](databases.md). Scripts compare them with PostgreSQL, but the random comparisons do not cover them. No test
+restores them from a backup. Neither their speed nor their effect on the booking transactions has been timed.
 
 Next, in order:
 
-1. The other small blockers: extensions, `DISABLE TRIGGER ALL`, `pg_cursors`, `pg_prepared_statements`, table sizes, and
-   `pg_export_snapshot()` for a parallel dump.
-2. The planner. Replan a statement with `BindOptions::parameter_values` when it has a choice of indexes; that also lets a parameter
-   select a partial index. Incremental sort and ordered grouping can share one node that divides its input at each change of a key prefix.
-3. Enums. A value of an 8-byte sort key followed by the label needs no catalog for output or comparison, in DuckDB too.
-4. `MERGE`, temporary tables, `inet`, `citext`, domains and Unicode case mapping; then server-side code.
+1. Those tests and timings, and the clients in CI.
+2. A large write after DDL in the same transaction.
+3. `pg_cursors`, `pg_prepared_statements`, and `pg_export_snapshot()` for a parallel dump.
+4. Domains, `citext`, ICU collations, and cursors in PL/pgSQL.
+5. For each database its own advisory locks, notification channels, privileges and size, and a `--database` option for the commands.
 
 ## The warehouse and the analysts
 

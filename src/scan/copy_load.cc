@@ -1,6 +1,7 @@
 #include "scan/copy_load.h"
 
 #include "bulk_load/input/default_evaluator.h"
+#include "catalog/databases.h"
 #include "catalog/relation_privileges.h"
 #include "common/error_reason.h"
 #include "records/copy_text.h"
@@ -184,7 +185,9 @@ Task<Result<ExecutionResult>> load_from_client(LoadDriver& driver, const PgQuery
                                                SessionContext& connection, ResultWriter& writer,
                                                const std::atomic<bool>& is_canceled) {
   const SessionSettings& settings = connection.get_settings();
-  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver.read_latest_catalog());
+  SIDEDB_CO_ASSIGN(const CatalogPointer cluster, co_await driver.read_latest_catalog());
+  const CatalogPointer catalog =
+      select_database(cluster, find_database_id(*cluster->access, connection.get_startup_request().database));
   SIDEDB_CO_ASSIGN(const auto table,
                    resolve_table(*catalog, {statement.relation->schemaname, statement.relation->relname},
                                  settings.get_search_path()));

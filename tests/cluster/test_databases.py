@@ -35,6 +35,8 @@ def test_databases_have_separate_objects(create_cluster):
                 assert fetch_value(connection, "SELECT get_name()") == name
             second.execute("SET sidedb.statement_row_budget = 100")
             assert fetch_value(second, "SELECT count(*) FROM items") == 30001
+            second.execute("UPDATE items SET mode = 'second'")
+            assert fetch_value(default, "SELECT count(*) FROM items") == 1
     run_load(cluster, "--table", "items", write_csv(cluster.directory / "items.csv", [(5,)], ["id"]))
     cluster.stop()
     cluster.start()
@@ -78,3 +80,11 @@ def test_database_statements_are_checked(cluster, administrator):
         tester.execute("DROP DATABASE tests")
     administrator.execute("DROP DATABASE tests")
     administrator.execute("DROP ROLE tester")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an advisory lock's key has no database")
+def test_advisory_locks_belong_to_a_database(cluster, administrator):
+    administrator.execute("CREATE DATABASE locks")
+    administrator.execute("SELECT pg_advisory_lock(1)")
+    with cluster.connect_primary(dbname="locks") as other:
+        assert fetch_value(other, "SELECT pg_try_advisory_lock(1)")

@@ -149,6 +149,11 @@ def test_temporary_table_belongs_to_its_session(cluster, administrator):
     wait_until(lambda: fetch_value(administrator, TEMPORARY_SCHEMAS) == 0, "the temporary schemas are dropped")
 
 
+@pytest.mark.xfail(strict=True, raises=errors.FeatureNotSupported, reason="RE2's word boundaries know only ASCII")
+def test_word_boundary_in_text_with_other_letters(administrator):
+    assert fetch_value(administrator, r"SELECT 'till Göteborg' ~ '\yG'")
+
+
 def test_restart_keeps_only_permanent_objects(create_cluster):
     cluster = create_cluster()
     connection = cluster.connect_primary()
