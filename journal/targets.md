@@ -191,7 +191,7 @@ Times are from `bench/measure_large_statements.py` at e5ff458a, on 2 million shi
 | Both finish beside 30,000 bookings/s, within a ratio of 2 | An `UPDATE` or `DELETE` is [corrected](large-writes-beside-transactions.md) instead of failing. In one run on 4 million rows beside 30,000 bookings/s, four in a row took 1.5, 6.8, 4.4 and 11.2 s, and the p99 rose from 2.90 to 4.17 ms (1.44); the p99.9 rose from 5.8 to 42 ms, for an unknown cause. `CREATE TABLE AS` was not run beside bookings |
 | `MERGE` | Runs on the primary, and workers find the rows of a large target. It does not run as a load |
 | DDL and writes on the scan endpoint; large statements in the history checker | Not built |
-| dbt | At 0cf2cb73, 13 of 15 nodes at 5,000 rows; the rest need temporary tables. With ordinary tables in their place, all steps passed at 1 million rows |
+| dbt | All steps pass at 5,000 rows on a462bb41. They passed at 5 million rows on a build of the temporary tables' branch just before its merge |
 | Slow query shapes within 1.25 times DuckDB's CPU | **Missed.** [Mixed scales](exact-numerics-in-scans.md) and [outer joins with `OR`](bug-scan-quadratic-outer-join.md) take a tenth of the CPU or less, and divisions a third to a half. Nested `EXISTS` and a subquery in `ON` still pass 8 s on 1 million rows. DuckDB was not run again, nor were untuned queries |
 | Warehouses' files | All seven open cases pass. **Not done:** loaders that read S3 themselves, and typed Parquet. A million shipments cost 7 to 8 CPU seconds as Parquet and 5 as CSV |
 | [`sidedb export`](export.md) | Done. A full export and six incremental ones rebuild a table in PostgreSQL, with a node down during five. 2 million shipments: 4.7 s and 13.9 CPU s as Parquet, 8.0 s and 23.8 CPU s as CSV; 2,000 changed rows: 0.16 s |

@@ -284,3 +284,9 @@ def test_exports_under_faults_rebuild_the_table_in_postgresql(create_cluster, po
             cluster.signal_node(worker_name, signal.SIGCONT)
         apply_export(other, manifest["lsn"])
         assert sorted(other.execute("SELECT * FROM items")) == read_parquet_rows(tmp_path / "paused")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest formats type names without a catalog")
+def test_the_manifest_names_an_enum_type(cluster, administrator, table, tmp_path):
+    administrator.execute(f"CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE {table} (value mood)")
+    assert export(cluster, tmp_path, "--table", table)["columns"] == [{"name": "value", "type": "mood"}]
