@@ -115,6 +115,25 @@ def test_restore_has_all_objects_and_rows(tmp_path):
         assert "another cluster" in target.run_command("backup start", "--to", url, check=False).stderr
 
 
+def test_restore_has_types_and_triggers_but_no_temporary_tables(tmp_path):
+    url = f"file://{tmp_path}/archive"
+    with run_cluster(tmp_path / "source", *SMALL_CLUSTER) as source, source.connect_primary() as connection:
+        connection.execute("CREATE TYPE priority AS ENUM ('low', 'high')")
+        connection.execute("""
+            CREATE TABLE tasks (k int PRIMARY KEY, priority priority, note text);
+            CREATE INDEX ON tasks (priority);
+            CREATE FUNCTION set_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := NEW.k; RETURN NEW; END';
+            CREATE TRIGGER set_note BEFORE INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION set_note();
+            INSERT INTO tasks VALUES (1, 'high');
+            CREATE TEMPORARY TABLE scratch AS SELECT 1 AS k""")
+        source.run_command("backup start", "--to", url)
+    with run_restored_cluster(tmp_path / "target", url) as target:
+        execute_sql(target, "INSERT INTO tasks VALUES (2, 'low')")
+        assert query_rows(target, "SELECT * FROM tasks ORDER BY priority") == [(2, "low", "2"), (1, "high", "1")]
+        assert query_rows(target, "SELECT k FROM tasks WHERE priority = 'high'") == [(1,)]
+        assert query_rows(target, "SELECT count(*) FROM pg_class WHERE relname = 'scratch'") == [(0,)]
+
+
 def test_positions_beside_loads_and_ddl_are_exact(source, tmp_path):
     states = [read_all_tables(source)]
 
