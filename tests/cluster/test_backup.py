@@ -134,6 +134,23 @@ def test_restore_has_types_and_triggers_but_no_temporary_tables(tmp_path):
         assert query_rows(target, "SELECT count(*) FROM pg_class WHERE relname = 'scratch'") == [(0,)]
 
 
+def test_restore_keeps_databases_apart(tmp_path):
+    url = f"file://{tmp_path}/archive"
+    with run_cluster(tmp_path / "source", *SMALL_CLUSTER) as source:
+        execute_sql(source, "CREATE DATABASE other")
+        with source.connect_primary(dbname="other", password=source.read_password()) as connection:
+            connection.execute("CREATE TABLE items AS SELECT 2 AS k")
+        execute_sql(source, "CREATE TABLE items AS SELECT 1 AS k")
+        source.run_command("backup start", "--to", url)
+    with run_restored_cluster(tmp_path / "target", url) as target:
+        execute_sql(target, "DELETE FROM items")
+        target.run_command("restore", "--from", url, "--table=items")
+        target.run_command("restore", "--from", url, "--table=items", "--as=copied")
+        assert query_rows(target, "TABLE items UNION ALL TABLE copied") == [(1,), (1,)]
+        with target.connect_primary(dbname="other", password=target.read_password()) as connection:
+            assert connection.execute("TABLE items").fetchall() == [(2,)]
+
+
 def test_positions_beside_loads_and_ddl_are_exact(source, tmp_path):
     states = [read_all_tables(source)]
 
