@@ -34,7 +34,11 @@ The two columns are from different machines, so they show neither a regression n
 Not run: interactive nights (1.5; 9 ms; half the bulk rates); the ratio of 2 with `--setsid`, `--pin-snapshot`, `--kill-page-server`, twice the workers, 60,000/s,
 100 million rows and a second workload; and everything on separate machines (an idle commit p99 within 1.15 times that of `bench network --relay`).
 
-`run_night.py --timeout` now keeps a stopped night's figures. Next: the steps of [bulk scheduling](bulk-scheduling.md), then those of [cheaper scans and refreshes](night-scan-reads.md).
+**The new scheduler is not on main, and no night of the current code has been timed.** `bench/experiments/request_budget_scheduler.patch` has its unfinished second version, without a record
+of its own nights. One finding from that work, whose runs were not written down: the p99 follows the number of disk requests, by about 5.5% for each 1,000 reads/s, 12% for each 100 MB/s
+written and only 1.3% for each core of bulk work. Transactions' own reads rose from 12,000/s to 17,000-22,000/s between a publish and its merges.
+
+Next: measure that patch against main, give repair a floor for the network, and land it ([bulk scheduling](bulk-scheduling.md)). Then [cheaper scans and refreshes](night-scan-reads.md).
 
 ### The cost of scans and refreshes
 
@@ -114,20 +118,24 @@ Next steps, in order:
 
 ## Real size
 
-The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. That run has not been made. These are single runs of
+The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. That run has not been made, because the table below does not hold yet.
+At [a tenth of the size](real-size-night.md), on 20 machines and with the faults, one night of 2e0ddee3 had no wrong answer or failure and a refresh of 234 s. It **missed** the p99 ratio (4.7),
+the slowest query (255 s) and redundancy (181 s): repair has no floor for the network. With 100 page servers the primary's machine did not carry 30,000 bookings/s, only 20,000.
+
+These are single runs of
 `bench/measure_growth.py` on a busy machine, at de55e42 or, for shards and tables, its next change of the flusher.
 
 | Target | State | Next |
 | --- | --- | --- |
 | [Footers](segment-metadata.md) within the budget; 120 GB served within 3 s | Bounded; that start is not measured | Measure it, and the cost for a row miss |
-| [Index sweeps](index-sweep.md): one scan, in proportion to the change | Missed: 11.7 scans on 12 servers | Fix the prototype, which takes one |
+| [Index sweeps](index-sweep.md): one scan, in proportion to the change | 1.0 scans on 12 servers at ee6f43c6; the work still follows the table | Limit it to the change |
 | [Shuffle](shuffle-bookkeeping.md) and checkpoints linear | Memory is; time and traffic are not | Run at 20,000 splits, and resume four loads |
 | [Shards](shard-cost.md): 1.3 times the cost at 3,300 | 1.32 times the CPU time and writes at 5,970 | Merge small shards |
 | 10,000 tables restart in 5 s | Missed: 8.4 s | A change of one replica copies the list of all |
 | [First row](mass-deletes.md) in 10 ms after 24 million deletes | 8.2 ms, once they are merged | Skip before the merge, and in scans |
 | [128 page servers](log-fan-out.md): parse once; the primary within 1.25 times | Parsed once, with no gain shown; 0.97 times the CPU time | Measure at 30,000 bookings/s, with packets |
 | [Seals by shard](seals-by-shard.md); scrubbing resumes | Built and tested | Benchmarks |
-| The night's expected answers and input bounded | Not started | |
+| The night's expected answers and input bounded | [Done](real-size-night.md), the input with `--limit-input-disk` | |
 
 ## Backup, revert and history
 
@@ -152,7 +160,8 @@ mean more than the durations.
 ## Applications
 
 The targets are that real frameworks run unchanged, and that no indexed ORM query costs over 3 times PostgreSQL's CPU. The first is met for 10 of the 11 scripts, apart from five steps that
-need features for later. The second has not been measured.
+need features for later. The second is **missed**. With [index selection](index-selection.md) and [join statistics](join-statistics.md), 24 queries on 500,000 rows cost 0.7 to 25 times
+PostgreSQL's CPU, and 19 of them over 3 times, in one run on a busy machine just before 38631d6a. The range cache came later. The four planning cases of the primary pass, as does the scan endpoint's star join.
 
 Steps that pass in model-written scripts for each client and, in parentheses, at a3b7a83. Each ran once: the left column on the first build of the commit that added enums, and the right one
 on the commit that added `CREATE DATABASE`, both before their last rebase.
@@ -168,7 +177,7 @@ on the commit that added `CREATE DATABASE`, both before their last rebase.
 The miss is Django making a column of a large table required. It runs DDL and a large `UPDATE` in one transaction, which cannot be offloaded and fails with `54000`.
 
 Done: the [row builder](row-builder.md), partial and expression indexes, generated columns, [Unicode case mapping](bug-ascii-only-case.md), [enums](user-types.md), `inet`,
-[functions, triggers and temporary objects](routines.md), and [databases](databases.md). Scripts compare them with PostgreSQL, but the random comparisons do not cover them. No test
+[functions, triggers and temporary objects](routines.md), [databases](databases.md), [`LISTEN` and `NOTIFY`](notifications.md), and table sizes. Scripts compare them with PostgreSQL, but the random comparisons do not cover them. No test
 restores them from a backup. Neither their speed nor their effect on the booking transactions has been timed.
 
 Next, in order:

@@ -30,7 +30,7 @@ class DatabaseSelector {
   ObjectId get_database() const { return database_; }
 
   const CatalogPointer& select_objects(const CatalogPointer& catalog) {
-    if (catalog->access->databases.empty()) return catalog;
+    if (catalog->access->databases.empty()) return catalog;  // NOLINT(bugprone-return-const-ref-from-parameter)
     if (catalog != source_) selection_ = select_database(source_ = catalog, database_);
     return selection_;
   }
