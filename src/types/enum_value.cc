@@ -24,8 +24,8 @@ std::string make_enum_sort_key(std::string_view lower_key, std::string_view uppe
   if (upper_key.empty() && lower_key[0] < kHighestDigit) return {static_cast<char>(lower_key[0] + 1), kLowestDigit + 1};
   std::string key;
   for (size_t i = 0;; ++i) {
-    const int lower = i < lower_key.size() ? lower_key[i] : kLowestDigit;
-    const int upper = i < upper_key.size() ? upper_key[i] : kHighestDigit + 1;
+    const int lower = i < lower_key.size() ? static_cast<uint8_t>(lower_key[i]) : kLowestDigit;
+    const int upper = i < upper_key.size() ? static_cast<uint8_t>(upper_key[i]) : kHighestDigit + 1;
     key += static_cast<char>((lower + upper) / 2);
     if (upper - lower > 1) return key;
     if (lower != upper) upper_key = {};

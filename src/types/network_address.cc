@@ -69,7 +69,7 @@ bool has_host_bits(const NetworkAddress& address) { return address.fill_host_bit
 }  // namespace
 
 NetworkAddress NetworkAddress::decode_value(std::string_view value) {
-  const size_t size = value[0];
+  const size_t size = static_cast<uint8_t>(value[0]);
   return {std::string(value.substr(size + 2)), static_cast<uint8_t>(value[size + 1])};
 }
 

@@ -117,7 +117,7 @@ Result<ExpressionPointer> ClauseBinder::bind_set_call(const ParseNode& node) {
   if (!clause_.allows_set_calls) {
     return make_unsupported_error(fmt::format("a set-returning function at this position in {}", clause_.name));
   }
-  SIDEDB_ASSIGN(const ExpressionPointer call, bind_table_function(node));
+  SIDEDB_ASSIGN(ExpressionPointer call, bind_table_function(node));
   if (!is_set_returning_call(*call)) return call;
   SetCallLevels& levels = clause_.select->query.set_calls;
   // A key of GROUP BY or ORDER BY denotes the equal output column, but each output column has its own volatile calls.

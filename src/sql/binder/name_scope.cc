@@ -195,6 +195,7 @@ Result<std::vector<Target>> expand_star(BindContext& context, const NameScope& s
       variables != nullptr && star.n_fields > 1 && !resolve_qualifier(scope, star)) {
     SIDEDB_ASSIGN(const auto fields, variables->bind_fields(list_name_parts(star)));
     std::vector<Target> targets;
+    targets.reserve(fields.size());
     for (const auto& [name, value] : fields) targets.push_back({name, value});
     if (!targets.empty()) return targets;
   }

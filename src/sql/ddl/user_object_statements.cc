@@ -96,9 +96,9 @@ Result<UserObjectPointer> resolve_user_object(const DdlContext& context, PgQuery
     if (get_string(name) == kPlPgSqlName) return make_unsupported_error("changing the built-in extension plpgsql");
     return make_error(ErrorCode::kUndefinedObject, "extension \"{}\" does not exist", get_string(name));
   }
-  SIDEDB_ASSIGN(const UserObjectPointer object, type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE
-                                                    ? resolve_user_type_name(context, name)
-                                                    : resolve_routine_name(context, *name.object_with_args));
+  SIDEDB_ASSIGN(UserObjectPointer object, type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE
+                                              ? resolve_user_type_name(context, name)
+                                              : resolve_routine_name(context, *name.object_with_args));
   const bool expects_procedure = type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE;
   if (object->get_routine() != nullptr && type != PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE &&
       object->get_routine()->is_procedure != expects_procedure)

@@ -155,7 +155,7 @@ class ResultCollector final : public ReturnSink {
   }
 
   Status add_result_row(std::vector<Value> row) {
-    uint64_t byte_count = sizeof(row);
+    uint64_t byte_count = sizeof(std::vector<Value>);
     for (const Value& value : row) byte_count += value.get_memory_bytes();
     result_.rows.push_back(std::move(row));
     return result_.memory.add_bytes(frame_.session.control.get_memory(), byte_count);

@@ -10,6 +10,7 @@ namespace sidedb {
 Result<Value> Variable::get_value() const {
   if (!is_record() || is_null_record) return value;
   std::vector<RecordField> record;
+  record.reserve(columns.size());
   for (size_t i = 0; i < columns.size(); ++i) record.push_back({columns[i].name, columns[i].type.id, fields[i]});
   return make_record(record);
 }

@@ -131,6 +131,7 @@ void generate_triggers(const SystemCatalog& /*catalog*/, const RelationEntry& re
   if (!relation.is_user_table()) return;
   for (const Trigger& trigger : relation.table->triggers) {
     std::vector<int64_t> columns;
+    columns.reserve(trigger.columns.size());
     for (const ColumnId column : trigger.columns) columns.push_back(column.value);
     std::string arguments;
     for (const std::string& argument : trigger.arguments) arguments.append(argument).push_back('\0');

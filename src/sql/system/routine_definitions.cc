@@ -105,6 +105,7 @@ std::string format_trigger_definition(const SystemCatalog& catalog, int64_t oid,
     for (const Trigger& trigger : relation.table->triggers) {
       if (compute_oid(trigger.id) != oid) continue;
       std::vector<std::string> arguments;
+      arguments.reserve(trigger.arguments.size());
       for (const std::string& argument : trigger.arguments) arguments.push_back(quote_literal(argument));
       const std::string condition =
           print_user_object_names(catalog.get_catalog(), catalog.get_search_path(), trigger.condition);
