@@ -29,7 +29,7 @@ TEST(InputValidationTest, RefusesUnsupportedValuesAndTypes) {
   EXPECT_EQ(get_sqlstate(parse_text_value(TypeId::kNumeric, "-Infinity")), "0A000");
   EXPECT_EQ(get_sqlstate(parse_text_value(TypeId::kInterval, "infinity")), "0A000");
   EXPECT_EQ(get_sqlstate(parse_text_value(TypeId::kDate, "today")), "0A000");
-  EXPECT_EQ(get_sqlstate(resolve_type_name("inet")), "0A000");
+  EXPECT_EQ(get_sqlstate(resolve_type_name("macaddr")), "0A000");
   EXPECT_EQ(get_sqlstate(resolve_type_name("missing")), "42704");
   EXPECT_EQ(get_sqlstate(resolve_type_name("varchar", std::array{0})), "22023");
   EXPECT_EQ(format_type_name(parse_type("decimal(5,-2)")), "numeric(5,-2)");
