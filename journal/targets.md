@@ -210,6 +210,10 @@ division, nested `EXISTS`, and "Not done" in [large-statements.md](large-stateme
 
 ## Independent checks and the manual
 
+**Nothing that was built after 128e35d8 has had an independent test.** Since then these tests were adapted by the authors of the changes: user types' OIDs compare as equal; `\y` is tested only under `COLLATE "C"`; two cases of `test_row_rechecks.py`;
+`UncheckedEntriesAreRestoredAfterThePublish`; two expectations of `extract_order_test.cc`; the hot shard's reads; and a pause before the first `COPY` of `test_unrecorded_position.py`. That test
+had failed once by keeping a row that was committed just before the load. The cause, that the log did not yet show the commit as durable, was inferred and not traced.
+
 [Promise checks](promise-checks.md) has the runs up to e458858: no violation in 189,737 operations under 198 faults. Holds, generated columns, and partial and
 expression indexes came later, but `test_random_derived_values.py` has since found no difference from PostgreSQL in six seeds for all but holds, on 2a53569f.
 

@@ -113,7 +113,9 @@ def binary_values(cluster):
         for statement in STATEMENTS:
             if statement.startswith(("CREATE", "INSERT")):
                 connection.pgconn.exec_(statement.encode())
+                connection.pgconn.exec_(b"COMMIT")  # the line may have begun a transaction
         result = connection.pgconn.exec_params(b"SELECT * FROM samples", [], result_format=pq.Format.BINARY)
+        assert result.ntuples > 0, result.error_message
     return [
         (result.fname(i).decode(), result.ftype(i), result.get_value(row, i))
         for row in range(result.ntuples)

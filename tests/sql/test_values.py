@@ -126,8 +126,8 @@ def test_whole_row_has_the_type_of_its_table(connections):
     row_type_query = "SELECT reltype FROM pg_class WHERE relname = 'samples'"
     for connection in connections:
         (row_type,) = connection.execute(row_type_query).fetchone()
-        outcome = run_simple_query(connection, "SELECT s, coalesce(s), ROW(1) FROM samples s LIMIT 1")
-        assert [column[1:] for column in outcome.columns] == [(row_type, -1), (row_type, -1), (2249, -1)]
+        result = connection.pgconn.exec_(b"SELECT s, coalesce(s), ROW(1) FROM samples s LIMIT 1")
+        assert [(result.ftype(i), result.fmod(i)) for i in range(3)] == [(row_type, -1), (row_type, -1), (2249, -1)]
     assert connections[1].execute("SELECT pg_typeof(s)::text FROM samples s LIMIT 1").fetchone() == ("samples",)
 
 
