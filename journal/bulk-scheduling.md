@@ -43,23 +43,61 @@ idle p99 was 4.5-8.0 ms.
 | Duty cycles | 1.36 | 6.2 | 171 / 56 | 6 | 188 | 5.0 / 0.61 | 23 |
 | Token buckets | Stopped; such a query was running | | | | | | 90 |
 
-A stopped night leaves no figures, so the refresh rate with token buckets is unknown, and so is the cause. Two mistakes: the buckets, the weights and the
-controller changed in one step, and the timeline was not saved while the night ran.
+**The likely cause was a unit.** Nodes reported their disk usage in bytes per nanosecond. The disk therefore never counted as used, and its limit stayed at the
+initial 128 MB/s. The governor's tests supplied their own reports, so none noticed. The guesses had been a sinking limit, the host's stalls, moves and old snapshots.
 
-The suspects, none of them checked:
+## The second version
 
-1. The disk limit falls in every slow tick but grows only in a tick that reached it. On a noisy host it may sink to its minimum of 16 MB/s.
-2. Both controllers take a host's own stalls for the effect of bulk work. They compare with a few suspensions of 0.3 s, which mostly miss those stalls. That would also
-   explain the query of 188 s.
-3. Shard moves are in the repair class, and took 4.6 disk threads during one night's merges. Their weight went from twice that of scans to six times.
-4. Loads end sooner at the scans' expense, so more queries are left on old snapshots, and each reads its own uncached segments.
+`bench/experiments/request_budget_scheduler.patch` is **not shown to be better**. Its unit tests pass; no cluster, fault or simulation test has run with it.
+
+Each row is one night of 20 million rows and 30,000 transactions/s, with idle periods of 10 s and a trace of each tick. The 32-core hosts differed.
+
+| Variant | Ratio | Loaded p99, ms | Refresh / with merges, thousand rows/s | Scans, million rows/s | Slowest query, s | CPUs waited for the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Duty cycles (8f84c1f4), idle periods of 15 s | Stopped at 270 s, in its last idle period | | | | | 183 |
+| Buckets, fixed at 10 cores and 600 MB/s | Stopped at 200 s, in its checks | 13.1 in the primary | | | | 151 |
+| Random limits every 1.2 s, six refreshes | Stopped at 210 s | 5.4 in the primary | | | | 9 |
+| Random limits: 5-14 cores, 200-850 MB/s | 2.49 | 8.0 | 335 / 134 | 63 | 25 | 36 |
+| The first controller, with the unit fixed | 1.69 | 5.4 | 240 / 104 | 9 | 85 | 20 |
+| Changes A | Stopped at 220 s, in its checks | 4.0 in the primary, over 2.6 | | 8 | | 21 |
+| Changes A, `latency_target_percent` 160 | 1.72 (commits: 1.85) | 5.6 | 372 / 138 | 37 | 40 | 19 |
+
+The changes within a group went in together, so their own gains are unknown.
+
+- **A.** A request costs 64 KiB. A limit falls in proportion to its use. Scrubbing gets at most an eighth. Repair has minimum rates of 1 core, 160 MB/s of disk and
+  60 MB/s of network. 1.75 times the transactions' cores are reserved.
+- **B.** The 95th percentile counts with its median over five ticks, and the 99th may grow by half. Limits fall half as fast, and return to their initial values without
+  being reached. Scans weigh 3.
+
+A and B together alternated three times with the duty cycles of 3df266d4, at 8 million rows. **The host withheld 3 to 4 cores,** and most idle periods had backlogs. So
+the latencies say nothing, and the rates come from inflated targets. No night had a wrong answer or a failed transaction.
+
+| | Duty cycles | Token buckets |
+| --- | --- | --- |
+| Refresh, thousand rows/s | 119, 154, 105 | 195, 175, 171 |
+| Scans, million rows/s | 22, 20, 18 | 36, 29, 35 |
+| Slowest query, s | 41, 35, 39 | 27, 38, 28 |
+| Loaded p99, ms | 1,151, 224, 3,038 | 1,932, 2,286, 1,218 |
+
+### What delays transactions
+
+Least-squares fits of the logarithm of each tick's p99 disagree in size. Both give the disk far more weight than the cores.
+
+| Growth of the p99 for each | Random limits | Changes A, under the controller |
+| --- | --- | --- |
+| Core of bulk work | 1.3% | 0.9% |
+| 1,000 reads/s | 5.8% | 2.0% |
+| 100 MB/s read | -5.4%, collinear with the requests | 2.4% |
+| 100 MB/s written | 12% | 0.8% |
+| 100 MB/s discarded | 2.6% | 3.1% |
+
+- **Transactions' own reads rise from 12,000/s to 17,000-24,000/s,** which no limit controls. At 4 million rows, the primary's misses rose by only a fifth after a publish, while
+  scans took 170 of the 208 MB of cache. Without scans, that cache answers half of the row reads. So eviction is the likely cause; the reads were not counted by kind.
+- **The first controller starved the CPU** at a limit of 2.9 cores, although the waits for a core had not grown. The limit fell in every slow tick and grew only when it was reached.
+- **The repair class took 35-64 MB/s in nights without a failure,** as much as the uploads. Shard moves are the suspect.
 
 ## Next steps
 
-1. Make the night write its timeline as it runs.
-2. Run the patch with fixed limits of 10 cores and 600 MB/s, against the sixth row of the trace. That measures the buckets alone.
-3. Give moves the weight of merges. Then change the controller: lower a limit only while alternating ticks with and without bulk work differ.
-4. Trace the disk stalls during merges, by turning off the release of deleted files.
-
-A scheduler alone will probably miss the targets. With analysts, no fixed limits gave more than 67 million scanned rows/s or a slowest query under 28 s, and at 10 cores
-the median second's p99 was already 6-10 ms. [Cheaper scans](night-scan-reads.md) are needed too.
+1. Alternate the patch with main on a quiet host, and run the cluster, fault and simulation tests. `docs/isolation.md` needs rewriting with it.
+2. Count row reads by kind, and vary the share of the cache that table pages keep.
+3. Defer the moves that only follow unmerged loads.

@@ -34,11 +34,10 @@ The two columns are from different machines, so they show neither a regression n
 Not run: interactive nights (1.5; 9 ms; half the bulk rates); the ratio of 2 with `--setsid`, `--pin-snapshot`, `--kill-page-server`, twice the workers, 60,000/s,
 100 million rows and a second workload; and everything on separate machines (an idle commit p99 within 1.15 times that of `bench network --relay`).
 
-**The new scheduler is not on main, and no night of the current code has been timed.** `bench/experiments/request_budget_scheduler.patch` has its unfinished second version, without a record
-of its own nights. One finding from that work, whose runs were not written down: the p99 follows the number of disk requests, by about 5.5% for each 1,000 reads/s, 12% for each 100 MB/s
-written and only 1.3% for each core of bulk work. Transactions' own reads rose from 12,000/s to 17,000-22,000/s between a publish and its merges.
+**The new scheduler is not on main, and no night of the current code has been timed.** `bench/experiments/request_budget_scheduler.patch` has its second version, whose only comparison with
+the duty cycles ran on a host that withheld 3 to 4 cores. [Bulk scheduling](bulk-scheduling.md) has those nights, and the evidence that the disk delays transactions far more than the cores do.
 
-Next: measure that patch against main, give repair a floor for the network, and land it ([bulk scheduling](bulk-scheduling.md)). Then [cheaper scans and refreshes](night-scan-reads.md).
+Next: measure that patch against main on a quiet host, and land it. Until then repair has no minimum rate on the network. Then [cheaper scans and refreshes](night-scan-reads.md).
 
 ### The cost of scans and refreshes
 
