@@ -128,9 +128,9 @@ These are single runs of
 | --- | --- | --- |
 | [Footers](segment-metadata.md) within the budget; 120 GB served within 3 s | Bounded; that start is not measured | Measure it, and the cost for a row miss |
 | [Index sweeps](index-sweep.md): one scan, in proportion to the change | 1.0 scans on 12 servers at ee6f43c6; the work still follows the table | Limit it to the change |
-| [Shuffle](shuffle-bookkeeping.md) and checkpoints linear | Memory is; time and traffic are not | Run at 20,000 splits, and resume four loads |
+| [Shuffle](shuffle-bookkeeping.md) and checkpoints linear | Memory is (59-61 MiB); time is quadratic: 64 s for 1,671 segments and 509 s for 5,007 | Run at 20,000 splits, and resume four loads |
 | [Shards](shard-cost.md): 1.3 times the cost at 3,300 | 1.32 times the CPU time and writes at 5,970 | Merge small shards |
-| 10,000 tables restart in 5 s | Missed: 8.4 s | A change of one replica copies the list of all |
+| 10,000 tables restart in 5 s | Missed: 8.4 s. Later runs under a profiler at load 76-137 took 17.7, 30.4 (d66f038e) and 15.9 s (eac12240), so those changes show no gain | Flushes are serial, and each copies the list of all replicas: batch them |
 | [First row](mass-deletes.md) in 10 ms after 24 million deletes | 8.2 ms, once they are merged | Skip before the merge, and in scans |
 | [128 page servers](log-fan-out.md): parse once; the primary within 1.25 times | Parsed once, with no gain shown; 0.97 times the CPU time | Measure at 30,000 bookings/s, with packets |
 | [Seals by shard](seals-by-shard.md); scrubbing resumes | Built and tested | Benchmarks |
@@ -210,7 +210,7 @@ division, nested `EXISTS`, and "Not done" in [large-statements.md](large-stateme
 ## Independent checks and the manual
 
 **Nothing that was built after 128e35d8 has had an independent test.** Since then these tests were adapted by the authors of the changes: user types' OIDs compare as equal; `\y` is tested only under `COLLATE "C"`; two cases of `test_row_rechecks.py`;
-`UncheckedEntriesAreRestoredAfterThePublish`; two expectations of `extract_order_test.cc`; the hot shard's reads; and a pause before the first `COPY` of `test_unrecorded_position.py`. That test
+`UncheckedEntriesAreRestoredAfterThePublish`; `InterruptedIndexSweepTest`; a `keep-newer` case of `test_load_modes.py`; the inputs of `test_log_membership.py`; two expectations of `extract_order_test.cc`; the hot shard's reads; and a pause before the first `COPY` of `test_unrecorded_position.py`. That test
 had failed once by keeping a row that was committed just before the load. The cause, that the log did not yet show the commit as durable, was inferred and not traced.
 
 [Promise checks](promise-checks.md) has the runs up to e458858: no violation in 189,737 operations under 198 faults. Holds, generated columns, and partial and
