@@ -209,7 +209,14 @@ division, nested `EXISTS`, and "Not done" in [large-statements.md](large-stateme
 
 ## Independent checks and the manual
 
-**Nothing that was built after 128e35d8 has had an independent test.** Since then these tests were adapted by the authors of the changes: user types' OIDs compare as equal; `\y` is tested only under `COLLATE "C"`; two cases of `test_row_rechecks.py`;
+**What was built after 128e35d8 has had only eight minutes of independent testing,** on about 1bbbd0d0. It found no lost data or wrong answer in restores to eight positions, 78,650 statements on the range cache
+and `MERGE`, large writes beside small commits, pipelines across six kills, or a history with 42 faults. Export, `keep-newer` retries, plans at size, S3 and log membership were not covered. Its review found:
+
+- `acknowledgment_after_one_copy.patch` and `damaged_tail_passes_for_torn.patch` no longer apply, so `tests/faults/planted_bugs/run.sh` aborts. **Not fixed.**
+- The simulator's `history.cc` and `load_client.cc` accept three `keep-newer` refusals without checking their causes: a first position that is too old, a later extract, and an unrecorded position.
+- The primary's `MERGE` case in `test_refused_statements.py` only tests a missing table. `wait_for_equal_logs` passes if every `flush_lsn` is missing. `test_monitoring.py` no longer has its earlier setup.
+
+Since 128e35d8 these tests were also adapted by the authors of the changes: user types' OIDs compare as equal; `\y` is tested only under `COLLATE "C"`; two cases of `test_row_rechecks.py`;
 `UncheckedEntriesAreRestoredAfterThePublish`; `InterruptedIndexSweepTest`; a `keep-newer` case of `test_load_modes.py`; the inputs of `test_log_membership.py`; two expectations of `extract_order_test.cc`; the hot shard's reads; and a pause before the first `COPY` of `test_unrecorded_position.py`. That test
 had failed once by keeping a row that was committed just before the load. The cause, that the log did not yet show the commit as durable, was inferred and not traced.
 
