@@ -110,7 +110,9 @@ class DelayPageClient final : public PageClient {
   Task<Result<ScanResponse>> scan_range(ScanRange) override { abort_process("unused"); }
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict) override { abort_process("unused"); }
   Task<Result<RangeReadResult>> export_rows(ExportRows) override { abort_process("unused"); }
-  Task<Result<MapSample>> sample_map(SampleMap) override { abort_process("unused"); }
+  Task<Result<MapSample>> sample_map(SampleMap) override {
+    co_return MapSample{{{.row_count = UINT32_MAX}}};  // too many to preload
+  }
   Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry) override { abort_process("unused"); }
   Task<Result<GetLoadKeyFilters::Response>> get_load_key_filters(GetLoadKeyFilters /*request*/) override {
     co_return make_error(ErrorCode::kLoadNotSealed, "the simulated load has no key filters");

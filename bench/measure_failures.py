@@ -15,6 +15,7 @@ import signal
 import statistics
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -30,6 +31,8 @@ PAGE_SERVER_COUNT = 6
 BASELINE_SECONDS = 2
 WINDOW_SECONDS = 0.25
 STABLE_WINDOW_COUNT = 4
+RAMP_STEP_SECONDS = 0.02
+RAMP_STEP_COUNT = 12
 
 Node = dict[str, Any]
 # Yields the Unix time of the event, and undoes the event at its exit.
@@ -61,6 +64,29 @@ def signal_nodes(cluster: LocalCluster, roles: list[str], signal_number: int) ->
 
 
 @contextmanager
+def throttle_node(cluster: LocalCluster, role: str, stop_seconds: float, run_seconds: float) -> Iterator[float]:
+    """Stops and continues the first node of role in turn."""
+    process_id = list_nodes(cluster, role)[0]["pid"]
+    has_ended = threading.Event()
+
+    def repeat_stops() -> None:
+        while not has_ended.is_set():
+            os.kill(process_id, signal.SIGSTOP)
+            time.sleep(stop_seconds)
+            os.kill(process_id, signal.SIGCONT)
+            time.sleep(run_seconds)
+
+    thread = threading.Thread(target=repeat_stops)
+    event_time = time.time()
+    thread.start()
+    try:
+        yield event_time
+    finally:
+        has_ended.set()
+        thread.join()
+
+
+@contextmanager
 def switch_primary(cluster: LocalCluster) -> Iterator[float]:
     event_time = time.time()
     run_program(cluster.executable, "primary", "switchover", f"--cluster={cluster.directory}/cluster.toml")
@@ -87,6 +113,8 @@ EVENTS: dict[str, Event] = {
     "switchover": switch_primary,
     "log-replacement": replace_log_node,
     "silent-page-server": lambda cluster: signal_nodes(cluster, ["page_server"], signal.SIGSTOP),
+    "late-page-server": lambda cluster: throttle_node(cluster, "page_server", stop_seconds=0.1, run_seconds=0.025),
+    "stall": lambda cluster: throttle_node(cluster, "primary", stop_seconds=0.49, run_seconds=0.01),
     "zone": lambda cluster: signal_nodes(cluster, ["primary", "log_node", "page_server"], signal.SIGSTOP),
 }
 
@@ -115,10 +143,15 @@ class TransactionLog:
         latencies = sorted(self.latencies[self.find_range(start_time, end_time)])
         return 1000 * latencies[len(latencies) * 99 // 100] if latencies else math.inf
 
-    def get_longest_pause_ms(self, indexes: slice) -> float:
+    def list_commit_times(self, indexes: slice) -> list[float]:
         records = zip(self.start_times[indexes], self.latencies[indexes], self.outcomes[indexes], strict=True)
-        commit_times = sorted(start + latency for start, latency, outcome in records if outcome == b"committed")
-        return 1000 * max((later - earlier for earlier, later in itertools.pairwise(commit_times)), default=math.inf)
+        return sorted(start + latency for start, latency, outcome in records if outcome == b"committed")
+
+
+def count_commits_after(commit_times: list[float], start_time: float) -> list[int]:
+    """In each of RAMP_STEP_COUNT steps."""
+    bounds = [bisect.bisect(commit_times, start_time + step * RAMP_STEP_SECONDS) for step in range(RAMP_STEP_COUNT + 1)]
+    return [end - begin for begin, end in itertools.pairwise(bounds)]
 
 
 def print_occurrence(log: TransactionLog, occurrence: Occurrence, prints_windows: bool) -> None:
@@ -134,15 +167,19 @@ def print_occurrence(log: TransactionLog, occurrence: Occurrence, prints_windows
     )
     indexes = log.find_range(start_time - WINDOW_SECONDS, occurrence.end_time)
     failed_count, unknown_count = (log.outcomes[indexes].count(outcome) for outcome in (b"failed", b"unknown"))
+    commit_times = log.list_commit_times(indexes)
+    pause_begin, pause_end = max(itertools.pairwise(commit_times), key=lambda times: times[1] - times[0])
     print(
         f"{occurrence.name}{' beside analysts' if occurrence.has_analysts else ''}:",
-        f"pause {log.get_longest_pause_ms(indexes):.0f} ms, failed {failed_count}+{unknown_count},",
+        f"pause {1000 * (pause_end - pause_begin):.0f} ms, failed {failed_count}+{unknown_count},",
         f"recovered {next(stable_indexes, math.inf) * WINDOW_SECONDS} s,",
         f"p99 {baseline_p99:.1f} before, {max(p99s):.0f} worst,",
         f"{statistics.median(p99s[-STABLE_WINDOW_COUNT:]):.1f} last",
     )
     if prints_windows:
-        print(" ", *(f"{p99:.0f}" for p99 in p99s))
+        print(" p99", *(f"{p99:.0f}" for p99 in p99s))
+        rates = (count / RAMP_STEP_SECONDS / 1000 for count in count_commits_after(commit_times, pause_end))
+        print(" k/s", *(f"{rate:.0f}" for rate in rates))
 
 
 def measure_gateway_cpu(cluster: LocalCluster) -> None:
@@ -190,7 +227,9 @@ def main() -> None:
     parser.add_argument("--warmup-seconds", type=float, default=10, help="of transactions, before the first event")
     parser.add_argument("--rest-seconds", type=float, default=8, help="before each event")
     parser.add_argument("--event-seconds", type=float, default=6, help="before each event is undone")
-    parser.add_argument("--windows", action="store_true", help="also prints the p99 of each window")
+    parser.add_argument(
+        "--windows", action="store_true", help="also prints each window's p99, and the commit rate after the pause"
+    )
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     arguments, night_options = parser.parse_known_args()
     settings = [format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT), *arguments.set]

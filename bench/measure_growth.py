@@ -9,6 +9,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import time
@@ -37,7 +38,8 @@ class Benchmark:
     @contextlib.contextmanager
     def start_cluster(self, *settings: str, page_server_count: int = 3) -> Iterator[LocalCluster]:
         options = [f"--page-servers={page_server_count}", "--loaders=3", "--scan-workers=1", "--standbys=0"]
-        all_settings = ["thread_count=2", *settings]
+        # Other work on the machine would otherwise starve the bulk threads, whose priority is idle.
+        all_settings = ["thread_count=2", "disable_isolation=1", *settings]
         with run_local_cluster(self.executable, self.directory, options, all_settings) as cluster:
             run_sql(cluster, TABLE)
             yield cluster
@@ -60,25 +62,58 @@ def wait_for_merges(cluster: LocalCluster) -> None:
     wait_until(lambda: sum_metric(cluster.get_status(), "page_server", "pending_compactions") == 0, "merges have ended")
 
 
-def load_lines(cluster: LocalCluster, header: str, lines: Iterable[str], *options: str) -> None:
+def write_lines(cluster: LocalCluster, header: str, lines: Iterable[str]) -> Path:
     path = cluster.directory / "import/rates.csv"
     with path.open("w") as file:
         file.write(f"{header}\n")
         file.writelines(lines)
+    return path
+
+
+def load_file(cluster: LocalCluster, path: Path, *options: str) -> None:
     cluster.run_command("load", "--table=rates", *options, path)
     path.unlink()
 
 
-def load_rows(cluster: LocalCluster, row_count: int, note_bytes: int = 0) -> None:
-    """Loads the rows in a scattered order. The price of a row is its number."""
+def load_lines(cluster: LocalCluster, header: str, lines: Iterable[str], *options: str) -> None:
+    load_file(cluster, write_lines(cluster, header, lines), *options)
+
+
+def write_rows(cluster: LocalCluster, row_count: int, note_bytes: int = 0) -> Path:
+    """Writes the rows in a scattered order. The price of a row is its number."""
     numbers = (index * 2_147_483_647 % row_count for index in range(row_count))
     lines = (f"{number * KEY_STEP},{number},{random.randbytes(note_bytes // 2).hex()}\n" for number in numbers)
-    load_lines(cluster, "id,price,note", lines)
+    return write_lines(cluster, "id,price,note", lines)
+
+
+def load_rows(cluster: LocalCluster, row_count: int, note_bytes: int = 0) -> None:
+    load_file(cluster, write_rows(cluster, row_count, note_bytes))
     check_prices(cluster, row_count)
 
 
-def check_prices(cluster: LocalCluster, row_count: int, increment_count: int = 0) -> None:
-    rows = run_sql(cluster, "SELECT count(*), sum(price) FROM rates", "scan")
+def start_load(cluster: LocalCluster, *arguments: object) -> subprocess.Popen[str]:
+    command = [cluster.executable, "load", f"--cluster={cluster.directory}/cluster.toml", *map(str, arguments)]
+    return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+
+
+def wait_for_load(load: subprocess.Popen[str]) -> str:
+    """Returns its notices."""
+    notices = load.communicate()[1]
+    assert load.returncode == 0, notices
+    return notices
+
+
+def kill_page_server(cluster: LocalCluster) -> None:
+    os.kill(list_nodes(cluster.get_status(), "page_server")[0]["pid"], signal.SIGKILL)
+    wait_until(lambda: not list_nodes(cluster.get_status(), "page_server")[0]["pid"], "page-1 has exited")
+
+
+def start_page_server(cluster: LocalCluster) -> None:
+    run_program(cluster.executable, "cluster", "start", f"--dir={cluster.directory}", "page-1")
+
+
+def check_prices(cluster: LocalCluster, row_count: int, increment_count: int = 0, table: str = "rates") -> None:
+    rows = run_sql(cluster, f"SELECT count(*), sum(price) FROM {table}", "scan")
     expected_rows = [(row_count, row_count * (row_count - 1) // 2 + increment_count)]
     assert rows == expected_rows, f"the scan returned {rows} instead of {expected_rows}"
 
@@ -129,9 +164,8 @@ def measure_metadata(benchmark: Benchmark) -> Figures:
         load_rows(cluster, row_count)
         wait_for_merges(cluster)
         time.sleep(6)
-        os.kill(list_nodes(cluster.get_status(), "page_server")[0]["pid"], signal.SIGKILL)
-        wait_until(lambda: not list_nodes(cluster.get_status(), "page_server")[0]["pid"], "page-1 has exited")
-        run_program(benchmark.executable, "cluster", "start", f"--dir={cluster.directory}", "page-1")
+        kill_page_server(cluster)
+        start_page_server(cluster)
         time.sleep(2)
         [server] = list_nodes(cluster.get_status(), "page_server")
         resident_pages, file_pages = map(int, Path(f"/proc/{server['pid']}/statm").read_text().split()[1:3])
@@ -145,16 +179,149 @@ def measure_metadata(benchmark: Benchmark) -> Figures:
 
 
 def measure_shuffle(benchmark: Benchmark) -> Figures:
-    """The peak memory of a load whose loaders have 2 MiB, and so 128 times the tasks of the default settings."""
+    """The time and peak memory of a load whose loaders have 2 MiB, and so 128 times the default number of splits."""
     row_count = int(500_000 * benchmark.scale)
     with benchmark.start_cluster(
         f"loader.memory_bytes={2 * MEBIBYTE}", f"page_server.cache_bytes={16 * MEBIBYTE}"
     ) as cluster:
-        load_rows(cluster, row_count, note_bytes=60)
+        path = write_rows(cluster, row_count, note_bytes=60)
+        start_time = time.monotonic()
+        load_file(cluster, path)
+        seconds = time.monotonic() - start_time
+        cpu_seconds = sum(read_cpu_seconds(node["pid"]) for node in list_nodes(cluster.get_status(), "loader"))
+        check_prices(cluster, row_count)
         segment_count = sum_metric(cluster.get_status(), "loader", "built_segments")
         roles = ("loader", "page_server", "controller")
         peaks = {f"{role}_peak_mebibytes": get_peak_mebibytes(cluster, role) for role in roles}
-        return {"rows": row_count, "segments": segment_count} | peaks
+        times = {"load_seconds": round(seconds, 1), "loader_cpu_seconds": round(cpu_seconds, 1)}
+        return {"rows": row_count, "segments": segment_count} | times | peaks
+
+
+def measure_resumption(benchmark: Benchmark) -> Figures:
+    """Four concurrent loads of 2,000 times --scale splits each, whose commands are killed while they build."""
+    row_count = int(420_000 * benchmark.scale)
+    tables = [f"rates_{index}" for index in range(4)]
+    with benchmark.start_cluster(f"loader.memory_bytes={MEBIBYTE // 4}") as cluster:
+
+        def start_loads() -> list[subprocess.Popen[str]]:
+            options = ["--on-workers", "--on-conflict=replace", "--resume-window=600", path]
+            return [start_load(cluster, f"--table={table}", f"--label={table}", *options) for table in tables]
+
+        def read_metric(role: str, name: str) -> int:
+            return sum_metric(cluster.get_status(), role, name)
+
+        for table in tables:
+            run_sql(cluster, f"{TABLE.replace('rates', table)}; INSERT INTO {table} VALUES (0)")
+        path = write_rows(cluster, row_count, note_bytes=60)
+        with psycopg.connect(cluster.get_status()["primary_url"]) as blocker:
+            blocker.execute(f"SELECT FROM {', '.join(tables)} FOR UPDATE")  # so that the fastest cannot publish
+            loads = start_loads()
+            # A complete load stages about 90 bytes for each row, in both copies.
+            half_bytes = len(tables) * row_count * 45
+            wait_until(lambda: read_metric("page_server", "staged_bytes") > half_bytes, "half is built")
+            for load in loads:
+                load.kill()
+                assert load.wait() == -signal.SIGKILL, load.communicate()[1]
+            time.sleep(11)  # until a pending publish has timed out
+        notices = [wait_for_load(load) for load in start_loads()]
+        matches = [re.search(r"(\d+) rows are parsed and (\d+) are built", notice) for notice in notices]
+        for table in tables:
+            check_prices(cluster, row_count, table=table)
+        return {
+            "rows": row_count,
+            "segments": read_metric("loader", "built_segments"),
+            "reused_parsed_and_built_rows": [match and list(map(int, match.groups())) for match in matches],
+            "controller_peak_mebibytes": get_peak_mebibytes(cluster, "controller"),
+        }
+
+
+def measure_footers(benchmark: Benchmark) -> Figures:
+    """The start of a page server with 800 times --scale segments, and the disk reads of its row misses."""
+    row_count = int(2_400_000 * benchmark.scale)
+    read_count = 2000
+    settings = [f"loader.memory_bytes={2 * MEBIBYTE}", "scrub_interval_ms=3600000"]
+    with benchmark.start_cluster(*settings, page_server_count=1) as cluster:
+
+        def read_metric(name: str) -> int:
+            return sum_metric(cluster.get_status(), "page_server", name)
+
+        def read_rows(count: int) -> None:
+            for number in random.sample(range(row_count), count):
+                row = connection.execute("SELECT price FROM rates WHERE id = %s", [number * KEY_STEP]).fetchone()
+                assert row == (number,), f"row {number} is {row}"
+
+        load_rows(cluster, row_count, note_bytes=60)
+        wait_for_merges(cluster)
+        time.sleep(6)
+        with psycopg.connect(cluster.get_status()["primary_url"], autocommit=True) as connection:
+            kill_page_server(cluster)
+            start_time = time.monotonic()
+            start_page_server(cluster)
+            read_rows(1)
+            seconds = time.monotonic() - start_time
+            time.sleep(10)
+            initial_counts = {name: read_metric(name) for name in ("cache_misses", "metadata_reads")}
+            read_rows(read_count)
+        figures = {
+            f"{name}_per_row": (read_metric(name) - count) / read_count for name, count in initial_counts.items()
+        }
+        segment_count = len(list(cluster.directory.glob("data/page-1/segments/*.segment")))
+        return {"segments": segment_count, "first_row_seconds": round(seconds, 2)} | figures
+
+
+def measure_seals(benchmark: Benchmark) -> Figures:
+    """The publish of a sealed load into about 300 times --scale shards, after the repair of a lost page server."""
+    row_count = 2_000_000
+    shard_bytes = int(100_000 / benchmark.scale)
+    settings = [f"minimum_shard_bytes={shard_bytes}", f"maximum_shard_bytes={2 * shard_bytes}"]
+    settings += [f"loader.memory_bytes={8 * MEBIBYTE}", "publish_timeout_ms=600000", "page_server_timeout_ms=5000"]
+    with benchmark.start_cluster(*settings, page_server_count=4) as cluster:
+
+        def is_sealed() -> bool:
+            loads = run_program(cluster.executable, "loads", "list", f"--cluster={cluster.directory}/cluster.toml")
+            return "sealed" in loads
+
+        load_rows(cluster, row_count, note_bytes=16)
+        with psycopg.connect(cluster.get_status()["primary_url"]) as blocker:
+            blocker.execute("SELECT FROM rates WHERE id = 0 FOR UPDATE")
+            load = start_load(cluster, "--table=rates", "--on-conflict=replace", write_rows(cluster, row_count, 16))
+            wait_until(is_sealed, "the load is sealed")
+            kill_page_server(cluster)
+            start_time = time.monotonic()
+            wait_until(lambda: list_nodes(cluster.get_status(), "page_server")[0]["replicas"] == 0, "it is replaced")
+            repair_seconds = time.monotonic() - start_time
+            assert is_sealed(), "the repair has removed the seal"
+        wait_for_load(load)
+        publish_seconds = time.monotonic() - start_time - repair_seconds
+        check_prices(cluster, row_count)
+        times = {"repair_seconds": round(repair_seconds, 1), "publish_seconds": round(publish_seconds, 1)}
+        return {"shards": cluster.get_status()["shards"]} | times
+
+
+def measure_scrubbing(benchmark: Benchmark) -> Figures:
+    """The bytes that a page server verifies in one pass, if it is killed in the middle of that pass."""
+    row_count = int(1_000_000 * benchmark.scale)
+    settings = [f"loader.memory_bytes={8 * MEBIBYTE}", "scrub_interval_ms=3000"]
+    with benchmark.start_cluster(*settings, page_server_count=1) as cluster:
+
+        def read_metric(name: str) -> int:
+            return sum_metric(cluster.get_status(), "page_server", name)
+
+        load_rows(cluster, row_count, note_bytes=60)
+        wait_for_merges(cluster)
+        stored_bytes = read_metric("stored_bytes")
+        kill_page_server(cluster)
+        # The next pass then covers all files.
+        (cluster.directory / "data/page-1/scrub-position").unlink(missing_ok=True)
+        start_page_server(cluster)
+        wait_until(lambda: read_metric("scrubbed_bytes") > stored_bytes / 2, "half is scrubbed")
+        scrubbed_bytes = read_metric("scrubbed_bytes")
+        kill_page_server(cluster)
+        start_page_server(cluster)
+        wait_until(lambda: read_metric("scrub_passes") > 0, "the pass has ended")
+        scrubbed_bytes += read_metric("scrubbed_bytes")
+        check_prices(cluster, row_count)
+        return {"stored_megabytes": round(stored_bytes / 1e6, 1), "scrubbed_megabytes": round(scrubbed_bytes / 1e6, 1)}
 
 
 def measure_shards(benchmark: Benchmark) -> Figures:
@@ -252,6 +419,10 @@ def measure_fan_out(benchmark: Benchmark) -> Figures:
 CASES = {
     "metadata": measure_metadata,
     "shuffle": measure_shuffle,
+    "resumption": measure_resumption,
+    "footers": measure_footers,
+    "seals": measure_seals,
+    "scrubbing": measure_scrubbing,
     "shards": measure_shards,
     "tables": measure_tables,
     "deletes": measure_deletes,

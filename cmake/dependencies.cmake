@@ -2,6 +2,8 @@
 include_directories(SYSTEM "${SIDEDB_ENVIRONMENT}/include")
 link_directories("${SIDEDB_ENVIRONMENT}/lib")
 
+# Later packages cache this result. It would add -pthread from the second configuration on, and so recompile every file.
+unset(THREADS_HAVE_PTHREAD_ARG CACHE)
 find_package(Threads REQUIRED)
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)

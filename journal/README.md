@@ -8,6 +8,7 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [Assigning keys to scan workers](scan-units.md)
 - [Authentication and encryption](authentication-and-encryption.md)
 - [The baseline](baseline.md)
+- [Benchmarks of releases 0.1 to 0.3](earlier-benchmarks.md)
 - [The booking night on many machines](many-machines.md)
 - [Budgets for each machine and resource](resource-budgets.md)
 - [The bytes of a shuffle](shuffle-bytes.md)
@@ -77,6 +78,7 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [String compression](string-compression.md)
 - [Sweeping stale index entries](index-sweep.md)
 - [System catalogs](system-catalogs.md)
+- [Timing the nights of release 0.4.0](night-series.md)
 - [The transaction path](transaction-path.md)
 - [Value parsing and the protocol loop](values-and-protocol.md)
 - [Warming a standby's cache](standby-cache.md)
@@ -122,12 +124,16 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [Write flow control](write-flow-control.md)
 - [Polling instead of sleeping](busy-polling.md)
 - [Reverting a load, and reading the past](load-revert.md)
+- [Staged loads](staged-loads.md)
 - [Joining a large table with a small one on many workers](lookup-join.md)
 - [Caching key ranges on the primary](range-cache.md)
 - [The night at real size](real-size-night.md)
 - [Several databases](databases.md)
 - [Functions, triggers and temporary objects](routines.md)
 - [Enums, and names in stored expressions](user-types.md)
+- [Domains and citext](domains-and-citext.md)
+- [Preloading small tables](table-preloading.md)
+- [Measurements of single components](component-measurements.md)
 
 ## Bugs
 
@@ -344,6 +350,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`node remove` killed another page server](bug-shared-data-directory.md)
 - [A directed simulation timed out in its set-up](bug-simulated-placement-timeout.md)
 - [Slow log disks prevented elections and recovery](bug-slow-log-syncs.md)
+- [Volume snapshots across a load restored an unreadable table](bug-snapshots-across-load.md)
 - [Stale index entries failed a one-row query](bug-stale-entries-exceed-row-budget.md)
 - [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
 - [The statement cache grew without a bound](bug-statement-cache-memory.md)
@@ -388,10 +395,18 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [The migration guide exported only the stored columns of plain tables](bug-migration-exports-plain-tables.md)
 - [Offloaded writes that differed from the primary's](bug-offloaded-write-differences.md)
 - [An aggregate over an ordered window partition returned another partition's value](bug-ordered-window-partition.md)
+- [Two features needed the case that a citext key does not keep](bug-citext-keys-lose-case.md)
+- [A large UPDATE ignored ON UPDATE RESTRICT](bug-large-update-ignores-restrict.md)
 - [A load was published after all replicas had lost its files](bug-publish-without-files.md)
 - [The recheck after a row lock chose other rows than PostgreSQL](bug-recheck-imitates-planner.md)
+- [A revert restored rows that violated a CHECK](bug-revert-skips-checks.md)
+- [A large UPDATE after DDL left generated columns unchanged](bug-rewrite-keeps-generated-values.md)
 - [A scan COPY wrote in a read-only session](bug-scan-copy-ignores-read-only.md)
 - [A row that a SCROLL cursor fetched again ignored a SET](bug-scroll-refetch-ignores-set.md)
+- [An update load changed a key's spelling, but not what was computed from it](bug-update-changes-key-spelling.md)
 
 [Warehouses' files](warehouse-files.md) covers S3 inputs, partition directories, escapes and rejected records, and
 [skipping a record](bug-skipped-records.md) the two wrong results of the last.
+- [Nested `EXISTS` and subqueries in `ON`](nested-subqueries-in-scans.md)
+- [`export --since` returned the changes of another table](bug-export-of-swapped-table.md)
+- [A repeated request crashed a page server after a failed index sweep](bug-repeated-sweep-request.md)

@@ -15,5 +15,7 @@ catalog, which only the first term of a new log sets. They cannot be changed aft
 Collations used to be parsed and dropped. Now they have an effect: `name` columns and `COLLATE "C"` keep the ASCII rules. The binder derives a
 collation for each node as PostgreSQL does, and selects the Unicode variant of a function, so evaluation reads no setting. Scans call the same functions.
 
-RE2's `\b` knows only ASCII and cannot be extended. `\y` therefore fails with `0A000` on text that has a non-ASCII letter, instead of finding a boundary inside a word.
+RE2's `\b` knows only ASCII and cannot be extended. At first `\y` therefore failed with `0A000` on text with a non-ASCII letter, which broke queries that had worked. Now such a
+text is searched in a copy that wraps each character in two ASCII tags of its class, at four times the size. Mapping each character to one byte would be smaller, but
+only 63 bytes are word characters, which an alternation of Chinese words exceeds. Not timed.
 Character classes and case-insensitive matches are expanded to explicit ranges, because RE2's own folding differs from PostgreSQL's for `ſ` and `K`.

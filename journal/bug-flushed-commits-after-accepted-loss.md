@@ -47,4 +47,4 @@ release's executable, which the tests do not have.
 The command now takes the log's end of the term if the server's is 8 bytes lower (`RewindPlanTest`).
 
 **Still open.** It still fails if the surviving log also has an uncommitted record of that term (`ExpectedFailureFindsThatEndBeforeAnUncommittedRecord`).
-And it says nothing of page servers that are older than the log's start (`test_the_command_names_page_servers_that_are_older_than_the_start_of_the_log`).
+It now [names page servers that are older than the log's start](bug-snapshots-across-load.md).

@@ -41,7 +41,7 @@ The time gets a margin of one second. Linux takes modification times from a cloc
 writes its file would find that commit kept. The cost is that an unrecorded first run within that second is not covered on another host.
 
 **What remains.** A pipe or a new copy that replays an old extract on another host looks exactly like a new extract. Only requiring `--since` with every label would cover that, and it would
-refuse `extract-job | sidedb load --label ...`, which is safe. The markers stay because they cover those inputs on one host.
+refuse `extract-job | sidedb load --label ...`, which is safe. It would also refuse the documented retry of a labelled file, whose first position the log keeps. The markers stay because they cover those inputs on one host.
 
 **Limits.** A dry run uses a label's position but records none. A retry with a new extract keeps more rows than it must; a notice gives the position. A marker has the
 driver's time, so a clock that is ahead of the primary's leaves the commits within that difference unprotected. A change of the log nodes' addresses hides older markers.

@@ -7,4 +7,4 @@
 
 **Fix.** Only `UPDATE` clauses are visited. The other two lists, of `UPDATE` and `ON CONFLICT`, always have values.
 
-**Test.** `test_merge_with_a_multiple_column_assignment_is_refused`.
+**Test.** `test_merge_with_a_multiple_column_assignment`.

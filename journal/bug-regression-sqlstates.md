@@ -29,4 +29,4 @@ it named operator classes. With the indexes, one more window query differs in th
 
 **The joins past the timeout are only slow.** With a `statement_timeout` of 300 ms, each of seven ended after 0.3 s. Under the default row
 budget, five fail with `54000` and two finish. Three of the five have an `OR` over both tables, from which PostgreSQL derives a filter for each.
-[Differential testing](../docs/differential-testing.md#results) has the current counts.
+[The counts after the fixes](component-measurements.md#postgresqls-regression-sql) are recorded separately.

@@ -84,3 +84,14 @@ A model that wrote none of them reviewed them.
 | b957c0d: `DiskWithoutRoomForAShardRefusesOnlyLoadsThatRewriteMuchOfIt` | As strict, by reading. A load that cannot be rewritten must still be refused. The 14 small ones exceed the limit of 12 deferred runs, so they pass only if they are rewritten | None |
 | a8cc65f: the catalog fuzzer pads each record by 16 more bytes | Required by the new fields, but **weaker**: no record ended inside them | `TruncatedLogRecordTest` parses every such size with a valid checksum |
 | b17c194: `CommitIsVisibleBeforeTheLogReceivesIt` begins a statement | Stricter, by reading: it now checks the snapshot that a statement gets, against the same position | None |
+
+## Row rechecks and refetches, from a3b7a83 to 405b6710
+
+A model that wrote none of them compared them with their versions at a3b7a83 and 128e35d8.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| ce2c1a81: the `LATERAL` cases of `test_concurrent_sessions.py` expect PostgreSQL's rows after the change, not those of its recheck | As strict: each case still has one exact result, which is the documented one of a restart | None |
+| ce2c1a81: `test_row_rechecks.py` replaces ten tests of the imitated recheck | As strict for the listed shapes, which compare all rows where most old tests counted them. A generated statement may equal either of PostgreSQL's two results, but those tests are additional | None |
+| cebdabaa: the cases with a session lock and with a cursor expect rows instead of `40001` | Stricter: they check the rows, both locks, and a row that no longer matches. The remaining `40001` is required for exactly the volatile, recursive and locking shapes | None |
+| fc2a9143: `test_refetch_*` replace two expected failures and the refetches after a `SET` in `cursor_evaluation.sql` | Required by the documented refusal, but **weaker**: sorted and grouped cursors, a backward fetch after a change, and the settings with which `COMMIT` computes a held cursor's remaining rows were no longer tested | All four are tested again on both endpoints, and pass |

@@ -41,3 +41,17 @@ polls only after a hint:
 A loop also backs off if under a quarter of its polls find an event, as with distant clients, and for 20 times the length of any preemption.
 
 Rejected: SQL loops that ask the log nodes themselves. With polling, the hand-off to the log writer needs no system call, and one round still serves all loops.
+
+## The gateway
+
+A relayed statement takes two reads and two writes, about 25 µs. So four loops, the local default on 32 cores, were saturated by 30,000 interactive bookings/s. A local gateway now has as
+many loops as the primary. With `bench/experiments/gateway_polling.patch`, which is not applied, a loop also polls after it has forwarded a message of an open transaction block.
+One run each on a quiet machine, with two periods where two figures are given:
+
+| Gateway | Order entry/s, 16 clients | Interactive p50 / p99 at 30,000/s, ms | Its µs for such a booking | Interactive maximum | Pipelined p99 at 30,000/s; its µs |
+| --- | --- | --- | --- | --- | --- |
+| 4 loops | 2,453, 2,758 | A backlog: 130 / 289, 159 / 266 | 138, 135 | 31,600/s | 2.87; 52 |
+| 8 loops | 2,886, 3,030 | 3.6 / 9.8, 3.4 / 9.2 | 163, 162 | 46,500/s | 2.69; 60 |
+| 8 loops that poll | 3,949, 3,895 | 2.8 / 8.7, 4.7 / 13.8 | 235, 219 | 48,700/s | 2.80; 61 |
+
+Polling gains a third for few clients. At 30,000/s it takes two more cores and shows no gain in the tail. Not tried: polling only while a loop has few open transactions.

@@ -55,7 +55,7 @@ The three interactive nights with a transaction ratio above 2 are those of the t
 host is the cause, but does not prove it. An interactive transaction's idle median is 4.6-5.3 ms, against 2.8-3.2 ms (once 4.5) in 0.2.0.
 
 A fourth series alternated 0.2.0 with 8a3893d, like the third. All runs finished, without a wrong answer, a failed transaction or a failed query.
-[The benchmarks](../docs/benchmarks.md#figures) have more figures of 8a3893d.
+[The benchmarks](earlier-benchmarks.md#the-night-on-one-machine) have more figures of 8a3893d.
 
 | | 0.2.0, pipelined | 8a3893d, pipelined | 0.2.0, interactive | 8a3893d, interactive |
 | --- | --- | --- | --- | --- |

@@ -12,7 +12,9 @@ A name that no created database has denotes the default one. That has two danger
 last 1,000 dropped names are kept and refused at login. And `CREATE DATABASE app` would hide the tables from clients that use `app` as an alias, so it is refused while such a
 session exists. A session resolves its name to an id once.
 
-Still shared by all databases: advisory locks, notification channels, privileges on the database and its defaults. The commands of `sidedb` name only tables of the default database.
+At first all databases shared advisory locks, notification channels, the privileges on the database, default privileges, parameter defaults and the connection limit. Two
+test suites would have blocked each other on a migration lock, and `ALTER DATABASE sidedb SET` silently changed both. Now each of those has the database's id in its key. The privileges
+are stored under the greatest object id minus that id, which for the default database is where earlier releases stored them. The commands of `sidedb` name only tables of the default database.
 
 The first version had a serious bug: `COPY FROM` on the scan endpoint reads the catalog itself instead of through its snapshot, so it loaded into the default database's table of the same name. Any
 code that resolves a session's names must call `select_database()` first.

@@ -1,7 +1,7 @@
 # Distributed queries
 
 A query ran on one worker. On 28 machines with 200 million rows it used 2 to 5 of 160 cores, and was bound by that
-machine's link. `docs/distributed-queries.md` describes the result, and `docs/benchmarks.md` has the final figures. Figures
+machine's link. `docs/distributed-queries.md` describes the result, and `earlier-benchmarks.md` has the final figures. Figures
 from "the shared machine" are CPU times on 32 cores that were fully loaded by other work, which inflates them.
 
 ## Which tree to split

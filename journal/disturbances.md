@@ -4,7 +4,7 @@
 
 Each way in which one client, query or load stopped the bookings had been fixed by itself, on a saturated machine. Nothing
 showed that the bookings' p99 stays within twice its idle value beside each. `bench/measure_disturbances.py` now measures that;
-its figures are in `docs/benchmarks.md`.
+its figures are in `earlier-benchmarks.md`.
 
 ## Measuring on a busy machine
 

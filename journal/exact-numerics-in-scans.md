@@ -31,3 +31,14 @@ CPU seconds of the workers and page servers for 1 million rows, warm, in three a
 
 **Left.** A division still costs about 300 ns per row, most of it for `Value`s and for the digits of the sort key, which a sum does not need. A vectorized
 division of two `DECIMAL`s into a pair of coefficient and scale, which `sum` and `avg` accept, should reach 20 ns.
+
+## A prototype
+
+`bench/experiments/key_lists_and_summands.patch` has three changes to scans, which had too little testing to be merged. CPU seconds for 5 million rows, in two alternating runs:
+
+| Change | Query | Without | With |
+| --- | --- | --- | --- |
+| The argument of a `sum` or `avg` gets no sort key, and a quotient's scale is chosen in 64 bits; not measured apart | `avg(price / container_count)` | 2.44, 2.51 | 1.81, 1.55 |
+| A list of up to 32 primary keys becomes one range for each | `WHERE booking_id IN (5, 2500000, 4999999)` | 0.20, 0.22 | 0.010, 0.011 |
+
+Only the Parquet tests and a part of `test_scan_shapes.py` ran with it. Its new case with `sum(DISTINCT ...)` has the right rows, but fails because it runs on the row executor.

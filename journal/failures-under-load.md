@@ -44,3 +44,28 @@ not yet on main. Each row is one event. No run had a wrong answer or a failed qu
 - After a crash nearly every connection gets `08007`: a pipeline includes its commit, and during the pause each connection has one under way.
 - The backlog of a silent primary drains in 0.9 s, and that of a zone in 1.9 s. Hedged reads to the silent page server are the first suspect.
 - The gateway takes 47 us of CPU for each transaction, or 1.4 cores.
+
+## Slow nodes, and the time after a pause
+
+Two nights of 10 million rows with refreshes and 40 analysts, on the same machine: A is dfd53189, and B adds the change of hedging below. No wrong answer or failed query.
+
+| Event | Pause, ms: A; B | Worst p99, ms | Normal after, s | Thousands of commits/s in each 20 ms after the pause, A |
+| --- | --- | --- | --- | --- |
+| Zone, first | 1,429; 1,159 | 1,509; 1,244 | 3.25; 2.75 | 3 5 4 6 29 26 30 26 53 59 |
+| Zone, second | 1,076; 1,201 | 1,187; 1,252 | 2.5; 2.5 | 3 3 6 13 11 8 17 19 29 41 |
+| Switchover | 73; 85 | 139; 152 | 0.75; 0.5 | 3 9 17 29 35 26 32 36 32 34 |
+| A page server stops for 100 ms of every 125 | 6; 2 | 10; 6 | 0; 0 | |
+| The primary runs for 10 ms of every 500 | 491; 576 | 2,140; 2,173 | Over 5; 4.75 | |
+
+In A's first zone event the p99 was 4 to 10 ms from 3.25 s on, against 4.2 before, which the script does not count as recovered.
+
+**The zone.** The p99 falls in a straight line, so the recovery is the backlog: 256 connections commit 55,000 to 60,000/s while 30,000 arrive. The suspect had been
+reads that wait for the silent page server, because a cold cache uses up the share of hedges. B exempts a server that has been silent for 20 ms from that
+share, and prefers a busy server to it. The difference is within that between two events, so it was not kept.
+
+**The 100 ms.** For 60 to 160 ms after a pause, fewer transactions commit than arrive. A profile of a switchover with 256 sessions, on a busy machine, showed why: the new
+primary ran all their TLS handshakes on one thread, for 167 ms of CPU. The gateway's side took 370 ms on four threads. Preparing the statements, the earlier
+guess, was spread over the SQL loops. The handshakes of gateways now have eight threads. That change by itself has not been timed.
+
+The same profile has 8% in the constructor of the row cache, which zeroes a 64th of `cache_bytes` after the election. A standby could do that beforehand. And after
+a silent primary, the gateway learns of the new term up to 50 ms late, and then waits 50 ms for a handoff that does not come.

@@ -52,3 +52,23 @@ machine. The run of 2a53569f ended at the next query with `53200`.
 | Author or assignee | 116 | 918,000 | 672 |
 
 It does nothing for the order of a join: six of the benchmark's ten joins still cost 800 to 23,000 times PostgreSQL's CPU.
+
+## After the range cache
+
+The same benchmark on d9cef28c's changes on 429d948c, one run each at load 55 to 90. Two runs of one query differed by up to four times, so only the pattern counts.
+
+| Ratio to PostgreSQL's CPU | Default | `disable_read_confirmation` |
+| --- | --- | --- |
+| Queries above 3, of 24 | 19 | 2 |
+| By key | 6.0 | 0.5 |
+| Author or assignee | 3.7 | 0.9 |
+| Count in a team | 44.6 | 19.5 |
+| Join, selective parent | 4.4 | 7.2 |
+
+The guess that plans were the main gap was wrong. The benchmark has one client, so each statement pays for a whole round of [read confirmation](read-confirmation.md), 200 to 400 µs on the
+primary and the log nodes together. Concurrent clients share a round; that was not measured here. The two others read about 500 rows from a row cache that is too small for the table. PostgreSQL counts from its index
+alone, whereas SideDB must check each entry against its row.
+
+One gap was a bug: the first read of an alternative asked for up to 4,096 entries, and the range cache serves at most 512. With a first limit of 256, a repeated `OR` makes no request to a page server.
+On 100,000 tickets, three alternating runs gave 773, 641 and 772 µs before and 328, 449 and 237 µs after. "Parent and state" gave 483, 550 and 478 against 458, 378 and 733, which is no gain. The two
+builds also differed in other commits.

@@ -124,4 +124,6 @@ The prototype failed 4 of its 14 restart tests. Neither cause was in the protoco
 
 - The work of a sweep follows the table, not the change. `index_sweep_percent` bounds it at 10 scanned rows for each changed value, but 50,000 deleted keys
   start a sweep of a table of any size, because [reads pass their entries](bug-stale-entries-exceed-row-budget.md) until then.
+  A design that was not built: a small `delete` load with the policy `replace` reads its keys' rows and carries tombstones for their entries. The publish deletes those rows whatever has happened since, so
+  every entry of theirs is stale then. Map tasks would have to read page servers.
 - A sweep that fails starts again from its first partition.

@@ -58,3 +58,8 @@ to a cold query (1.00 before, 1.05 after).
 
 Over all 24 queries the ratio to PostgreSQL is now 0.7 to 25, and above 3 for 19. What remains is not the plan: each range
 read is a request to a page server, and `count(*)` over an index reads every row, because an entry may be stale.
+
+## Outdated statistics of a small table
+
+Statistics last 300 times as long as their sampling took. On a busy machine, sampling a table of one row waited for over 100 ms, so the plan ignored its growth for over 30 s.
+`test_prepared_join_follows_growth_and_schema_changes` failed in three of six concurrent runs. Statistics of under 10,000 rows now last at most 5 s, and ten of ten runs pass.

@@ -40,14 +40,38 @@ as it is. For these loads it must, or a commit between the last check and the pu
 
 Under `READ COMMITTED` such keys are now [corrected](large-writes-beside-transactions.md) instead.
 
+## After DDL in the same transaction
+
+Django sets a default, fills the column and adds `NOT NULL` in one transaction. A load is visible only at the commit, so the last step could not see its rows. Making the publish and the
+DDL one record would need every later statement to read an unpublished load. But the DDL already excludes all other users of the table. So loaders copy it to a staging table, the write is loaded into
+that, the transaction takes it over, and the affected constraints are validated as for `ADD CONSTRAINT`. It costs a copy of the whole table, and later `keep-newer` extracts from before it are refused as after any rewrite. Not timed.
+
 ## Materialized views
 
 A materialized view is a table with a view's definition, so indexes, grants and both executors needed no change. The alternative, a view with a
 hidden table, would have needed a mapping in each of them. A refresh creates an ordinary view within its transaction, reads it as the owner, and drops it.
 
+## Where `CREATE TABLE AS` spends its time
+
+One run of `SELECT * FROM shipments WHERE shipment_id % 5 = 0` on 2 million rows, with 2 workers and 4 loaders of 2 threads, on tmpfs and with `disable_isolation=1`:
+
+| Phase | Seconds | Busy threads |
+| --- | --- | --- |
+| The primary's attempt, up to its row budget | 0.45 | About 1.5 |
+| The query and its spooling | 1.2 | 2, of one worker: a result of this size is not distributed |
+| The load | 0.45 | About 5 |
+
+- **Wrong guess: the text.** Tokenizing and converting it is a tenth of the loaders' CPU, and printing it about a fifth of the worker's. Typed rows would save about a sixth of the total.
+  The phases run one after the other, and the longest on one worker, whose event loop and spooling alone take a third of its CPU.
+- **There is no fixed wait** of 150 ms or more. With isolation on and a load average of 140, the same statement took 10 to 23 s, in which bulk work was paced.
+- **The filter ran above the scan,** because `%` can fail, so all 27 columns of all rows were decoded. A positive constant divisor now counts as safe. The worker's CPU went from
+  3.7-4.1 s to 2.6-3.3 s in three runs each, which were not alternated.
+
+Ten times PostgreSQL's speed needs each fragment to be a map task of the load, so that no row passes one process. That needs fragments whose repetition returns the same rows, and was not built.
+
 ## Not done
 
-- One worker encodes and spools the whole result as text. Loaders should read the typed outputs of the fragments instead.
+- One worker encodes and spools the whole result as text.
 - `MERGE`, `ON CONFLICT` and a second write in the transaction do not run as loads. The scan endpoint still refuses DDL and writes.
 - A `CREATE TABLE AS` or `INSERT` with a large result runs its query twice: the first attempt stops when the result exceeds the budget.
 - `INSERT ... SELECT` of up to 10 million generated rows is within the budget, so it still goes through the log (57 MB for 3 million rows).

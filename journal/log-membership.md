@@ -68,3 +68,15 @@ next change the returning node imposed the lost members.
 | **Numbers begin with the election's number, and the first primary after a loss renumbers** | An accepted loss already skips the forgotten terms. It costs one record, before that primary serves |
 
 No numbering helps if a majority of the lost configuration returns, cut off from the others: it is then a cluster of its own.
+
+## A second reading
+
+A model that had not written the protocol read it together with elections, restarts, empty disks, accepted losses and restores. It found three faults.
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| Rule 1 counted a node that had reported the configuration, then lost its disk, and recovered from peers that did not have it yet. After the next change, that node and one stale peer were a majority of the first configuration | The model read all nodes in one step, which hid it. With the report kept, `COUNT_LOST_INSTALLATION`, a reader misses a commit, after 15.7 million states. It was not reproduced on processes or in the simulator | The count uses the incarnations, as commits do: the peer that reports later knows of the restart |
+| A process merged a later configuration into the one that it had. A log node that returned after an accepted loss kept the lost members as voters, under the new number, and passed them on | A unit test. The cluster test missed it, because a starting node asks its peers before it reads its own disk | A configuration replaces the members, and a name can get another address |
+| With an outdated cluster file, `accept-data-loss` continued from a removed log node and rewound the page servers, while an added node ran with the whole log | Reproduced on processes: acknowledged commits were lost | It asks the log nodes that only the page servers' catalog names, and refuses if one has a longer log |
+
+The third fix needs a page server that has applied the addition. A backup stores no state of the log's members that a restore uses.

@@ -1,6 +1,6 @@
 # The booking night on many machines
 
-`docs/benchmarks.md` has the machines and the final figures, and `network-isolation.md` the pacing of bulk traffic.
+`earlier-benchmarks.md` has the machines and the final figures, and `network-isolation.md` the pacing of bulk traffic.
 
 ## Checking 600 million rows
 

@@ -38,7 +38,7 @@ first guesses were the number of nodes and the end of the client's threads. `tes
 ## The second comparison
 
 3262d73 against 53a2ecf, by the same method, but with 10 million rows, two refreshes and idle periods of 12 s. All six runs
-passed. `docs/benchmarks.md` has the main figures; these are the others, as ranges of three runs.
+passed. `earlier-benchmarks.md` has the main figures; these are the others, as ranges of three runs.
 
 | | 3262d73 | 53a2ecf |
 | --- | --- | --- |

@@ -90,3 +90,23 @@ After that the workers' largest costs are the cache misses of query 3's 100,000 
 table meets its budget without it. In one night each, at full size with one analyst, merges wrote 1.82 GB with it and 1.72 GB without, and a row finally took 149 bytes against 143. The estimate
 above was too high: the existing policy rewrote at most three quarters of the table there. The first night also took 85 s against 53, which may have caused more small merges; that was not traced.
 The patch's cluster test passes without the patch too. So a refreshed row still costs about 900 disk bytes with its merges.
+
+## Five small changes
+
+**Set-up.** 10 million shipments with one unmerged refresh, 6 page servers and 20 workers on tmpfs, with `disable_isolation=1`, six analysts and no bookings. The load average
+was 40 to 120, and the same executable's CPU per row varied by a factor of two within a minute. So the changes were **not timed**. The table has profile samples of 72 queries of the mix,
+from one run each, with the second run scaled so that three unchanged functions are equal. The first run had 54,400 samples in all.
+
+| Change | Functions | Before | After |
+| --- | --- | --- | --- |
+| `LIKE` tests up to 32 codes of a string at once, for all of a page's strings before it branches on any | The substring screen | 2,530 | 1,660 |
+| A lookup table whose keys have no gaps is sorted by key, so a probe needs no index | `find_rows` | 820 | 100 |
+| The interner prefetches its array and keeps its members in registers | The integer interner | 2,080 | 1,620 |
+| Short strings of an exchange are built with two masked loads | `decode_strings` | 450 | 60 |
+| The states of many groups are prefetched | `update_groups` and `update_states` | 1,770 | 1,490 |
+
+That is 5% together, so **25 ns is still missed**: the mix cost 41 ns a row before. No function of ours now has over 3%. The kernel has a fifth, mostly for switching among the threads of 27 nodes and zeroing pages.
+
+- **Wrong guess: the loop's exit.** Half of the samples of `screen_strings` were one load, which waited for two narrower stores of an argument that was passed by value.
+- **Gathers over 16 strings** were not tried: a string has about ten codes, and each step would need three gathers.
+- **A dictionary in the broadcast** was not built. After the fourth row, decompressing and interning the voyages' strings is about 1% of the mix.

@@ -1,9 +1,87 @@
 # Independent checks of the promises
 
-These checks share no checking code with `tests/faults`, and their author wrote none of the product. They ran on one heavily loaded 32-core machine.
-**The last commit checked is e4588582.** Retention holds, the row builder, partial and expression indexes and generated columns came later.
+The authors of these checks wrote none of the code that they checked. All ran on one heavily loaded 32-core machine.
 
-## Promises
+## Release 0.4.0
+
+**The last commit checked is dcb69be7.** Fault histories found no violation. Combining two features found three bugs that stored wrong data, and all three are fixed.
+Their finder wrote the fixes, which have had no second review.
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| An acknowledged commit survives a minority of log nodes and one page server | Fault histories | No violation |
+| A load is atomic, applies at most once, and leaves nothing after a crash | Fault histories; probes of staged loads | No violation |
+| A scan sees exactly its position | Fault histories; probes of previews and of scans before a load | No violation |
+| A page server returns no stale row, and neither does the primary's cache | Fault histories; cache model | No violation |
+| Commit p99 stays within twice its idle value | None | Not checked |
+| Isolation levels and sequences hold across failovers | Fault histories; probes of exported snapshots | No violation |
+| No load, revert or large write violates a constraint, or leaves a derived value stale | Fault histories; comparisons; probes | **Was broken**, findings 1 to 3 |
+| A role reads only what it was granted | One probe of previews and of scans before a load | No violation |
+| Bulk work and repair continue after a process is killed or paused | Scheduler probe | No hang |
+
+### Fault histories
+
+`PYTHONPATH=tests python -m faults DIRECTORY --seed SEED`. Transactions and load attempts include those that failed.
+
+| Commit | Seed and mode | Faults | Transactions | Load attempts | Result |
+| --- | --- | --- | --- | --- | --- |
+| 68a696e2 | 36001 | 59 | 14,904 | 415 | No violation |
+| 68a696e2 | 36002, `--namespaces` | 96 | 18,602 | 678 | No violation |
+| 68a696e2 | 36003, `--maintenance` | 36 | 7,671 | 202 | No violation |
+| 68a696e2 | 36004, `--upgrade` | 15 | 1,137 | 36 | **Failed**, finding 5 |
+| 68a696e2 | The same, with the corrected injector | 60 | 6,596 | 173 | No violation |
+| 3112ca87 | 36101 | 101 | 28,431 | 583 | No violation |
+| 3112ca87 | 36102, `--namespaces` | 160 | 37,402 | 1,032 | No violation |
+| 3112ca87 | 36103, `--maintenance` | 74 | 14,574 | 373 | No violation |
+| 3112ca87 | 36104, `--upgrade` | 68 | 7,801 | 134 | No violation |
+| dcb69be7 | 36105 | 63 | 13,271 | 391 | No violation |
+
+The last five runs followed the fixes below. The code of their two commits differs only in the metric `replica_count`.
+
+### Findings
+
+| | Bug | State |
+| --- | --- | --- |
+| 1 | A large `UPDATE` after DDL left generated columns and their indexes stale, and so passed their constraints | [Fixed](bug-rewrite-keeps-generated-values.md) in 58181eed |
+| 2 | A revert restored rows that violated a newer CHECK or domain constraint | [Fixed](bug-revert-skips-checks.md) in c79f89bb |
+| 3 | An `update` load with another spelling of a `citext` or `numeric` key left what was computed from the key stale | [Fixed](bug-update-changes-key-spelling.md) in 68a696e2 |
+| 4 | `INSERT ... SELECT` of a series of 6 million rows fails with `54000`, although 1 million work | Open: `test_insert_of_a_series_slightly_beyond_the_budget` |
+| 5 | The injector restarted a killed log node before its process had exited, and the new process rightly refused the directory | The injector now waits for the exit |
+
+An indexed query under `sidedb.snapshot_lsn` at the position of a load's hold fails with `72000`, because the hold keeps no index. Under `sidedb.snapshot_before_load` it works.
+
+### Probes
+
+They ran on builds from ae1c3f1c to 3112ca87, the first few on development builds just before it. Only the findings became tests.
+
+- **Cache model.** Six clients read and updated rows and ranges, with some or all columns, beside 42 plain or staged `update` loads, 15 schema changes and 28 kills. No wrong
+  row in 83,330 operations. The metric `preloaded_rows` showed that preloading ran.
+- **Comparisons with PostgreSQL 17.** 91 scripts covered large writes after DDL, column selection, domains and `citext`; each ended at its first refusal. 1,902 random scans, distributed or
+  not, covered nested subqueries, `LIKE`, remainders, lookup joins and `citext`. Only finding 1 was a wrong result.
+- **Reverts** after 28 schema changes, and **staged loads** with constraints, sequences, DDL, other loads, a dead page server and a restore.
+- **Rewrites** beside 11 loads and transactions on the same or a related table, in a pipeline, at a failover and in a restore.
+- **Scheduler.** 220 scans and 31 loads ran beside 17 kills and pauses under limits of 0.5 to 3.7 cores. None took more than 5.4 s; scans failed only with a closed connection.
+
+### Changed tests
+
+The edits of existing tests since 405b6710 were read, apart from those that mainly add cases. The simulator's `history.cc` and `load_client.cc` have become stricter. The scheduler's
+tests follow its new constants, and these are looser than before:
+
+- `PausesACoroutineInProportionToItsRunningTime` has no upper bound any more. Its lower bound, and that of the test for threads, fell from 30 to 23 ms, for the bucket's burst.
+- `StaysNearTheDemand` allows 4% around three limits, of which two were exact and one within 1%.
+
+### Not covered
+
+- Latency, memory, lost unsynced writes, stopped clocks, simulations with new seeds, sanitizers and the cases of earlier bugs.
+- `accept-data-loss` with real loss, and the truncation lag: they were only read. On a healthy cluster the command changed nothing, also with `--force`.
+- Staged loads and reverts in the fault histories, which have neither. Their holds were not tested on a full disk, except as the histories reached one.
+- The gateway, exports, S3 inputs, upgrades from real earlier releases, and thousands of tables.
+
+## Earlier checks
+
+These shared no checking code with `tests/faults`, and ended at e4588582. States and gaps are given as they were then.
+
+### Promises
 
 | Promise | Check | Result |
 | --- | --- | --- |
@@ -18,7 +96,7 @@ These checks share no checking code with `tests/faults`, and their author wrote 
 | Offloaded statements and materialized views have PostgreSQL's results and privileges | Comparison | **Broken**, findings 1 to 4 |
 | A switchover that fails changes nothing | Seen by chance | **Broken** once, finding 6 |
 
-## Runs
+### Runs
 
 **Fault histories** replay transactions, loads of all modes and scans against a model. The faults are kills, pauses, partitions, full disks, and emptied,
 restored or damaged directories.
@@ -46,7 +124,7 @@ constraints, casts, cursors and snapshots. Running them concurrently exposed fin
 released cluster file. The case of a large catalog at a failover could not bind its own proxy's port, and ended with an error again on e4588582. The four cases of
 retries and wrong results pass on both commits.
 
-## Findings
+### Findings
 
 | | Bug | State |
 | --- | --- | --- |
@@ -57,7 +135,7 @@ retries and wrong results pass on both commits.
 | 5 | The administrator's gateway session is closed at a change of the primary after `SET ROLE` or `SET SESSION AUTHORIZATION`: `22023`, the role "does not exist" | Open: `test_a_session_of_the_administrator_keeps_its_role` |
 | 6 | A switchover 0.7 s after the standby's start restarted the primary, which won the election again; exit code 75 | Open, seen once, no test |
 
-## Never tested
+### Never tested
 
 - **Short transactions on resumed sessions.** The short writers used `SET ROLE`, so finding 5 closed them, and only the large writers and a reader were resumed.
   Repeat the gateway histories first once it is fixed.
@@ -67,7 +145,7 @@ retries and wrong results pass on both commits.
 - Large statements at the default row budget, in pipelines or beside scans at earlier positions; ambiguous `--since` timestamps; rolling upgrades.
 - Latency, memory, lost unsynced writes, stopped clocks, simulations with new seeds and sanitizers.
 
-## Check of 945b5009
+### Check of 945b5009
 
 No violation in 78,002 operations under 54 faults (seed 2718, no gateway histories). These findings are open and have no tests:
 

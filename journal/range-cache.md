@@ -44,3 +44,37 @@ In the order-entry mix, misses fell from 6.2 to 4.4 a transaction in the first 6
 cluster ran at a third of the rate. The rest are first reads of rows.
 
 An empty result is not stored for a transaction that holds row locks. Otherwise the check of each new unique value would add a block.
+
+## Review
+
+A model that did not write the cache read it for stale results, and found none.
+
+| Beside | Why the result is current |
+| --- | --- |
+| A load | The publish clears the blocks before any snapshot includes it, and a read that began earlier is refused by the base LSN or under the map's mutex |
+| An index sweep | A block may keep an entry that the sweep has removed. Every reader checks an entry against its row |
+| DDL, a failover | A rewritten map has a new id, and a term has new `MapState`s. A private map is never cached |
+| Savepoints | A result that met one of the transaction's own writes is not stored |
+| Eviction | A reader collects its recent versions before it finds a block, so a removed block lacks only versions that the reader has |
+
+`tests/cluster/test_range_cache.py` compares ranges and inserts with a model beside loads of all modes, DDL, savepoints, old snapshots and a switchover, with a small and a large cache.
+
+## Reads that are not cached
+
+A range read transferred and decoded whole rows, so summing two integers of 100 rows with 96 KB of text each moved 10 MB. Now a scan that locks no rows passes its columns down,
+and a page server returns only those cells whenever the result would not be cached:
+
+| Case | Reason |
+| --- | --- |
+| More than 512 rows | They never take part in the cache |
+| The transaction has written into the range | Its result is not stored |
+| The next 256 misses after a result that was too large for a block | The rows are probably wide. The count is finite, because one large row must not turn off the cache of its table |
+
+Such a read ends after 8 MiB of pages, because the size of its response no longer bounds its work. A point read still fetches and caches the whole row, and an update still logs it.
+
+On a quiet machine, in three alternating runs with the page cache warm, the primary and the page servers took:
+
+| CPU ms for a query | Whole rows | The columns in use |
+| --- | --- | --- |
+| Two sums over 100 rows of 96 KB | 32.4, 30.7, 32.5 | 0.81, 0.78, 0.85 |
+| One sum over 20,000 shipments | 47.8, 43.2, 57.3 | 19.3, 17.2, 19.0 |

@@ -14,6 +14,21 @@ Code: `bench/multi_host/`, `src/bench/final_verifier.cc`. [Many machines](many-m
 The first rehearsal, with one loopback address for each host, failed at its first load: a load now refuses an empty import directory, and the
 benchmark wrote `voyages` to one disk only. No test had two input disks. Each disk now gets a file.
 
+## Review of these changes, and of three tests
+
+A model that wrote none of them compared them with 128e35d8, and the last row with a3b7a83.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| The final check matches events by parts of the voyages | **Weaker**: an extra event that each part's condition missed was not seen. Shipments are covered by the checksum | It also compares `count(*)` of the events with the committed writes |
+| It checks amendments by key range, and keeps the history unchanged | As strict: only initial keys are amended, and an unknown outcome still has no end time | None |
+| `NightLoader` repeats each refresh under its label | As strict by default. With `--limit-input-disk` a repeat precedes the next refresh, because its files must exist | None |
+| `booking_night`: the gateway's URL; `night_figures`: the type of `replica_count` | No check changed | None |
+| `UncheckedEntriesAreRestoredAfterThePublish` counts probes when the record is buffered | **Weaker**: a publish that waited for the restoration before its reply passed | Reads are paused from that moment. The reply must arrive, still with no probe |
+| `InterruptedIndexSweepTest` waits until the stale entries are gone | **Weaker**: it checked a server before the other had finished, and before a repeated sweep | It checks both after both have finished, and 10 s more |
+| The hot shard's test reads 1,000 rows instead of 2 | As strict, and required by the range cache. The rate, the window and the timeout are unchanged, and the count and maximum imply the keys | None |
+| An index build compares its built entries with the mapped ones | **Weaker**: a row for which no key was encoded went unnoticed | Only a partial index does. Any other must have an entry for each row again |
+
 ## Question 1: does a tenth of the layout work, and what would the whole cost?
 
 A rehearsal of 8 million rows on one machine passed, and took 27 µs of the bulk roles' CPU time for each row: 45 core-hours at 6 billion. That machine has
@@ -55,3 +70,38 @@ for each, took 6,000 packets/s with their acknowledgements. At 20,000/s and 40 m
 took 30 s, or 1.3 million rows/s.
 
 So the full night runs its clients on the primary's machine, which takes their 60,000 packets/s off the network. Its latencies then lack the client's round trip.
+
+## Question 3: do the token buckets hold when bulk traffic crosses a network?
+
+The scheduler now paces each machine from shared buckets, and repair has a floor on the network. On one machine no byte crosses a link, a lost page server
+refuses connections at once instead of being silent, and the table is 30 times smaller. So it cannot say whether the first night's three misses remain: the p99 ratio, the slowest query and
+the time to full redundancy. The cluster and the faults are those of question 1, which is the smallest layout whose disks hold 600 million rows.
+
+**Answer**, from one run of 6d1107d5, for 23 core-hours. The faults came later than in the first night: about 100, 115 and 135 s into the refresh. No answer was wrong, and nothing failed.
+
+| | 2e0ddee3 | 6d1107d5 |
+| --- | --- | --- |
+| The refresh: map, build, seal, publish, in s | 46, 86, 97, 5 | 58, 119, 45, 2 |
+| Full redundancy, s | 181 | 88 |
+| Slowest query, s | 255 | 213 |
+| Loaded p99 of transactions; of commits, ms | 123; 39 | 91; 25 |
+| Idle p99, ms | 26 | 1,701 before and 181 after |
+| The final check, s | 565 | 400 |
+
+These are single runs on different machines. Redundancy has two changes, whose gains were not separated: the network floor, and
+that a copy no longer begins with a timeout of 10 s at the lost server. That was found in the logs of `measure_growth.py seals`, where half of the copies began with a refused connection.
+
+- **The ratio is still unknown.** The benchmark printed 0.5, which means nothing. In three backlogs, two of them without a refresh or a scan, the primary's machine lost 2.5-3.8 of its 8 cores to other guests.
+  The median second had a p99 of 27 ms in the first idle period, 23 in the map, 36 in the build, 39 in the seal and 26 in the merges.
+- **Wrong guess.** That the third backlog came from the merges that all servers began once the last old query had ended. They preceded it, but were nearly paused during it, and the page servers were 13-47% busy.
+- **The slowest query misses 2 minutes.** 40 analysts shared 16 cores with the loaders and got 6.7 of them, at 18 ns a row. An average query thus takes 65 s.
+- The build stood at 90% for 55 s. The likely cause is that only the two other loaders of their machine could read the killed loaders' files again.
+- Peak memory: the primary 18.3 GB of a budget of 21.5, a page server 5.40 of 5.27, a scan worker 8.89 of 8.59, and a loader 1.08 of 1.61. The peaks include the executable. 4.3 GB of disk stayed free, without the holds of revertible loads.
+
+**The full size was not run.** It needs all rows of [the table](targets.md#real-size), of which three do not hold, and a night of this size that passes.
+
+## Rows of a key range
+
+A scan with any filter was distributed from 2 million rows on, although fragments that return every row only add a hop. Filters that the key range expresses exactly no longer count.
+Three copies of 3 million rows, with 4 workers, in alternating runs on a busy machine: the workers' CPU time was 5.9, 7.4 and 7.9 s before and 5.6, 5.9 and 7.2 s after, and 405 MB are no longer exchanged.
+The cost is that an expensive select list over a key range now runs on one worker, as it always did over a whole table. The final check already had distribution off, and no analyst's query is of this kind.

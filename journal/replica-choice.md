@@ -23,3 +23,15 @@ Bulk reads keep their affinity: their cost varies too much, and a paced server i
 ## Result
 
 With 300 sessions at 5,000 reads/s and one of three servers delayed by 100 ms, 0.1% of 139,475 reads took over 100 ms, in one run on a busy machine.
+
+## On a machine that is short of CPU
+
+At a load average of 85 on 32 cores, one run had 5.1% of the reads over 100 ms, against 0.3% in a later run without the delay. The guess was that a healthy server loses
+its reads to the slow one as soon as it exceeds the hedge delay of 2 ms. A variant kept them on it for up to half of the slow server's latency. Both ran at the same time:
+
+| Reads over 100 ms | 486a7ae0 | The variant |
+| --- | --- | --- |
+| Load average of 55 to 67 | 0.0%, 0.0%, 0.0% | 0.0%, 0.0%, 0.0% |
+| Both clusters on four shared cores | 0.5%, 7.7%, 6.9% | 0.4%, 8.1%, 6.3% |
+
+The slow server got 5 to 29% fewer reads, but the tail did not change, so the variant was not kept. The second row has no run without the delay, so it may be the lack of CPU alone.

@@ -25,7 +25,7 @@ catalog.
 controller polls the servers once a second while holds exist. Without a controller nothing is released.
 
 **Not done.**
-- The merge policy treats a hold as a long snapshot: it merges the later loads of a large replica only with each other. The
-  read and space cost of that over many refreshes is not measured.
+- The merge policy treats a hold as a long snapshot: it merges the later loads of a large replica only with each other. [Reverts](load-revert.md)
+  have the cost of that for the holds of loads.
 - Held bytes are estimated from row counts, and too high for a load of new keys between existing ones.
 - A hold for each of a thousand small loads would exceed the limit of 256. Reverts need holds that share a record.

@@ -10,6 +10,7 @@ Records before cluster version 1 replay with the old rule.
 
 **Rejected.** Promoting a joining replica only once it has the sealed files: a paused command would then hold up a repair.
 
-**Limits.** A seal is still refused while a shard has too few replicas. The gain was not timed.
+**Limits.** A seal is still refused while a shard has too few replicas. In `measure_growth.py seals`, the seal survived the loss of one of four servers with 651 and with 3,149 shards, and the publish took 0.1 s after the repair.
+That repair took 25 and 212 s, because a server starts two copies in each round of the controller unless the shards are below `minimum_shard_bytes`.
 
 **Test.** `test_replaced_replicas_keep_the_seal_but_must_get_the_files`, and the cluster simulation.

@@ -24,13 +24,15 @@ After a start, footers are loaded in the background until their cache is nearly 
 | 2 million | 3.1 / 3.1 MB | 41 / 44 MiB |
 | 20 million | 30.2 / 9.3 MB | 84 / 54 MiB |
 
-**Not done.** A start with 120 GB, and the cost of the lookup for a row miss, were not measured. Uniform reads over more footers than fit would
+In `measure_growth.py footers`, a server with 6,467 segments, as many as 120 GB has at 19 MB each, served its first row 0.47 s after its start, and 0.44 s with 654. A row then took 1.01 page misses and no footer.
+
+**Not done.** Those segments are small, so a start with 120 GB itself was not measured, nor the CPU time of the lookup. Uniform reads over more footers than fit would
 read one for most misses; that needs the two-level index. The footers of open loads are still read at a start. An uncached segment
 counts as having no replaced bytes in `estimate_replaced_bytes`.
 
 ## Scrubbing
 
-The scrubber visits files in name order, and stores the last name after each MiB. A restart continues there. The log nodes' scrubber starts over.
+The scrubber visits files in name order, and stores the last name after each MiB. A restart continues there. The log nodes' scrubber starts over. With a kill in the middle of a pass, `measure_growth.py scrubbing` verified 916 MB of 915.
 
 Saving so often in every pass made an idle server write for ever, which the random fault test found: it waits until the page servers stop writing. Only a
 process's first pass does so now, and later ones save after each 256 MiB.

@@ -20,5 +20,15 @@ Four tasks of a page server worked on every replica at a fixed rate. Their gains
 **Wrong guess.** That postponing is free. A restart replays the catalog changes since the checkpoint and flushes every written replica, each in time
 proportional to all replicas. That still holds for thousands of shards under writes, whose restart was not measured.
 
+**Restarts.** A profile of one with 10,000 tables showed two serial parts on each server. It read the footers of 6,300 small segments one after the other, and then flushed 500 replicas, each
+with two copies of the list of all replicas and a sync of its own. Four threads now open the segments, and up to 256 small memtables share their two changes of the list.
+
+| Alternating runs from one directory, at a load average of 80-150 | Restart, s | CPU time of the three page servers, s |
+| --- | --- | --- |
+| 405b6710 | 11.7, 12.4, 8.0 | 9.4, 9.6, 7.6 |
+| 6d1107d5 | 6.1, 9.5, 8.5 | 6.9, 6.2, 6.2 |
+
+The two changes were measured only together, and not on a quiet machine, so 5 s is not shown. In the profile, status requests and reports took half of the apply loop, because each visits all replicas.
+
 **Merging shards is not built.** The segments of a split's child also hold rows of its siblings, which those may have deleted since, so joining two lists
 of runs would restore deleted rows. Each run first needs a key range of its own.

@@ -1,6 +1,8 @@
 # Warming a standby's cache
 
-Code: `src/primary/hot_keys.cc`. Benchmark: `bench/measure_standby_cache.py`.
+**The copy of the hot keys has been removed.** Commit f8116e4f is the last with `src/primary/hot_keys.cc` and `bench/measure_standby_cache.py`.
+It saved a third of the misses in the first second. But in three comparisons no latency was better for it, and the
+[recovery is bound by the backlog and the sessions' handshakes](failures-under-load.md). No comparison had a table that exceeds the page servers' memory, where it might help.
 
 ## The problem
 

@@ -12,32 +12,33 @@ Each section has the targets of one area of work, what was last measured and on 
 | Data of all three releases opens | Tested in CI |
 | Cluster version; retention holds | Landed. Holds have had no independent test |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
-| CI in 15 minutes with warm caches | One run of 2a53569f in CI took 738 s; with cold caches on a shared machine, 1,342 s. See [build time](build-time.md) |
+| CI in 15 minutes with warm caches | 405b6710 took 911 s in CI. The cluster tests of 486a7ae0 alone took 1,246 s on a contended machine. See [build time](build-time.md) |
 | Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
-| `make demo` and a night of 20 million rows | On 4ef1f9b, one run each: no wrong answer and no failed transaction. Ratios of 1.42 and 1.64; the night refreshed 291,000 rows/s and scanned 28 million |
+| `make demo` and a night of 20 million rows | Three nights of 7d965403 and 486a7ae0 had no wrong answer and no failed transaction. `make demo` last ran on 4ef1f9b |
 
 ## The night
 
 **The targets are not met.** They are for one 32-core machine, 20 million rows and 30,000 pipelined transactions/s, and must hold in one night.
 
-| | Required | Goal | Servers of a3b7a83, one night | 18c287d, two nights on a noisier machine |
+| | Required | Goal | a3b7a83, one night | 7d965403 and 486a7ae0, four nights |
 | --- | --- | --- | --- | --- |
-| Ratio; loaded p99, ms | 1.5; 4.5 | 1.25; 3.5 | 1.53; 4.5 | 1.42, 1.36; 6.4, 6.2 |
-| Worst 10 s over idle p99 | 2 | 1.5 | 2.1 | 2.0, 1.9 |
-| Refresh, million rows/s | 0.9 | 1.5 | 0.29 | 0.17, 0.17 |
-| The same with merges | 0.4 | 0.6 | 0.10 | 0.06, 0.06 |
-| Scans, million rows/s | 200 | 400 | 30 | 22, 6 |
-| Slowest query, s | 10 | 5 | 46 | 98, 188 |
+| Stolen cores | | | 0.02 | 0.02, 0.14, 0.19, 0.67 |
+| Ratio | 1.5 | 1.25 | 1.54 | 1.44, 1.56, 1.81, 2.98 |
+| Loaded p99, ms | 4.5 | 3.5 | 4.3 | 4.2, 4.7, 5.5, 8.5 |
+| Worst 10 s over idle p99 | 2 | 1.5 | 1.9 | 1.8, 2.2, 2.9, 5.3 |
+| Refresh, million rows/s | 0.9 | 1.5 | 0.36 | 0.25, 0.22, 0.18, 0.22 |
+| The same with merges | 0.4 | 0.6 | 0.09 | 0.10, 0.09, 0.07, 0.07 |
+| Scans, million rows/s | 200 | 400 | 20 | 102, 47, 16, 16 |
+| Slowest query, s | 10 | 5 | 71 | 31, 60, 123, 106 |
 
-The two columns are from different machines, so they show neither a regression nor its absence. A third night of 18c287d was stopped after 330 s.
+The nights are in the order of their stolen cores, and only the second [shared a machine](night-series.md) with that of a3b7a83. With [fixed limits](bulk-scheduling.md#the-limit), 0.48 million refreshed and
+123 million scanned rows/s took 9 cores and gave a ratio of 2.35. The required rates need about 16 cores at today's costs.
 
-Not run: interactive nights (1.5; 9 ms; half the bulk rates); the ratio of 2 with `--setsid`, `--pin-snapshot`, `--kill-page-server`, twice the workers, 60,000/s,
-100 million rows and a second workload; and everything on separate machines (an idle commit p99 within 1.15 times that of `bench network --relay`).
+Two interactive nights (1.5; 9 ms; half the bulk rates) reached their timeouts; the smaller one refreshed about 60,000 rows/s.
+Not run with the token buckets: the ratio of 2 with `--setsid`, `--pin-snapshot`, `--kill-page-server`, twice the workers, 60,000/s,
+100 million rows and a second workload. On separate machines, only [one night with their first constants](real-size-night.md).
 
-**The new scheduler is not on main, and no night of the current code has been timed.** `bench/experiments/request_budget_scheduler.patch` has its second version, whose only comparison with
-the duty cycles ran on a host that withheld 3 to 4 cores. [Bulk scheduling](bulk-scheduling.md) has those nights, and the evidence that the disk delays transactions far more than the cores do.
-
-Next: measure that patch against main on a quiet host, and land it. Until then repair has no minimum rate on the network. Then [cheaper scans and refreshes](night-scan-reads.md).
+Next: [why loads use few of their cores, and the moves of shards during a night](bulk-scheduling.md#next-steps). Then [cheaper scans and refreshes](night-scan-reads.md).
 
 ### The cost of scans and refreshes
 
@@ -50,90 +51,79 @@ Next: measure that patch against main on a quiet host, and land it. Until then r
 | CPU per refreshed row, with merges | 5 µs | About 6 with the code of 367a13d4; nothing was changed |
 | Disk bytes per refreshed row, with merges | 600 | About 900; nothing was changed |
 
-Next: test `LIKE` on 16 strings at once; a dictionary in the broadcast of query 4; fewer cache misses in query 3's groups. `SELECT *` of a large key range is distributed and exchanges every row,
-which gave only 1.1 million rows/s on separate machines.
+Five later changes of the scan kernels save about 5% of the profile's samples, and were not timed.
 
 ## Transactions
 
-**No target is shown to be met in three runs.** The quiet figures are single short runs of 91643b09, on a table of 1 million rows with a cold cache. That commit has the
-[range cache](range-cache.md), but neither [polling](busy-polling.md) nor the [cheaper executor](transaction-cpu.md#rows-and-expressions).
+**Only the sysbench targets are met.** The figures are from a quiet 32-core machine with 486a7ae0. Bookings are single short runs on 10 million rows.
 
 | With the primary on 8 cores | a3b7a83 | Required | Goal | Measured |
 | --- | --- | --- | --- | --- |
-| Idle commit p99 at 30,000/s, ms | 2.4 | 1.8 | 1.4 | Not measured; 2.6 for the whole transaction. Shorter append intervals raise it |
-| Idle interactive p99 at 30,000/s, ms | 8-12 | 6 | 4 | Missed: 7.7, and 6.2 without any confirmation |
-| Pipelined rate within a p99 of 5 ms | under 70,000/s | 100,000 | 150,000 | Not measured |
-| Maximum: pipelined; interactive | 97,000; 51,000 | 120,000; 70,000 | 180,000; 100,000 | Not measured; missed: 39,000 in one period of 0.4 s |
-| sysbench over PostgreSQL: 16; 64; 256 threads | 0.44; 0.89; 1.5 | 1; 1.5; 2 | 2 at each | 0.63; not measured; 2.01. A prototype of polling made 16 threads 1.9 times as fast |
-| Bookings' p99 beside unlimited inserts | They fail | Twice idle | 1.25 times | Probably missed: [13 ms](write-flow-control.md#dropping-versions-stalled-new-connections) at 20,000/s, on a busy machine at 531041e7 |
+| Idle commit p99 at 30,000/s, ms | 2.4 | 1.8 | 1.4 | Missed: 2.0-2.1 in four nights, of which two are of 7d965403 |
+| Idle interactive p99 at 30,000/s, ms | 8-12 | 6 | 4 | Missed: 8.3 |
+| Pipelined rate within a p99 of 5 ms | under 70,000/s | 100,000 | 150,000 | Missed: 60,000/s has 4.6 ms, and 80,000/s has 12 |
+| Maximum: pipelined; interactive | 97,000; 51,000 | 120,000; 70,000 | 180,000; 100,000 | Missed: 88,200; 46,400. [Empty round trips allow 68,000](transaction-cpu.md#the-limit-of-interactive-clients) |
+| sysbench over PostgreSQL: 16; 64; 256 threads | 0.44; 0.89; 1.5 | 1; 1.5; 2 | 2 at each | 1.22; 1.71; 2.73 in three runs of 2 s. On a host that withheld 2 cores, 405b6710 had 0.94; 1.34; 2.10 |
+| Bookings' p99 beside unlimited inserts | They fail | Twice idle | 1.25 times | Missed: 45 ms against 2.8, at 146,000 inserted rows/s. 405b6710 had 10.2 against 4.15, at 108,000 on that host |
 
-In the same quiet run, at 16 and 256 clients, pgbench's prepared script had ratios of 0.86 and 3.08, and the order-entry mix 0.55 and 1.89.
-cdbf9376 has all three. Two runs of 2 s on a machine at load 45-55 gave:
+The column of a3b7a83 is from another host, so the lower maxima show neither a regression nor its absence. The order-entry mix had ratios of 1.15, 1.81 and 3.14.
 
-| Transactions/s | SideDB | Through the gateway | PostgreSQL |
-| --- | --- | --- | --- |
-| sysbench, 16 threads | 3,300, 2,684 | 2,413, 1,750 | 3,455, 2,916 |
-| sysbench, 64 threads | 5,379, 3,236 | 3,448, 4,014 | 4,246, 4,064 |
-| Order entry, 16 clients | 2,755, 3,314 | 3,278, 2,826 | 5,178, 5,039 |
-| Order entry, 64 clients | 5,616, 9,214 | 4,321, 5,931 | 6,567, 6,374 |
-
-A pipeline now continues after a Sync whose reply waits for the log. One connection that sent 100 independent inserts at a time went from 1,800-2,100/s to 38,000-49,000/s.
+Later changes, each timed by itself: [preloading](table-preloading.md) adds 8% to sysbench and 11% to order entry while they warm up; [reading only the used columns](range-cache.md#reads-that-are-not-cached)
+takes a fortieth of the CPU for ranges of wide rows; [the gateway](busy-polling.md#the-gateway) now carries 30,000 interactive bookings/s.
 
 Next steps:
 
-1. Time the committed polling on a quiet machine, with and without it, and in an interactive night. Then `measure_capacity.py --insert-sessions 16` and `compare_transactions.py --gateway`.
-2. The commit's tail is the one disk that three logs share. Try fewer, larger appends to the third log node.
-3. Order entry at 16 clients: about three first reads of rows remain in each transaction. Ranges of a few rows still change threads on a page server.
-4. Wide rows: a range read and a miss still transfer whole rows, and an update logs one. Not measured again.
-5. Confirm a `REPEATABLE READ` snapshot once. Drop a very large commit's versions in steps.
-6. Build with link-time optimization. Two more class names occurred twice and are renamed; lint should check for that.
+1. Time `cold_error_paths.patch` and link-time optimization. User code is 45% of an interactive transaction and flat, so only such changes can lower it.
+2. Multiplex the gateway's sessions over a few connections. That would spare the primary most of its system calls and wake-ups.
+3. The commit's tail is the one disk that three logs share. Try fewer, larger appends to the third log node.
+4. Wide rows: a miss still transfers the whole row, and an update logs it.
+5. Drop a very large commit's versions in steps.
+6. Apply `gateway_polling.patch`, which gave 16 clients of the gateway a third more, once it spares a busy gateway.
 
 ## Failures and maintenance
 
-Each target is for 30,000 transactions/s on the gateway, during a refresh and scans. [The runs](failures-under-load.md) are few, on one machine and at most 6 million rows,
-with 91643b09 and 3df266d4 plus a bulk scheduler that was not yet on main.
+Each target is for 30,000 transactions/s on the gateway, during a refresh and scans. [The runs](failures-under-load.md) are few, on one machine and at most 10 million rows,
+with 91643b09, 3df266d4 and dfd53189.
 
 | Event | Target | State |
 | --- | --- | --- |
-| A page server answers 100 ms late | p99 within twice idle after 1 s | 0.1% of 5,000 reads/s take over 100 ms; **not measured at this load**. A silent one: p99 3.8 ms before, 3 to 11 ms in windows of 250 ms |
-| The primary stalls or loses shards | The standby serves within 5 s, without flapping | Met in simulation; works on real processes; **not measured at this load** |
+| A page server answers 100 ms late | p99 within twice idle after 1 s | No effect on the p99 in two runs, with a process that is stopped for 100 ms at a time. A delay of the network was measured only at 5,000 reads/s |
+| The primary stalls or loses shards | The standby serves within 5 s, without flapping | Stalls: met, in 2.2 s, but the backlog lasts about 5 s. Lost shards: **not measured at this load** |
 | Its process dies | Commits in 0.3 s; normal p99 in 2 s | Met: 0.10 to 0.16 s, and 0.5 to 1.5 s, in five kills |
 | Its machine is silent | Commits in 1.2 s | Met: 1.11 s, and normal p99 after 2 s |
 | Sessions at a failover | They stay usable | Done |
-| Switchover | No short transaction fails; under 100 ms; warm cache | None failed; 63 to 96 ms, but the worst p99 is 170 to 200 ms. The hot keys' rows are fetched in 0.1 to 0.3 s, **with no gain shown** |
-| Replacing a log node or standby; 3 to 5 log nodes | Online | [Done](log-membership.md). A replacement failed no transaction, and paused commits for 4 ms. A log of one node cannot grow |
-| Upgrade | One node at a time | Done, but tested only with a simulated next release, and not in the simulator |
+| Switchover | No short transaction fails; under 100 ms; warm cache | None failed; 63 to 96 ms, with a worst p99 of 140 to 200 ms. **The cache starts empty**: [warming it](standby-cache.md) gained no latency, and was removed |
+| Replacing a log node or standby; 3 to 5 log nodes | Online | [Done](log-membership.md), and read a second time, with three fixes. A log of one node cannot grow |
+| Upgrade | One node at a time | Done, but tested only with a simulated next release: in the history checker, **not in the simulator** |
 | Settings, replica count, certificates, secret | Online | [Done](online-settings.md). Sizes of caches and memory, thread counts and leases need a restart |
-| A zone is lost | As a silent primary | Commits in 1.14 s, but **p99 was not normal within 4 s**; the repair was not measured |
-| Operator's views | Sessions, locks, metrics, alerts, role defaults | Done. `LOCK ... NOWAIT` does not name the holder, no test raises `SideDBPageServerLagging`, and the dashboard was not opened in Grafana |
+| A zone is lost | As a silent primary | Commits in 1.08 to **1.43 s**, and normal p99 after 2.5 to 3.25 s, which is the backlog; **the repair was not measured** |
+| Operator's views | Sessions, locks, metrics, alerts, role defaults | Done, with a test for each alert and a runbook. The dashboard was not opened in Grafana |
 
 Next steps, in order:
 
-1. Trace the recovery after a zone's loss, and the 100 ms of latency beyond each pause.
-2. Repeat the runs at real size, with and without the hot keys. Delete that copy if it still gains nothing.
-3. An independent review of log membership. The model is not part of CI, and the history checker has no mixed releases.
-4. The gateway takes 47 us of CPU for each transaction, and is not in the simulator.
-5. Make `latency_target_percent` and `cache_bytes` online settings.
+1. Shorten the pause: allocate the row cache before the election, and let the gateway leave a silent primary without waiting for a handoff.
+2. Repeat the runs at real size, with the repair after a zone's loss.
+3. Add the model of log membership to CI. Give the simulator mixed releases, and the gateway.
+4. Make `latency_target_percent` and `cache_bytes` online settings.
 
 ## Real size
 
-The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. That run has not been made, because the table below does not hold yet.
-At [a tenth of the size](real-size-night.md), on 20 machines and with the faults, one night of 2e0ddee3 had no wrong answer or failure and a refresh of 234 s. It **missed** the p99 ratio (4.7),
-the slowest query (255 s) and redundancy (181 s): repair has no floor for the network. With 100 page servers the primary's machine did not carry 30,000 bookings/s, only 20,000.
+The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. **That run has not been made,** because three rows below do not hold and the smaller night has not passed.
+At [a tenth of the size](real-size-night.md), on 20 machines and with the faults, one night of 6d1107d5 had no wrong answer or failure, a refresh of 225 s and full redundancy after 88 s. It **missed**
+the slowest query (213 s), and other guests made its p99 ratio invalid. With 100 page servers the primary's machine did not carry 30,000 bookings/s, only 20,000.
 
-These are single runs of
-`bench/measure_growth.py` on a busy machine, at de55e42 or, for shards and tables, its next change of the flusher.
+These are runs of `bench/measure_growth.py` on a busy machine. The linked entries name their commits.
 
 | Target | State | Next |
 | --- | --- | --- |
-| [Footers](segment-metadata.md) within the budget; 120 GB served within 3 s | Bounded; that start is not measured | Measure it, and the cost for a row miss |
-| [Index sweeps](index-sweep.md): one scan, in proportion to the change | 1.0 scans on 12 servers at ee6f43c6; the work still follows the table | Limit it to the change |
-| [Shuffle](shuffle-bookkeeping.md) and checkpoints linear | Memory is (59-61 MiB); time is quadratic: 64 s for 1,671 segments and 509 s for 5,007 | Run at 20,000 splits, and resume four loads |
-| [Shards](shard-cost.md): 1.3 times the cost at 3,300 | 1.32 times the CPU time and writes at 5,970 | Merge small shards |
-| 10,000 tables restart in 5 s | Missed: 8.4 s. Later runs under a profiler at load 76-137 took 17.7, 30.4 (d66f038e) and 15.9 s (eac12240), so those changes show no gain | Flushes are serial, and each copies the list of all replicas: batch them |
+| [Footers](segment-metadata.md) within the budget; 120 GB served within 3 s | Bounded; 0.47 s with as many segments, and one read for a row | Measure it with 120 GB |
+| [Index sweeps](index-sweep.md): one scan, in proportion to the change | 1.0 scans on 12 servers. **Missed:** the work follows the table | Let small `delete` loads carry their index tombstones |
+| [Shuffle](shuffle-bookkeeping.md) linear; four loads resume | Met: 32 and 92 s of CPU time for 5 and 15 million rows. Four loads of 20,000 splits resumed | |
+| [Shards](shard-cost.md): 1.3 times the cost at 3,300; small ones merge | 1.32 times the CPU time and writes at 5,970. **Missed:** shards never merge | Give each run a key range |
+| 10,000 tables restart in 5 s | **Missed:** 6.1-9.5 s, where 405b6710 took 8.0-12.4 s | Time it on a quiet machine; make status requests incremental |
 | [First row](mass-deletes.md) in 10 ms after 24 million deletes | 8.2 ms, once they are merged | Skip before the merge, and in scans |
 | [128 page servers](log-fan-out.md): parse once; the primary within 1.25 times | Parsed once, with no gain shown; 0.97 times the CPU time | Measure at 30,000 bookings/s, with packets |
-| [Seals by shard](seals-by-shard.md); scrubbing resumes | Built and tested | Benchmarks |
+| [Seals by shard](seals-by-shard.md); scrubbing resumes | Met, with 3,149 shards and 915 MB | |
 | The night's expected answers and input bounded | [Done](real-size-night.md), the input with `--limit-input-disk` | |
 
 ## Backup, revert and history
@@ -144,48 +134,50 @@ mean more than the durations.
 
 | Target, in the order of the next steps | State |
 | --- | --- |
-| Loads of the last 24 hours can be reverted by default | **Missed: `load_revert_seconds` is 0 by default.** With it set, all modes are tested. Measure the night with it, then change the default. Holds raised the page servers from 240 to 386-504 B/row |
+| Loads of the last 24 hours can be reverted by default | On by default; the budget admits the latest refresh. **It raises a series of refreshes from 283 to 349 B/row, above the target of 300** ([figures](load-revert.md#what-the-default-of-24-hours-costs)) |
 | With backup on, the night keeps its latency and four fifths of its bulk rates | **Not measured** |
-| Staged loads with a preview | **Not built.** `loads publish` needs `PublishStage` without a `BuildStage`, and a preview needs the staged run in scans and their caches |
+| Staged loads with a preview | [Built](staged-loads.md). Not timed. A staged load keeps its shards from moving, and `status` does not show one that has lost a copy |
 | Volume snapshots across a load recover to the position before its publish | **Not built**; it has an expected failure. The log nodes would have to discard committed records |
-| The history checker models backups, reverts and staged loads | **Not built.** `test_backup_faults.py` compares restores with scans of the source, under failures of five roles and of S3, with three seeds. Reverts have no test with a failure during them |
+| The history checker models backups, reverts and staged loads | **Not in the checker.** `test_revert_faults.py` compares loads, staged loads, previews, reverts and restores with a model of its own while nodes are killed. `test_backup_faults.py` compares restores with scans of the source, also under failures of S3 |
 | Restore at 1 GB/s for each page server | **Missed.** It is a load, bound by loaders: 5M rows, or 1.2 GB in all copies, took 2.9 s and 8.0 µs of CPU per row. Keys come sorted, so skipping the shuffle of table rows is the next step. A failover discards the finished tables |
 | Page servers and log nodes upload directly | Loaders and the archiver upload instead. A base costs 4.9 µs of CPU and 148 B per row. A backup needs a loader |
 | A commit is restorable within 10 s, and a load within 60 s | The log is copied every 2 s. A refresh of 1M rows was restorable after 2.8 s, at 7.2 µs per row; on an overloaded machine after 6.9 s. Not measured for larger loads or under bookings |
-| A revert is cheap, and a thousand small loads do not slow reads | 20 µs of CPU per row, with the backup's copy of it; each key takes two point reads. A table has at most 16 holds of loads. Reads were not measured |
+| A revert is cheap, and a thousand small loads do not slow reads | 20 µs of CPU per row, with the backup's copy of it; each key takes two point reads. A table has at most 16 holds of loads. After 1,000 small loads, scans and row misses cost as much as without holds |
 | Space levels off over 30 refreshes | With 2M rows and a retention of 15 s, from refresh 12 on the archive cycled between 296 and 650 B/row, and the page servers between 386 and 489. Memory and latency were not measured |
-| Read the past by time or by load | Built, with `holds create --window` as the retention of a table. `72000` names the page server's horizon, not the nearest held position |
+| Read the past by time or by load | Built, with `holds create --window` as the retention of a table. `72000` names the page server's horizon; `bench/experiments/nearest_held_position.patch` adds the nearest held position |
 
 ## Applications
 
-The targets are that real frameworks run unchanged, and that no indexed ORM query costs over 3 times PostgreSQL's CPU. The first is met for 10 of the 11 scripts, apart from five steps that
-need features for later. The second is **missed**. With [index selection](index-selection.md) and [join statistics](join-statistics.md), 24 queries on 500,000 rows cost 0.7 to 25 times
-PostgreSQL's CPU, and 19 of them over 3 times, in one run on a busy machine just before 38631d6a. The range cache came later. The four planning cases of the primary pass, as does the scan endpoint's star join.
+The targets are that real frameworks run unchanged, and that no indexed ORM query costs over 3 times PostgreSQL's CPU. The figures are of d9cef28c's changes on 429d948c, before their
+last rebase, from one run each on a busy machine.
 
-Steps that pass in model-written scripts for each client and, in parentheses, at a3b7a83. Each ran once: the left column on the first build of the commit that added enums, and the right one
-on the commit that added `CREATE DATABASE`, both before their last rebase.
+**The first is met,** apart from five steps that need features for later. These are the steps that pass in model-written scripts for each client and, in parentheses, at a3b7a83.
 
 | Client | Steps | Client | Steps |
 | --- | --- | --- | --- |
 | Active Record | 9 of 9 (0) | Django, an application | 10 of 13 (5): not `JSON_OBJECT`, GIN, text search |
-| SQLAlchemy and Alembic | 6 of 6 (4) | Django, a large table, with offloading on | 10 of 11 (3) |
+| SQLAlchemy and Alembic | 6 of 6 (4) | Django, a large table, with offloading on | 11 of 11 (3) |
 | TypeORM | 9 of 9 (4) | Knex | 4 of 5 (4): not `jsonpath` |
 | Sequelize | 9 of 10 (4): not ranges | Liquibase | 5 of 5 (1) |
 | Prisma's schema engine | 4 of 4 (0) | `pg_dump`; PgBouncer | 1 of 1 (0); 3 of 3 (3) |
 
-The miss is Django making a column of a large table required. It runs DDL and a large `UPDATE` in one transaction, which cannot be offloaded and fails with `54000`.
+All 8 reproductions of catalog differences and all 7 of bad plans pass. Of 105 statements that real software sends, 36 are refused, mostly for index methods, text search,
+partitions and SQL/JSON. CI has psycopg, SQLAlchemy, JDBC, node-postgres, psql and `pg_dump`; the other clients are not among the dependencies.
 
-Done: the [row builder](row-builder.md), partial and expression indexes, generated columns, [Unicode case mapping](bug-ascii-only-case.md), [enums](user-types.md), `inet`,
-[functions, triggers and temporary objects](routines.md), [databases](databases.md), [`LISTEN` and `NOTIFY`](notifications.md), and table sizes. Scripts compare them with PostgreSQL, but the random comparisons do not cover them. No test
-restores them from a backup. Neither their speed nor their effect on the booking transactions has been timed.
+**The second is missed.** 19 of 24 queries cost over 3 times PostgreSQL's CPU, and the worst 45 times. For 17 of them the cause is the round that confirms each read; see
+[index selection](index-selection.md#after-the-range-cache).
+
+Done: the [row builder](row-builder.md), partial and expression indexes, generated columns, [Unicode case mapping](bug-ascii-only-case.md), [enums](user-types.md), [domains and `citext`](domains-and-citext.md), `inet`,
+[functions, triggers and temporary objects](routines.md), [databases](databases.md), [`LISTEN` and `NOTIFY`](notifications.md), table sizes, parallel dumps, and a
+[large write after DDL](large-statements.md#after-ddl-in-the-same-transaction). `test_random_user_objects.py` compares the types, routines and temporary tables with PostgreSQL across loads and a
+failover, and found no difference in eight seeds. Neither their speed nor their effect on the booking transactions has been timed, and PostgreSQL's regression SQL was not run again.
 
 Next, in order:
 
-1. Those tests and timings, and the clients in CI.
-2. A large write after DDL in the same transaction.
-3. `pg_cursors`, `pg_prepared_statements`, and `pg_export_snapshot()` for a parallel dump.
-4. Domains, `citext`, ICU collations, and cursors in PL/pgSQL.
-5. For each database its own advisory locks, notification channels, privileges and size, and a `--database` option for the commands.
+1. Those timings, and the other clients in CI.
+2. Counts from an index alone, which needs to know when no entry is stale.
+3. ICU collations, cursors in PL/pgSQL, arrays of domains, and the string functions of `citext`.
+4. A large `INSERT` after DDL in the same transaction, and a `--database` option for the commands.
 
 ## The warehouse and the analysts
 
@@ -199,33 +191,49 @@ Times are from `bench/measure_large_statements.py` at e5ff458a, on 2 million shi
 | Both finish beside 30,000 bookings/s, within a ratio of 2 | An `UPDATE` or `DELETE` is [corrected](large-writes-beside-transactions.md) instead of failing. In one run on 4 million rows beside 30,000 bookings/s, four in a row took 1.5, 6.8, 4.4 and 11.2 s, and the p99 rose from 2.90 to 4.17 ms (1.44); the p99.9 rose from 5.8 to 42 ms, for an unknown cause. `CREATE TABLE AS` was not run beside bookings |
 | `MERGE` | Runs on the primary, and workers find the rows of a large target. It does not run as a load |
 | DDL and writes on the scan endpoint; large statements in the history checker | Not built |
-| dbt | All steps pass at 5,000 rows on a462bb41. They passed at 5 million rows on a build of the temporary tables' branch just before its merge |
-| Slow query shapes within 1.25 times DuckDB's CPU | **Missed.** [Mixed scales](exact-numerics-in-scans.md) and [outer joins with `OR`](bug-scan-quadratic-outer-join.md) take a tenth of the CPU or less, and divisions a third to a half. Nested `EXISTS` and a subquery in `ON` still pass 8 s on 1 million rows. DuckDB was not run again, nor were untuned queries |
-| Warehouses' files | All seven open cases pass. **Not done:** loaders that read S3 themselves, and typed Parquet. A million shipments cost 7 to 8 CPU seconds as Parquet and 5 as CSV |
-| [`sidedb export`](export.md) | Done. A full export and six incremental ones rebuild a table in PostgreSQL, with a node down during five. 2 million shipments: 4.7 s and 13.9 CPU s as Parquet, 8.0 s and 23.8 CPU s as CSV; 2,000 changed rows: 0.16 s |
+| dbt | All steps pass at 5,000 rows on d77c9dd1 with the scan changes up to 429d948c and `key_lists_and_summands.patch`. 5 million rows were last run before the temporary tables' merge |
+| Slow query shapes within 1.25 times DuckDB's CPU | **Missed.** On 5 million rows, the geometric mean of 29 shapes is 3.4, and nine exceed 5 (the least of three runs, at load 40). The worst are sums of unconstrained numerics (32), four numeric divisions (6 to 30), a list of keys (17) and eight sums of one column (16). [Nested `EXISTS`](nested-subqueries-in-scans.md) is at 2.4, and a subquery in `ON` at 0.1. Two further shapes are refused: `TABLESAMPLE` and an array of percentiles. No untuned queries were run |
+| Warehouses' files | All seven open cases pass, on the same build as dbt. Loaders read S3 themselves; that was not timed. **Missed:** Parquet is still the most expensive input, because it [still becomes text](warehouse-files.md#what-parquet-costs) |
+| [`sidedb export`](export.md) | Done. A full export and six incremental ones rebuild a table in PostgreSQL, with a node down during five. `--since` is also tested with loads of each mode, reverts, DDL and failovers, which found [one bug](bug-export-of-swapped-table.md). 2 million shipments: 4.7 s and 13.9 CPU s as Parquet, 8.0 s and 23.8 CPU s as CSV; 2,000 changed rows: 0.16 s |
 
-Next: let loaders read the typed output of fragments and of Parquet, which removes the text stage of both `CREATE TABLE AS` and Parquet loads. Then a vectorized
-division, nested `EXISTS`, and "Not done" in [large-statements.md](large-statements.md) and [warehouse-files.md](warehouse-files.md).
+Next: make fragments the map tasks of a load, which the [profile of `CREATE TABLE AS`](large-statements.md#where-create-table-as-spends-its-time) calls for. Then a vectorized
+division, the [list of keys](exact-numerics-in-scans.md#a-prototype), and "Not done" in [large-statements.md](large-statements.md) and [warehouse-files.md](warehouse-files.md).
 
 ## Independent checks and the manual
 
-**What was built after 128e35d8 has had only eight minutes of independent testing,** on about 1bbbd0d0. It found no lost data or wrong answer in restores to eight positions, 78,650 statements on the range cache
-and `MERGE`, large writes beside small commits, pipelines across six kills, or a history with 42 faults. Export, `keep-newer` retries, plans at size, S3 and log membership were not covered. Its review found:
+[Promise checks](promise-checks.md) has the recorded histories and what they did not cover. Two model testers read and probed the features of 405b6710 to 486a7ae0. They found six wrong results, all
+now fixed or refused: stale generated columns after a rewrite, a revert that skipped a newer `CHECK`, an `update` load that respelled a key, a large `UPDATE` that ignored `ON UPDATE RESTRICT`, and two of `citext`.
+That yield from under an hour suggests that more remain. The node fuzzer found [a crash](bug-repeated-sweep-request.md).
 
-- `acknowledgment_after_one_copy.patch` and `damaged_tail_passes_for_torn.patch` no longer apply, so `tests/faults/planted_bugs/run.sh` aborts. **Not fixed.**
-- The simulator's `history.cc` and `load_client.cc` accept three `keep-newer` refusals without checking their causes: a first position that is too old, a later extract, and an unrecorded position.
-- The primary's `MERGE` case in `test_refused_statements.py` only tests a missing table. `wait_for_equal_logs` passes if every `flush_lsn` is missing. `test_monitoring.py` no longer has its earlier setup.
+| Check | State |
+| --- | --- |
+| Planted bugs | All patches apply, and a test keeps them so. `run.sh` has not been run with the four that were regenerated |
+| The simulator's refusals | Each needs its cause in the log |
+| Simulations with new seeds; the whole suite under sanitizers | **Not run** on the final code. CI has the default seeds and the short sanitizer run |
+| The README and the manual's examples, from an installed copy without root | Run on 486a7ae0 |
+| An upgrade from each release by the changelog | Only the stored directories of each release, in CI |
 
-Since 128e35d8 these tests were also adapted by the authors of the changes: user types' OIDs compare as equal; `\y` is tested only under `COLLATE "C"`; two cases of `test_row_rechecks.py`;
-`UncheckedEntriesAreRestoredAfterThePublish`; `InterruptedIndexSweepTest`; a `keep-newer` case of `test_load_modes.py`; the inputs of `test_log_membership.py`; two expectations of `extract_order_test.cc`; the hot shard's reads; and a pause before the first `COPY` of `test_unrecorded_position.py`. That test
+Of the 145 reproductions of earlier bugs, 138 passed on 201cb69b, in one run on a contended machine:
+
+| The other seven | Cause |
+| --- | --- |
+| A page server that answers late | 9.2% of the reads took over 100 ms, against a limit of 5%. See [the choice of replicas](replica-choice.md) |
+| Nested `EXISTS` | The right answer, but 2.35 CPU seconds are over its limit |
+| Replaced large rows | The load's hold now keeps them for a day. It passes with `load_revert_seconds=0` |
+| A directory's name as a column | It expects a refusal, and the column is now loaded with the right value |
+| A large catalog at a failover | Its proxy's port is now in use. It passes with another port |
+| Two upgrades | Not run: they need the executable of release 0.1.0 |
+
+Two unit tests of the scheduler became [looser](promise-checks.md#changed-tests) with the token buckets. These adapted tests have had no second review: a `keep-newer` case of `test_load_modes.py`; two expectations of `extract_order_test.cc`; the tests that turn offloading off; the storage, fuzz and
+simulation tests that use `SegmentFile`; the `node` column in `test_catalogs.py`; the hook in `duckdb_library_test.cc`; and a pause before the first `COPY` of `test_unrecorded_position.py`. That test
 had failed once by keeping a row that was committed just before the load. The cause, that the log did not yet show the commit as durable, was inferred and not traced.
 
-[Promise checks](promise-checks.md) has the runs up to e458858: no violation in 189,737 operations under 198 faults. Holds, generated columns, and partial and
-expression indexes came later, but `test_random_derived_values.py` has since found no difference from PostgreSQL in six seeds for all but holds, on 2a53569f.
+The README has a night's chart and the figures beside PostgreSQL. The pages on loading, operations, scans and the log are rewritten, and the others were corrected and given an example.
 
-These replaced or adapted tests have had no second review: `test_row_rechecks.py` and the `LATERAL` cases of `test_concurrent_sessions.py`; `test_refetch_*`; the tests that
-now turn offloading off; the storage, fuzz and simulation tests that use `SegmentFile`; the `node` column in `test_catalogs.py`; and the hook in `duckdb_library_test.cc`.
-Index builds now compare their built entries with the mapped entries instead of the input records, which is a weaker check.
+### Intermittent test failures
 
-The lesser known issues have left the README. It still lacks a night's chart and the figures beside PostgreSQL. Most older pages are not rewritten,
-and `docs/benchmarks.md` has the figures of 0.3.0 and earlier.
+No run of `.ci/run` on this release has passed yet. Two ran at the same time on a contended machine. That of 668acc30 failed one test, whose [cause is fixed](join-statistics.md#outdated-statistics-of-a-small-table).
+That of f6c51aba was stopped near the end of its cluster tests, with two failures that the other run did not have. Neither is fixed:
+
+- `test_connection_beyond_the_descriptors_is_told_why[primary]`: the connection closed without its message. It had failed so once before.
+- `test_damage_to_any_object_is_named`, all four cases: `backup verify` ignored a damaged log object that begins at the last restorable position. It may be an upload that the stop of the backup left unlisted; that was not traced.

@@ -140,6 +140,29 @@ that ran at the same time on a busy machine:
 | sysbench, 64 threads | 960 (730) | 768 (567) |
 | Pipelined bookings, two runs | 61 (51), 56 (46) | 59 (47), 54 (44) |
 
+## The limit of interactive clients
+
+Single runs of 405b6710 on a quiet 32-core machine, with 7 SQL loops, 256 closed-loop clients and 1 million rows:
+
+| Workload | Rate | SQL loops, µs for each |
+| --- | --- | --- |
+| `SELECT 1` | 345,000-359,000/s | 19-20 |
+| Pipelined bookings | 88,000/s | 76 |
+| Interactive bookings, 5.3 round trips | 35,000-39,600/s | 170-186 |
+| The same without read confirmation | 39,400/s | 176 |
+
+- **70,000 interactive bookings/s are out of reach of 7 loops on this machine.** Their round trips alone, at the cost of `SELECT 1`, take 103 µs, which allows 68,000/s before any row is read.
+- The kernel has 55% of the loops' samples. 17% are in the unlock at the end of a wake-up, where the virtual machine sends an interrupt to the client's idle core. Behind a gateway, whose busy loops need
+  fewer wake-ups and use a Unix socket, the primary took 131-143 µs and served 46,500-48,700/s.
+- The greatest user function is `operator new`, with 1.4%. The checks for triggers, enums and databases do not appear in the profile.
+- The loops sleep less than 0.05 times for a transaction, so confirmations cost latency, but no throughput.
+- At 30,000/s the loops are about 80% busy without their polling, so the p99 of 9-14 ms is probably queueing.
+
+`bench/experiments/cold_error_paths.patch` replaces the `std::variant` in `Result` and marks its error paths as cold. In two files, `plan_execution.cc` and `query_processor.cc`, the code outside
+the cold sections shrank by 35% and 22%, and one compilation took 10% and 16% less time. No executable was linked, so its effect on a transaction is unknown.
+
+Not built: confirming a `REPEATABLE READ` snapshot once. A later statement also shows the newest catalog, sequences and locks, so each of those would need to request its own round.
+
 ## What failed
 
 - **Link-time optimization** gave 1.14 against 1.19 in the ratio, and no change in µs. Its link took 220 s on a busy machine. Not used.

@@ -47,8 +47,11 @@ class RevertSource final : public InputSource {
       const uint64_t row_count = hold_.load->row_count / tables.size() + 1;
       tables[i].input_bytes = row_count * kEstimatedRevertedRowBytes;
       const ShardList& shards = catalog->find_map(tables[i].table->id)->shards;
+      // Loaders evaluate the checks of target. The definition that has admitted the earlier rows needs none.
+      const auto target = std::make_shared<Table>(*tables[i].table);
+      if (target->schema_lsn <= hold_.lsn) target->checks.clear();
       for (const Shard& shard : shards) {
-        splits_.push_back({.copy = {.source = tables[i].table, .target = tables[i].table, .keeps_hidden_keys = true},
+        splits_.push_back({.copy = {.source = tables[i].table, .target = target, .keeps_hidden_keys = true},
                            .number = static_cast<uint32_t>(splits_.size()),
                            .range = shard.range,
                            .lsn = lsn,

@@ -67,6 +67,7 @@ class FinalVerifier {
       expected_.groups[query] = checker.get_base_groups(night_.refresh_count, static_cast<AnalystQuery>(query), 0);
     }
     SIDEDB_TRY(run_on_each_part(&FinalVerifier::resolve_outcomes));
+    SIDEDB_TRY(verify_event_count());
     SIDEDB_TRY(verify_voyages());
     SIDEDB_TRY(run_on_each_part(&FinalVerifier::resolve_amendments));
     SIDEDB_TRY(verify_queries());
@@ -153,6 +154,16 @@ class FinalVerifier {
       if (count > 0) report("no committed transaction explains a booking event with key {}", write.key);
     }
     return totals;
+  }
+
+  // Finds an event that the conditions of all parts have missed.
+  Status verify_event_count() {
+    const int64_t expected_count = std::ranges::count(has_written_, 1);
+    return execute_sql(url_, "SELECT count(*) FROM booking_events", [&](const SqlRow& row) -> Status {
+      if (row.get_integer(0) != expected_count)
+        report("booking_events has {} rows; expected {}", row.get_integer(0), expected_count);
+      return Ok{};
+    });
   }
 
   Status verify_voyages() {

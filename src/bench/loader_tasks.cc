@@ -91,8 +91,7 @@ Result<TableChecksum> run_task(const ClusterConfig& cluster, const NodeConfig& l
                                const ChecksumShipments& request) {
   const ShipmentSet set{request.table_rows};
   const uint64_t key_count = set.get_key_count();
-  // The parts already keep all workers busy, and distribution would only add an exchange of every row.
-  std::string sql = "SET sidedb.distribution = off; SELECT * FROM shipments WHERE shipment_id ";
+  std::string sql = "SELECT * FROM shipments WHERE shipment_id ";
   if (const std::optional<Part>& part = request.part) {
     SIDEDB_TRY(check_part(set, key_count, *part));
     absl::StrAppend(&sql, "<= ", part->get_end(key_count));

@@ -71,6 +71,7 @@ using SplitInput = std::variant<FileSplit, TableSplit, ArchiveSplit>;
 struct SampledKey {
   std::string key;
   uint64_t represented_bytes = 0;  // the sort memory of the entries that it stands for
+  uint32_t split = 0;              // set by the driver
 };
 
 struct SplitSample {
@@ -236,6 +237,7 @@ struct BuildPartition {
   std::string located_key;  // if not empty, the task builds nothing and only finds the last record with this key
   std::vector<RejectedKey> rejected_keys;  // sorted; with keeps_last_duplicate
   bool deletes_empty_rows = false;
+  bool is_coalesced = false;  // see LoadPlan::coalesced_maps
 };
 
 // Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or

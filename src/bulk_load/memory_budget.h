@@ -25,6 +25,7 @@ struct MemoryBudget {
   // A build task holds its entries, and the segment that it builds from them.
   static uint64_t get_build_bytes(uint64_t sort_bytes) { return sort_bytes / 3 * 4; }
   uint64_t get_maximum_sort_bytes() const { return working_bytes / 4 * 3; }
+  uint64_t get_thread_sort_bytes() const { return task_bytes / 4 * 3; }
 
   // These leave each thread a task. The partition size has a margin for sampling error.
   uint64_t get_split_bytes() const { return task_bytes / (kMapBytesPerInputByte + 1); }

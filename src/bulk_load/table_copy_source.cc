@@ -51,6 +51,8 @@ class TableCopySource final : public InputSource {
     co_return splits_[split_index];
   }
 
+  bool fills_partial_index() const override { return copy_.index && !copy_.index->predicate.empty(); }
+
   std::string format_origin(size_t /*split_index*/, uint64_t /*line*/) const override {
     return fmt::format("table \"{}\"", copy_.source->name);
   }

@@ -11,7 +11,10 @@ namespace sidedb {
 namespace {
 
 absl::flat_hash_set<ObjectId> list_object_ids(const Catalog& catalog) {
-  absl::flat_hash_set<ObjectId> ids{kDatabaseObject};
+  absl::flat_hash_set<ObjectId> ids{get_database_object(ObjectId())};
+  for (const auto& [name, database] : catalog.access->databases) {
+    if (!database.is_dropped) ids.insert(get_database_object(database.id));
+  }
   for (const Schema& schema : catalog.schemas) ids.insert(schema.id);
   for (const auto& [id, table] : catalog.tables) ids.insert(table->get_object_id());
   for (const auto& [id, view] : catalog.views) ids.insert(id);
@@ -58,6 +61,14 @@ void remove_dropped_entries(AccessControl& access, const absl::flat_hash_set<Obj
   }
 }
 
+void remove_database_entries(AccessControl& access, ObjectId database) {
+  access.objects.erase(get_database_object(database));
+  access.revocation_lsns.erase(get_database_object(database));
+  std::erase_if(access.default_privileges, [&](const auto& entry) { return entry.first.database == database; });
+  for (auto& [role, options] : access.login_options) options.created_database_settings.erase(database);
+  std::erase_if(access.login_options, [](const auto& entry) { return entry.second == LoginOptions(); });
+}
+
 void forget_oldest_dropped_database(std::map<std::string, Database>& databases) {
   auto dropped = databases | std::views::filter([](const auto& entry) { return entry.second.is_dropped; });
   if (std::cmp_less_equal(std::ranges::distance(dropped), kMaximumDroppedDatabaseCount)) return;
@@ -76,7 +87,7 @@ const AccessPointer& get_initial_access() {
       .objects = {{ObjectId(),
                    {.grants = Grants{{kAdministratorRole, kUsagePrivilege | kCreatePrivilege},
                                      {kPublicRole, kUsagePrivilege}}}},
-                  {kDatabaseObject,
+                  {get_database_object(ObjectId()),
                    {.grants = Grants{{kAdministratorRole, kCreatePrivilege | kTemporaryPrivilege | kConnectPrivilege},
                                      {kPublicRole, kTemporaryPrivilege | kConnectPrivilege}}}}},
       .forgotten_revocation_lsn = Lsn()});
@@ -89,12 +100,12 @@ const LoginOptions& get_login_options(const AccessControl& access, RoleId role) 
   return entry == access.login_options.end() ? default_options : entry->second;
 }
 
-SettingValues list_session_defaults(const AccessControl& access, RoleId role) {
+SettingValues list_session_defaults(const AccessControl& access, RoleId role, ObjectId database) {
   SettingValues values;
   for (const RoleId id : {kPublicRole, role}) {
     const LoginOptions& options = get_login_options(access, id);
     std::ranges::copy(options.settings, std::back_inserter(values));
-    std::ranges::copy(options.database_settings, std::back_inserter(values));
+    std::ranges::copy(get_database_settings(options, database), std::back_inserter(values));
   }
   return values;
 }
@@ -110,7 +121,10 @@ void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
     access.login_options.erase(id);
     for (auto& [member_id, member] : access.roles) member.memberships.erase(id);
   }
-  for (const auto& [name, database] : change.databases) access.databases[name] = database;
+  for (const auto& [name, database] : change.databases) {
+    access.databases[name] = database;
+    if (database.is_dropped) remove_database_entries(access, database.id);
+  }
   if (!change.databases.empty()) forget_oldest_dropped_database(access.databases);
   for (const auto& [id, object] : change.objects) access.objects[id] = object;
   for (const auto& [key, grants] : change.default_privileges) access.default_privileges[key] = grants;
@@ -139,7 +153,8 @@ AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& ch
   }
   std::erase_if(access->role_revocation_lsns, [&](const auto& entry) { return !access->roles.contains(entry.first); });
   std::erase_if(access->default_privileges, [&](const auto& entry) {
-    return entry.second.empty() || (entry.first.schema && !ids.contains(*entry.first.schema));
+    return entry.second.empty() ||
+           !ids.contains(entry.first.schema.value_or(get_database_object(entry.first.database)));
   });
   return access;
 }

@@ -23,8 +23,10 @@ constexpr RoleId kWriteAllDataRole{6182};
 constexpr RoleId kLastBuiltInRole{16383};
 constexpr std::string_view kAdministratorName = "sidedb";
 
-// The object under which the privileges on the database are stored.
-constexpr ObjectId kDatabaseObject = ObjectId::get_maximum();
+// The object under which the privileges on a database are stored. Its own id is also that of its first schema.
+constexpr ObjectId get_database_object(ObjectId database) {
+  return ObjectId(ObjectId::get_maximum().value - database.value);
+}
 
 using PrivilegeSet = uint32_t;
 constexpr PrivilegeSet kInsertPrivilege = 1 << 0;
@@ -59,7 +61,7 @@ struct DatabaseRole {
 
 struct ObjectAccess {
   RoleId owner = kAdministratorRole;
-  std::optional<Grants> grants;  // nullopt: the owner has all privileges, and only types and functions are public
+  std::optional<Grants> grants;  // nullopt: the default of get_grants()
 };
 
 // Selects the new objects that ALTER DEFAULT PRIVILEGES applies to.
@@ -67,6 +69,7 @@ struct DefaultPrivilegeKey {
   RoleId creator;
   ObjectKind kind = ObjectKind::kTable;  // never kView, which counts as kTable
   std::optional<ObjectId> schema;        // nullopt: all schemas
+  ObjectId database;
 
   auto operator<=>(const DefaultPrivilegeKey&) const = default;
 };
@@ -77,9 +80,10 @@ constexpr int32_t kNoConnectionLimit = -1;
 
 // What applies to the new sessions of a role. Those of kPublicRole apply to all sessions.
 struct LoginOptions {
-  SettingValues settings;           // of ALTER ROLE ... SET
-  SettingValues database_settings;  // of ALTER ROLE ... IN DATABASE ... SET and ALTER DATABASE ... SET
-  int32_t connection_limit = kNoConnectionLimit;
+  SettingValues settings;                         // of ALTER ROLE ... SET
+  SettingValues database_settings;                // of ALTER ROLE ... IN DATABASE ... SET and ALTER DATABASE ... SET
+  int32_t connection_limit = kNoConnectionLimit;  // that of kPublicRole is the default database's
+  std::map<ObjectId, SettingValues> created_database_settings;  // as database_settings, which is the default database's
 
   bool operator==(const LoginOptions&) const = default;
 };
@@ -88,6 +92,7 @@ struct LoginOptions {
 struct Database {
   ObjectId id;
   bool is_dropped = false;
+  int32_t connection_limit = kNoConnectionLimit;
 };
 
 struct AccessControl {
@@ -112,7 +117,7 @@ const AccessPointer& get_initial_access();
 
 const LoginOptions& get_login_options(const AccessControl& access, RoleId role);
 // The defaults of a new session of role. A later one overrides an earlier one.
-SettingValues list_session_defaults(const AccessControl& access, RoleId role);
+SettingValues list_session_defaults(const AccessControl& access, RoleId role, ObjectId database);
 
 // A catalog change that replaces the listed entries of AccessControl.
 struct ChangeAccess {

@@ -13,6 +13,43 @@ Status check_database_exists(const AccessControl& access, std::string_view name)
   return make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist", name);
 }
 
+Result<ObjectId> resolve_database(const AccessControl& access, std::string_view name) {
+  SIDEDB_TRY(check_database_exists(access, name));
+  return find_database_id(access, name);
+}
+
+std::optional<ObjectId> find_database_by_oid(const AccessControl& access, int64_t oid) {
+  for (const auto& [name, database] : access.databases) {
+    if (!database.is_dropped && compute_database_oid(database.id) == oid) return database.id;
+  }
+  return oid == compute_database_oid(ObjectId()) ? std::optional(ObjectId()) : std::nullopt;
+}
+
+NamedObject describe_database(ObjectId database, std::string_view name) {
+  return {ObjectKind::kDatabase, get_database_object(database), std::string(name)};
+}
+
+int32_t get_database_connection_limit(const AccessControl& access, ObjectId database) {
+  for (const auto& [name, entry] : access.databases) {
+    if (entry.id == database) return entry.connection_limit;
+  }
+  return get_login_options(access, kPublicRole).connection_limit;
+}
+
+SettingValues get_database_settings(const LoginOptions& options, ObjectId database) {
+  if (!database) return options.database_settings;
+  const auto entry = options.created_database_settings.find(database);
+  return entry == options.created_database_settings.end() ? SettingValues() : entry->second;
+}
+
+void set_database_settings(LoginOptions& options, ObjectId database, SettingValues values) {
+  if (database && values.empty()) {
+    options.created_database_settings.erase(database);
+  } else {
+    (database ? options.created_database_settings[database] : options.database_settings) = std::move(values);
+  }
+}
+
 CatalogPointer select_database(const CatalogPointer& catalog, ObjectId database) {
   if (!database && catalog->access->databases.empty()) return catalog;
   const auto selection = std::make_shared<Catalog>(*catalog);

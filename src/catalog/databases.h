@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/catalog.h"
+#include "catalog/privileges.h"
 
 namespace sidedb {
 
@@ -16,6 +17,16 @@ inline uint32_t compute_database_oid(ObjectId database) { return database ? comp
 ObjectId find_database_id(const AccessControl& access, std::string_view name);
 // kInvalidCatalogName if name is that of a dropped database.
 Status check_database_exists(const AccessControl& access, std::string_view name);
+
+// Fails as check_database_exists() does.
+Result<ObjectId> resolve_database(const AccessControl& access, std::string_view name);
+// Finds no dropped database.
+std::optional<ObjectId> find_database_by_oid(const AccessControl& access, int64_t oid);
+NamedObject describe_database(ObjectId database, std::string_view name);
+
+int32_t get_database_connection_limit(const AccessControl& access, ObjectId database);
+SettingValues get_database_settings(const LoginOptions& options, ObjectId database);
+void set_database_settings(LoginOptions& options, ObjectId database, SettingValues values);
 
 // catalog without the schemas and objects of other databases.
 CatalogPointer select_database(const CatalogPointer& catalog, ObjectId database);

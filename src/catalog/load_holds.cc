@@ -62,8 +62,8 @@ void add_load_hold(Catalog& catalog, const OpenLoad& load) {
       .lsn = Lsn(catalog.lsn.value - 1),
       .last_lsn = catalog.lsn,
       .load = HeldLoad{precedence, load.seal.row_count}};
-  for (const MapId table : tables)
-    std::ranges::copy(catalog.find_table(table)->list_maps(), std::back_inserter(hold.maps));
+  // A revert builds new index entries, so indexes are merged and swept as without the hold.
+  hold.maps = tables;
   std::ranges::sort(hold.maps);
   catalog.holds[hold.definition.name] = std::make_shared<RetentionHold>(hold);
   for (const MapId table : tables) {

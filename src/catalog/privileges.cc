@@ -33,7 +33,10 @@ constexpr auto kPrivilegeNames = std::to_array<PrivilegeName>({{kInsertPrivilege
 constexpr auto kObjectNouns =
     std::to_array<std::string_view>({"table", "view", "sequence", "schema", "database", "type", "function"});
 
-bool is_public_by_default(ObjectKind kind) { return kind == ObjectKind::kType || kind == ObjectKind::kFunction; }
+PrivilegeSet get_default_public_privileges(ObjectKind kind) {
+  if (kind == ObjectKind::kDatabase) return kConnectPrivilege | kTemporaryPrivilege;
+  return kind == ObjectKind::kType || kind == ObjectKind::kFunction ? get_all_privileges(kind) : 0;
+}
 
 enum class MembershipFilter : uint8_t { kAll, kInherited };
 
@@ -124,7 +127,7 @@ const ObjectAccess& get_object_access(const AccessControl& access, ObjectId obje
 Grants get_grants(const ObjectAccess& object, ObjectKind kind) {
   if (object.grants) return *object.grants;
   Grants grants{{object.owner, get_all_privileges(kind)}};
-  if (is_public_by_default(kind)) grants[kPublicRole] = get_all_privileges(kind);
+  if (const PrivilegeSet privileges = get_default_public_privileges(kind)) grants[kPublicRole] = privileges;
   return grants;
 }
 
@@ -146,7 +149,7 @@ PrivilegeSet get_privileges(const AccessControl& access, const EffectiveRoles& r
   for (const RoleId role : roles.inherited_roles) {
     privileges |= get_predefined_privileges(role, kind);
     if (!grants) {
-      if (role == owner || is_public_by_default(kind)) privileges |= get_all_privileges(kind);
+      privileges |= role == owner ? get_all_privileges(kind) : get_default_public_privileges(kind);
     } else if (const auto grant = grants->find(role); grant != grants->end()) {
       privileges |= grant->second;
     }

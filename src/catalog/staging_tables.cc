@@ -11,6 +11,7 @@ Table make_staging_layout(const Table& definition) {
   for (const Column& column : definition.columns) {
     layout.columns.push_back({column.id, column.name, column.get_collated_type(), column.is_not_null});
     layout.columns.back().generation_expression = column.generation_expression;
+    layout.columns.back().generation_columns = column.generation_columns;
   }
   for (const Index& index : definition.indexes) {
     layout.indexes.push_back({.name = index.name,

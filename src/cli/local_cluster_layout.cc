@@ -38,7 +38,8 @@ Settings choose_settings(Role role, size_t node_count) {
     settings.cache_bytes = share_memory(32, 64, 4096);
     settings.memory_bytes = share_memory(64, 256, 1024);
   } else if (role == Role::kGateway) {
-    settings.thread_count = std::clamp<uint64_t>(core_count / 8, 1, 4);
+    // Relaying an interactive transaction takes about as much CPU time as executing it.
+    settings.thread_count = std::clamp<uint64_t>(core_count / 4, 1, 8);
   } else if (role == Role::kPageServer) {
     settings.thread_count = std::clamp<uint64_t>(core_count / node_count, 2, 8);
     settings.cache_bytes = share_memory(32, 32, 1024);

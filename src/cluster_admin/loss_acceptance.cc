@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster_admin/page_server_rewinder.h"
+#include "cluster_admin/switchover.h"
 #include "log_client/cluster_identity.h"
+#include "log_client/log_reader.h"
 #include "log_client/quorum.h"
 #include "protocol/recovery_messages.h"
 #include "runtime/log_locations.h"
@@ -16,13 +17,15 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kTotalTimeout = 60s;
 constexpr Duration kElectionTimeout = 15s;
 constexpr Duration kLogScanTimeout = 600s;
+// Nodes that have cached discarded commits notice that within this time, and restart. See membership_follower.cc.
+constexpr Duration kCacheRestartDelay = 3s;
 
 // The log nodes that respond, apart from those of another cluster.
 struct AvailableLog {
   ClusterId cluster_id;
   LogPosition end;
   size_t latest_node_index = 0;  // of a node whose log reaches end
-  Term committed_term;
+  LogPosition committed;
   size_t active_count = 0;
   size_t latest_term_count = 0;  // of the nodes whose log ends in the term of end
   std::vector<size_t> recovering_indexes;
@@ -37,7 +40,7 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
     record_log_location(states[index]->node_index, states[index]->location_hash);
     log.end = std::max(log.end, states[index]->flushed);
     if (log.end == states[index]->flushed) log.latest_node_index = index;
-    log.committed_term = std::max(log.committed_term, states[index]->committed.term);
+    log.committed = std::max(log.committed, states[index]->committed);
     if (!configuration.is_voter(index)) {
       states[index].reset();
     } else if (states[index]->is_recovering) {
@@ -61,7 +64,7 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
 Task<Status> wait_for_later_term(LogNodeChannels& channels, Term term) {
   for (const TimePoint deadline = get_monotonic_time() + kElectionTimeout; get_monotonic_time() < deadline;) {
     SIDEDB_CO_ASSIGN(const AvailableLog log, co_await find_available_log(channels));
-    if (log.committed_term > term) co_return Ok{};
+    if (log.committed.term > term) co_return Ok{};
     co_await sleep_for(kRetryInterval);
   }
   co_return make_error(ErrorCode::kTimeout, "no primary has started within {} s", kElectionTimeout / 1s);
@@ -83,6 +86,68 @@ Task<Status> activate_log_nodes(LogNodeChannels& channels) {
     co_await sleep_for(kRetryInterval);
   }
   co_return make_error(ErrorCode::kTimeout, "the log nodes are still recovering after {} s", kTotalTimeout / 1s);
+}
+
+// Makes an active log start anew at target. The first node restarts with a checkpoint there, and the others restart to
+// copy it. An election among those would restore the discarded commits, so they do not vote until then.
+Task<Status> discard_log_after(LogNodeChannels& channels, const RewindTarget& target) {
+  ContinueLog request{.position = target.position, .catalog = target.catalog, .discards_commits = true};
+  ConcurrentCalls<Term> calls(channels, SuspendVoting{kTotalTimeout / 1ms}, kRequestTimeout);
+  while (const auto response = co_await calls.wait_for_response()) {
+    if (response->result) request.latest_term = std::max(request.latest_term, *response->result);
+  }
+  SIDEDB_CO_ASSIGN(const AvailableLog log, co_await find_available_log(channels));
+  request.expected_end = log.end;
+  const Status status = co_await channels[log.latest_node_index].call(request, kLogScanTimeout);
+  if (!status && (!is_retryable(status.get_error().code) || status.has_error(ErrorCode::kDiskFull))) co_return status;
+  for (const TimePoint deadline = get_monotonic_time() + kTotalTimeout; get_monotonic_time() < deadline;) {
+    // Each of the restarts may briefly leave no majority.
+    const Result<AvailableLog> next_log = co_await find_available_log(channels);
+    if (next_log && next_log->end.term > request.latest_term) {
+      if (co_await activate_log_nodes(channels)) co_return Ok{};
+    }
+    co_await sleep_for(kRetryInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout, "the log nodes have not restarted at LSN {}; run the command again",
+                       target.position.lsn);
+}
+
+// Requires an active log. Adds its findings and changes to loss.
+Task<Status> recover_lost_shards(const ClusterConfig& cluster, LogNodeChannels& channels, PageServerRewinder& rewinder,
+                                 bool is_forced, AcceptedLoss& loss) {
+  RpcChannelPool bulk_channels;
+  SIDEDB_CO_ASSIGN(AvailableLog log, co_await find_available_log(channels));
+  SIDEDB_CO_ASSIGN(
+      StoredLogSummary summary,
+      co_await bulk_channels.get_channel(get_bulk_address(cluster, log)).call(SummarizeStoredLog{}, kRequestTimeout));
+  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await reader->read_catalog(log.committed.lsn, kTotalTimeout));
+  SIDEDB_CO_ASSIGN(loss.recovery, co_await rewinder.plan_shard_recovery(catalog, summary));
+  if (!loss.recovery.target) co_return Ok{};
+  const LogPosition position = loss.recovery.target->position;
+  SIDEDB_CO_ASSIGN(log, co_await find_available_log(channels));
+  loss.discarded_end_lsn = log.end.lsn;
+  if (!is_forced) {
+    Error error = make_error(ErrorCode::kObjectNotInPrerequisiteState, "the commits after LSN {} were not discarded",
+                             position.lsn);
+    error.hint = "Run the command with --force to discard them. To keep them, drop the unreadable tables instead.";
+    co_return error;
+  }
+  SIDEDB_CO_TRY(co_await discard_log_after(channels, *loss.recovery.target));
+  SIDEDB_CO_ASSIGN(log, co_await find_available_log(channels));
+  RpcChannel& log_channel = bulk_channels.get_channel(get_bulk_address(cluster, log));
+  SIDEDB_CO_ASSIGN(summary, co_await log_channel.call(SummarizeStoredLog{}, kRequestTimeout));
+  if (std::ranges::count(summary.term_ends, position) == 0) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "an election has kept the commits after LSN {}; run the command again", position.lsn);
+  }
+  loss.end_lsn = position.lsn;
+  SIDEDB_CO_ASSIGN(loss.rewound_servers, co_await rewinder.rewind_diverged_servers(log_channel));
+  co_await sleep_for(kCacheRestartDelay);
+  if (const Result<ServingPrimary> primary = co_await wait_for_primary(cluster, catalog->term); !primary) {
+    spdlog::warn("{}", primary.get_error().message);
+  }
+  co_return Ok{};
 }
 
 }  // namespace
@@ -119,6 +184,8 @@ Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool i
     loss.end_lsn = log.end.lsn;
   }
   SIDEDB_CO_ASSIGN(loss.rewound_servers, co_await rewinder.rewind_diverged_servers(log_channel));
+  if (const Status status = co_await recover_lost_shards(cluster, channels, rewinder, is_forced, loss); !status)
+    loss.recovery_error = status.get_error();
   loss.forced_lsn = rewinder.get_forced_lsn();
   co_return loss;
 }

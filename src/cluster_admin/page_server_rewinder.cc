@@ -5,6 +5,9 @@
 #include <set>
 
 #include "cluster_admin/cluster_observer.h"
+#include "cluster_admin/node_calls.h"
+#include "common/log_configuration.h"
+#include "protocol/log_messages.h"
 #include "runtime/retry.h"
 
 namespace sidedb {
@@ -14,6 +17,7 @@ namespace {
 constexpr Duration kRequestTimeout = 1h;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kRestartTimeout = 120s;
+constexpr Duration kReplayTimeout = 30s;
 
 Error add_refusal_hint(Error error) {
   if (error.code != ErrorCode::kObjectNotInPrerequisiteState) return error;
@@ -31,6 +35,27 @@ Task<Result<RewindTarget>> read_log_target(RpcChannel& log_channel, LogPosition 
     if (end.term > position.term) target.later_terms.push_back(end.term);
   }
   co_return target;
+}
+
+// The last record that may have left a shard without a complete replica.
+Lsn find_last_placement_lsn(const Catalog& catalog) {
+  Lsn lsn;
+  for (const auto& [map, shard_map] : catalog.maps) {
+    lsn = std::max(lsn, shard_map->last_publish_lsn);
+    for (const Shard& shard : shard_map->shards) lsn = std::max(lsn, shard.version);
+  }
+  return lsn;
+}
+
+Error make_recovery_error(const LostShard& lost, const Error& cause) {
+  Error error = make_error(
+      ErrorCode::kObjectNotInPrerequisiteState,
+      "no page server has all rows of table \"{}\", and the cluster cannot return to a position at which one had: {}",
+      lost.table_name, cause.message);
+  error.hint =
+      "Start all page servers. After a restore of volume snapshots, restore them again and start all page servers at "
+      "once. Otherwise drop the table, or restore a backup.";
+  return error;
 }
 
 }  // namespace
@@ -175,6 +200,24 @@ Task<Result<RewindTarget>> PageServerRewinder::force_latest_target(LogPosition l
   co_return target;
 }
 
+Task<Status> PageServerRewinder::check_unknown_log_nodes(Members members, LogPosition log_end) {
+  const LogConfiguration configuration = get_log_configuration(cluster_);
+  for (const auto& [name, member] : members) {
+    if (member->role != Role::kLogNode || configuration.find_index(name)) continue;
+    const NodeConfig node{name, member->role, member->host, member->port};
+    const Result<LogNodeState> state = co_await call_node(node, GetLogNodeState{});
+    if (!state || state->cluster_id != cluster_id_ || state->flushed <= log_end) continue;
+    Error error = make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                             "log node {} at {} has a longer log than those of the cluster file, which is outdated",
+                             name, node.get_rpc_address());
+    error.hint =
+        "List the current log nodes in every cluster file, restart the log nodes that are recovering, and run the "
+        "command again.";
+    co_return error;
+  }
+  co_return Ok{};
+}
+
 Task<Result<ContinueLog>> PageServerRewinder::prepare_continuation(RpcChannel& log_channel, LogPosition log_end) {
   std::vector<NodeName> absent_names;
   for (const NodeConfig* node : cluster_.list_nodes(Role::kPageServer)) {
@@ -184,6 +227,7 @@ Task<Result<ContinueLog>> PageServerRewinder::prepare_continuation(RpcChannel& l
   // Page servers that were added by lost commits may have the only replicas of a shard.
   SIDEDB_CO_ASSIGN(const CatalogPointer latest_catalog,
                    co_await read_server_catalog(get_latest_position().lsn, log_end));
+  SIDEDB_CO_TRY(co_await check_unknown_log_nodes(*latest_catalog->members, log_end));
   cluster_.members.update_members(*latest_catalog->members);
   SIDEDB_CO_TRY(co_await read_summaries());
 
@@ -242,6 +286,76 @@ Task<Result<std::vector<NodeName>>> PageServerRewinder::rewind_diverged_servers(
     }
   }
   co_return rewound_names;
+}
+
+Task<Status> PageServerRewinder::refresh_summaries(Lsn lsn) {
+  const TimePoint deadline = get_monotonic_time() + kReplayTimeout;
+  for (auto& [name, server] : servers_) {
+    for (;; co_await sleep_for(kRetryInterval)) {
+      SIDEDB_CO_ASSIGN(server, co_await call_server(name, SummarizeStoredData{}));
+      if (server.term_ends.back().lsn >= lsn) break;
+      SIDEDB_CO_ASSIGN(const NodeStatus status, co_await call_server(name, GetNodeStatus{}));
+      if (status.wait) break;
+      if (get_monotonic_time() < deadline) continue;
+      spdlog::warn("{} has not applied LSN {} yet; run the command again if it stays recovering", name, lsn);
+      break;
+    }
+  }
+  share_term_ends(servers_);
+  co_return Ok{};
+}
+
+Task<Result<std::optional<RewindTarget>>> PageServerRewinder::find_earlier_target(std::vector<LostShard> lost_shards) {
+  std::optional<RewindTarget> target;
+  for (;;) {
+    Lsn lsn = Lsn::get_maximum();
+    for (const LostShard& lost : lost_shards) {
+      if (lost.last_complete_lsn) lsn = std::min(lsn, lost.last_complete_lsn);
+    }
+    if (lsn == Lsn::get_maximum()) break;
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await read_server_catalog(lsn, LogPosition()));
+    target = {{catalog->term, lsn}, catalog, lsn};
+    lost_shards = list_lost_shards(*target, servers_);
+  }
+  for (const LostShard& lost : lost_shards) {
+    if (!target || !lost.has_later_replica) continue;
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                         "no page server has all rows of table \"{}\" as of LSN {}", lost.table_name,
+                         target->position.lsn);
+  }
+  co_return target;
+}
+
+Task<Result<ShardRecovery>> PageServerRewinder::plan_shard_recovery(CatalogPointer latest_catalog,
+                                                                    StoredLogSummary log) {
+  SIDEDB_CO_TRY(co_await read_summaries());
+  SIDEDB_CO_TRY(co_await refresh_summaries(std::max(log.start_lsn, find_last_placement_lsn(*latest_catalog))));
+  const RewindTarget present{
+      {latest_catalog->term, latest_catalog->lsn}, latest_catalog, log.start_lsn, {}, log.term_ends};
+  if (const Status status = check_no_shard_is_absent(present, servers_); !status)
+    spdlog::warn("{}", status.get_error().message);
+  ShardRecovery recovery{list_lost_shards(present, servers_)};
+  // The others copy a joining replica that is complete.
+  std::erase_if(recovery.lost_shards, [](const LostShard& lost) { return lost.has_later_replica; });
+  const auto recoverable =
+      std::ranges::find_if(recovery.lost_shards, [](const LostShard& lost) { return lost.last_complete_lsn != Lsn(); });
+  if (recoverable == recovery.lost_shards.end()) co_return recovery;
+
+  // The log will start anew at the target, so no replica may need it for earlier mutations.
+  for (const auto& [name, server] : servers_)
+    SIDEDB_CO_TRY(co_await call_server(name, FlushStoredData{latest_catalog->lsn}));
+  SIDEDB_CO_TRY(co_await refresh_summaries(Lsn()));
+  const Result<std::optional<RewindTarget>> target = co_await find_earlier_target(recovery.lost_shards);
+  if (!target) co_return make_recovery_error(*recoverable, target.get_error());
+  recovery.target = *target;
+  const Result<KeptShards> kept_shards =
+      select_exact_replicas(*recovery.target, servers_, /*ignores_absent_servers=*/false);
+  if (!kept_shards) co_return make_recovery_error(*recoverable, kept_shards.get_error());
+  const ReadStoredLabels request{{Lsn(recovery.target->position.lsn.value + 1), Lsn::get_maximum()}};
+  for (const auto& [name, server] : servers_) {
+    if (Result<StoredLabels> labels = co_await call_server(name, request)) recovery.later_loads.merge(labels->loads);
+  }
+  co_return recovery;
 }
 
 Task<Status> PageServerRewinder::rewind_server(NodeName name, const RewindTarget& target,

@@ -8,6 +8,13 @@
 
 namespace sidedb {
 
+// The shards that are lost at the log's end, and the latest position at which they were not.
+struct ShardRecovery {
+  std::vector<LostShard> lost_shards;
+  std::optional<RewindTarget> target;  // nullopt if no earlier position has any of them
+  LoadsByLabel later_loads;            // published after target
+};
+
 // Belongs to one loop. log_channel leads to the bulk address of the node with the best log, which ends at log_end.
 class PageServerRewinder {
  public:
@@ -26,6 +33,10 @@ class PageServerRewinder {
   // Returns the names of the servers that had commits which a later term of the log has replaced.
   Task<Result<std::vector<NodeName>>> rewind_diverged_servers(RpcChannel& log_channel);
 
+  // For an active log, which has latest_catalog. Changes nothing but flushes memtables.
+  // Fails if other shards cannot be restored to the position that the lost ones need.
+  Task<Result<ShardRecovery>> plan_shard_recovery(CatalogPointer latest_catalog, StoredLogSummary log);
+
   // The position at which this or an earlier command has kept an inexact replica, or zero.
   Lsn get_forced_lsn() const;
 
@@ -33,6 +44,12 @@ class PageServerRewinder {
   // Repeats request while the server restarts.
   template <typename Request>
   Task<Result<typename Request::Response>> call_server(NodeName name, Request request);
+  // Reads the summaries again, and waits for a limited time until they have reached lsn.
+  Task<Status> refresh_summaries(Lsn lsn);
+  // The latest position before that of lost_shards at which none of them is lost, as far as there is one.
+  Task<Result<std::optional<RewindTarget>>> find_earlier_target(std::vector<LostShard> lost_shards);
+  // Fails if a log node of members, which the responding log nodes do not know, has a log beyond log_end.
+  Task<Status> check_unknown_log_nodes(Members members, LogPosition log_end);
   // The last position that the log shares with the servers, if they can restore it.
   Task<Result<LogPosition>> find_common_position(RpcChannel& log_channel, LogPosition log_end);
   // The latest position after log_end that the servers can restore without the log.

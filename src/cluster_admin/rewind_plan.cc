@@ -22,6 +22,13 @@ struct ShardCopy {
   Lsn flushed_lsn = Lsn::get_maximum();
 };
 
+// The first of replicas that may overlap shard.
+auto find_first_replica(const std::vector<ReplicaSummary>& replicas, MapId map, const Shard& shard) {
+  return std::ranges::partition_point(replicas, [&](const ReplicaSummary& other) {
+    return other.map != map ? other.map < map : !other.range.is_before_end(shard.range.begin);
+  });
+}
+
 ShardCopy examine_copy(const RewindTarget& target, MapId map, const Shard& shard, const NodeName& name,
                        const StoredDataSummaries& servers) {
   const auto server = servers.find(name);
@@ -35,14 +42,14 @@ ShardCopy examine_copy(const RewindTarget& target, MapId map, const Shard& shard
   const bool is_behind =
       position < target.position && (!position.term || (term_end != nullptr && position <= *term_end));
   const bool has_same_history = is_current || is_behind || find_term_end(term_ends, target.position.term) != nullptr;
-  auto replica = std::ranges::partition_point(replicas, [&](const ReplicaSummary& other) {
-    return other.map != map ? other.map < map : !other.range.is_before_end(shard.range.begin);
-  });
+  auto replica = find_first_replica(replicas, map, shard);
   // After a split, several replicas cover the shard.
   ShardCopy copy{has_same_history ? CopyState::kExact : CopyState::kInexact};
   for (std::string key = shard.range.begin; replica != replicas.end() && replica->map == map; ++replica) {
     if (!replica->range.contains(key)) break;
-    if (!replica->is_complete) return {CopyState::kIncomplete};
+    // Only a rewind completes a replica that lacks later records, and a current server is not rewound.
+    if (!replica->is_complete && (is_current || replica->first_missing_lsn <= target.position.lsn))
+      return {CopyState::kIncomplete};
     if (replica->flushed_lsn < target.log_start_lsn ||
         (!is_current && replica->collected_positions.contains(target.position.lsn))) {
       copy.state = CopyState::kInexact;
@@ -130,6 +137,31 @@ Status check_no_shard_is_absent(const RewindTarget& target, const StoredDataSumm
     }
   }
   return Ok{};
+}
+
+std::vector<LostShard> list_lost_shards(const RewindTarget& target, const StoredDataSummaries& servers) {
+  std::vector<LostShard> lost_shards;
+  for (const auto& [map, shard_map] : target.catalog->maps) {
+    for (const Shard& shard : shard_map->shards) {
+      const auto lacks_rows = [&](const NodeName& name) {
+        const CopyState state = examine_copy(target, map, shard, name, servers).state;
+        return state == CopyState::kIncomplete || state == CopyState::kRemoved;
+      };
+      if (!std::ranges::all_of(shard.replicas, lacks_rows)) continue;
+      LostShard lost{target.catalog->find_table(shard_map->table)->name, shard.replicas};
+      for (const auto& [name, server] : servers) {
+        for (auto replica = find_first_replica(server.replicas, map, shard);
+             replica != server.replicas.end() && replica->map == map && replica->range.overlaps(shard.range);
+             ++replica) {
+          lost.has_later_replica |= replica->is_complete;
+          if (replica->first_missing_lsn && replica->first_missing_lsn <= target.position.lsn)
+            lost.last_complete_lsn = std::max(lost.last_complete_lsn, Lsn(replica->first_missing_lsn.value - 1));
+        }
+      }
+      lost_shards.push_back(std::move(lost));
+    }
+  }
+  return lost_shards;
 }
 
 std::optional<LogPosition> find_divergence(const StoredLogSummary& log, const StoredDataSummary& server) {

@@ -30,6 +30,17 @@ KeptShards select_closest_replicas(const RewindTarget& target, const StoredDataS
 // Fails if only absent servers may have a shard. They would give it up if the log started anew at target.position.
 Status check_no_shard_is_absent(const RewindTarget& target, const StoredDataSummaries& servers);
 
+// A shard of which every replica responds and lacks rows at some position.
+struct LostShard {
+  std::string table_name;
+  std::vector<NodeName> replica_names;
+  Lsn last_complete_lsn;  // the latest earlier position at which a server has all its rows, or zero
+  // Some server has rows of it for the present, which a rewind to that position would discard.
+  bool has_later_replica = false;
+};
+
+std::vector<LostShard> list_lost_shards(const RewindTarget& target, const StoredDataSummaries& servers);
+
 // The position at which the history of server leaves the log, if it does and the log has a later term. Without a term
 // in common, it is the latest possible one, and no replica of server is exact there.
 std::optional<LogPosition> find_divergence(const StoredLogSummary& log, const StoredDataSummary& server);

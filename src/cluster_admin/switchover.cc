@@ -9,10 +9,7 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kProbeInterval = 20ms;
 constexpr Duration kPrimaryTimeout = 15s;
 
-struct ServingPrimary {
-  const NodeConfig* node = nullptr;
-  Term term;
-};
+}  // namespace
 
 Task<Result<ServingPrimary>> wait_for_primary(const ClusterConfig& cluster, Term previous_term) {
   const std::vector<const NodeConfig*> candidates = cluster.list_primary_candidates();
@@ -32,8 +29,6 @@ Task<Result<ServingPrimary>> wait_for_primary(const ClusterConfig& cluster, Term
   }
   co_return make_error(ErrorCode::kUnavailable, "no primary is available after {} s", kPrimaryTimeout / 1s);
 }
-
-}  // namespace
 
 Task<Result<SwitchoverResult>> switch_primary(const ClusterConfig& cluster, NodeName successor, Duration grace_period) {
   if (!successor.empty() && std::ranges::count(cluster.list_primary_candidates(), successor, &NodeConfig::name) == 0) {

@@ -154,7 +154,22 @@ NodeConfig make_node_config(const Member& member) {
 
 void assign_member(MemberRegistry::Entry& entry, const std::shared_ptr<const Member>& member) {
   entry.member = member;
-  if (!entry.config) entry.config = std::make_shared<NodeConfig>(make_node_config(*member));
+  const std::shared_ptr<const NodeConfig> previous = entry.config;
+  if (previous &&
+      std::tie(previous->role, previous->host, previous->port) == std::tie(member->role, member->host, member->port))
+    return;
+  // After an accepted loss of commits, a name can denote another node. Pointers to the previous one stay valid.
+  const auto configs =
+      std::make_shared<std::pair<NodeConfig, std::shared_ptr<const NodeConfig>>>(make_node_config(*member), previous);
+  entry.config = {configs, &configs->first};
+}
+
+// For a member whose addition was in commits that an operator has given up. It belongs to no configuration.
+void mark_member_as_lost(MemberRegistry::Entry& entry) {
+  const auto member = std::make_shared<Member>(*entry.member);
+  member->state = MemberState::kRemoved;
+  member->configuration_number = 0;
+  entry.member = member;
 }
 
 MemberState get_member_state(const MemberRegistry::Entries& entries, std::string_view name) {
@@ -194,7 +209,7 @@ Status assign_setting(Settings& settings, std::string_view name, int64_t value) 
     return make_error(ErrorCode::kConfigFileError, "unknown setting \"{}\"; the settings are {}", name,
                       fmt::join(kSettingNames, ", "));
   }
-  bool accepts_zero = name == "slow_transaction_ms" || name == "chunk_cache_bytes";
+  bool accepts_zero = name == "slow_transaction_ms" || name == "chunk_cache_bytes" || name == "load_revert_seconds";
   const Settings defaults;
   boost::pfr::for_each_field(defaults, [&](uint64_t default_value, size_t index) {
     if (index == setting_index && default_value == 0) accepts_zero = true;
@@ -247,6 +262,9 @@ void MemberRegistry::update_quorum_members(const Members& members) {
   const std::scoped_lock lock(mutex_);
   if (number <= configuration_number_) return;
   const auto entries = std::make_shared<Entries>(*entries_);
+  for (auto& [name, entry] : *entries) {
+    if (is_quorum_role(entry.member->role) && !members.contains(name)) mark_member_as_lost(entry);
+  }
   for (const auto& [name, member] : members) {
     if (is_quorum_role(member->role)) assign_member((*entries)[member->name], member);
   }
@@ -257,7 +275,7 @@ void MemberRegistry::update_quorum_members(const Members& members) {
 Members MemberRegistry::list_quorum_members() const {
   Members members;
   for (const auto entries = get_entries(); const auto& [name, entry] : *entries) {
-    if (is_quorum_role(entry.member->role)) members.emplace(name, entry.member);
+    if (entry.member->configuration_number > 0) members.emplace(name, entry.member);
   }
   return members;
 }

@@ -46,10 +46,7 @@ struct Settings {
   // always overlap on rows that it changes. Off because transactions take precedence over loads; set it above the
   // duration of those transactions if loads keep naming them. See journal/publish-protocol.md.
   OnlineSetting publish_long_hold_ms = 0;
-  uint64_t standby_key_bytes = uint64_t{64} << 20;  // for the keys that a standby fetches when it takes over
-  // A load can be reverted for this long. Off because its hold keeps the replaced rows, whose cost to scans and cache
-  // misses is not measured; set it to 86400 where a bad load must be undone quickly. See journal/load-revert.md.
-  OnlineSetting load_revert_seconds = 0;
+  OnlineSetting load_revert_seconds = 86'400;  // a load can be reverted for this long; see journal/load-revert.md
 
   // Page servers.
   uint64_t read_lease_ms = 10'000;

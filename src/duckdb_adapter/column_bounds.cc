@@ -170,6 +170,14 @@ KeyRange compute_key_range(const Table& table, const std::vector<ColumnBounds>& 
   return compute_key_search(table, table.primary_key, bounds).range;
 }
 
+bool is_key_range_exact(const Table& table, const std::vector<ColumnBounds>& bounds) {
+  const auto searched_columns =
+      table.primary_key | std::views::take(compute_key_search(table, table.primary_key, bounds).fixed_column_count + 1);
+  return std::ranges::all_of(bounds, [&](const ColumnBounds& each) {
+    return each.substring.empty() && std::ranges::count(searched_columns, each.column, &KeyColumn::column) > 0;
+  });
+}
+
 std::vector<IndexRange> list_index_ranges(const Table& table, const std::vector<ColumnBounds>& bounds) {
   if (compute_key_search(table, table.primary_key, bounds).fixed_column_count > 0) return {};
   std::multimap<size_t, IndexRange, std::greater<>> ranges;

@@ -19,6 +19,8 @@ FilterBounds compute_filter_bounds(const Column& column, const duckdb::TableFilt
 
 // A range that holds the key of every row within bounds.
 KeyRange compute_key_range(const Table& table, const std::vector<ColumnBounds>& bounds);
+// Whether every row in that range is within bounds.
+bool is_key_range_exact(const Table& table, const std::vector<ColumnBounds>& bounds);
 // For TableScan::index_ranges. Empty if the bounds fix the first column of the primary key.
 std::vector<IndexRange> list_index_ranges(const Table& table, const std::vector<ColumnBounds>& bounds);
 

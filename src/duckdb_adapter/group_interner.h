@@ -21,17 +21,27 @@ class IntegerInterner {
     // Local copies, since the stores to numbers could alias the members.
     std::span<const uint32_t> array = array_;
     uint64_t array_base = array_base_;
+    const Slot* slots = slots_.data();
+    size_t slot_bits = slot_bits_;
     if (slots_.size() >= kMinimumPrefetchedSlotCount) {
-      for (size_t i = 0; i < numbers.size(); ++i) __builtin_prefetch(&slots_[compute_slot_index(get_value(i))]);
+      for (size_t i = 0; i < numbers.size(); ++i)
+        __builtin_prefetch(&slots[compute_slot_index(get_value(i), slot_bits)]);
+    } else if (array.size() >= kMinimumPrefetchedSlotCount) {
+      // The mispredicted branches for new values would keep these cache misses from overlapping.
+      for (size_t i = 0; i < numbers.size(); ++i)
+        __builtin_prefetch(
+            &array[std::min<uint64_t>(static_cast<uint64_t>(get_value(i)) - array_base, array.size() - 1)]);
     }
     for (size_t i = 0; i < numbers.size(); ++i) {
       const int64_t value = get_value(i);
       const uint64_t offset = static_cast<uint64_t>(value) - array_base;
-      uint32_t number = offset < array.size() ? array[offset] : find_slot(value).number;
+      uint32_t number = offset < array.size() ? array[offset] : slots[find_slot_index(slots, slot_bits, value)].number;
       if (number == kNoNumber) [[unlikely]] {
         number = add_value(value);
         array = array_;
         array_base = array_base_;
+        slots = slots_.data();
+        slot_bits = slot_bits_;
       }
       numbers[i] = number;
     }
@@ -50,14 +60,17 @@ class IntegerInterner {
     uint32_t number = kNoNumber;
   };
 
-  size_t compute_slot_index(uint64_t value) const { return value * 0x9e3779b97f4a7c15 >> (64 - slot_bits_); }
-  // The slot of value, or the empty one that it would take.
-  Slot& find_slot(int64_t value) {
-    size_t index = compute_slot_index(value);
-    while (slots_[index].value != value && slots_[index].number != kNoNumber)
-      index = (index + 1) & ((size_t{1} << slot_bits_) - 1);
-    return slots_[index];
+  static size_t compute_slot_index(uint64_t value, size_t slot_bits) {
+    return value * 0x9e3779b97f4a7c15 >> (64 - slot_bits);
   }
+  // The slot of value, or the empty one that it would take.
+  static size_t find_slot_index(const Slot* slots, size_t slot_bits, int64_t value) {
+    size_t index = compute_slot_index(value, slot_bits);
+    while (slots[index].value != value && slots[index].number != kNoNumber)
+      index = (index + 1) & ((size_t{1} << slot_bits) - 1);
+    return index;
+  }
+  Slot& find_slot(int64_t value) { return slots_[find_slot_index(slots_.data(), slot_bits_, value)]; }
   // value is not interned yet.
   uint32_t add_value(int64_t value);
   // Moves all values into the array, if they are dense.

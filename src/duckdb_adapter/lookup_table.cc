@@ -1,6 +1,7 @@
 #include "duckdb_adapter/lookup_table.h"
 
 #include <atomic>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
 
 #include "storage/encoding/vectorization.h"
 
@@ -82,6 +83,24 @@ void LookupTable::finish_table() {
     has_duplicate_keys_ |= first_row != kNoRow;
     next_rows_[row] = std::exchange(first_row, row);
   }
+  if (!has_duplicate_keys_ && range == keys_.size() - 1) sort_rows_by_key();
+}
+
+void LookupTable::sort_rows_by_key() {
+  is_sorted_by_key_ = true;
+  const std::span rows(dense_rows_.data(), keys_.size());
+  for (Column& column : columns_) {
+    if (column.interner) {
+      std::vector<uint32_t> codes(rows.size());
+      std::ranges::transform(rows, codes.begin(), [&](uint32_t row) { return column.codes[row]; });
+      column.codes = std::move(codes);
+    } else {
+      duckdb::Vector values(column.values.data[0].GetType(), rows.size());
+      duckdb::VectorOperations::Copy(column.values.data[0], values, duckdb::SelectionVector(rows.data()), rows.size(),
+                                     0, 0);
+      column.values.data[0].Reference(values);
+    }
+  }
 }
 
 template <typename Key>
@@ -95,6 +114,14 @@ void LookupTable::find_typed_rows(const duckdb::UnifiedVectorFormat& format, std
       rows[i] = found == sparse_rows_.end() ? kNoRow : found->second;
     }
     return;
+  }
+  if (is_sorted_by_key_) {
+    return run_vectorized([=, minimum_key = minimum_key_, row_count = keys_.size()] {
+      for (size_t i = 0; i < rows.size(); ++i) {
+        const uint64_t row = static_cast<uint64_t>(get_key(i)) - minimum_key;
+        rows[i] = row < row_count ? row : kNoRow;
+      }
+    });
   }
   run_vectorized([=, minimum_key = minimum_key_, last_slot = dense_rows_.size() - 1] {
     for (size_t i = 0; i < rows.size(); ++i)

@@ -38,6 +38,8 @@ class LookupTable {
     std::string dictionary_id;
   };
 
+  // Makes key - minimum_key_ the row of each key. Requires dense_rows_ without gaps or duplicates.
+  void sort_rows_by_key();
   template <typename Key>
   void find_typed_rows(const duckdb::UnifiedVectorFormat& format, std::span<uint32_t> rows) const;
 
@@ -49,6 +51,7 @@ class LookupTable {
   // Dense keys use the array, which is indexed by key - minimum_key_ and ends with kNoRow. Others use the map.
   uint64_t minimum_key_ = 0;
   std::vector<uint32_t> dense_rows_;
+  bool is_sorted_by_key_ = false;  // see sort_rows_by_key(); a probe then reads neither of the two
   absl::flat_hash_map<int64_t, uint32_t> sparse_rows_;
 };
 

@@ -1,6 +1,7 @@
 // Vectorized arithmetic with PostgreSQL's errors: integer division, and the four operators of floating-point numbers.
 #include <cmath>
 #include <duckdb/common/vector_operations/binary_executor.hpp>
+#include <duckdb/execution/expression_executor.hpp>
 #include <functional>
 
 #include "duckdb_adapter/errors.h"
@@ -19,6 +20,17 @@ T compute_checked_result(const Expression& call, T left, T right) {
   ExecutionContext context;
   const Value result = get_or_throw(call.function->compute({arguments, call, context}));
   return kIsInteger ? static_cast<T>(result.get_integer()) : static_cast<T>(result.get_float());
+}
+
+// A positive divisor causes no error, so a table scan can apply such a filter before it decodes the other columns.
+duckdb::unique_ptr<duckdb::FunctionData> bind_integer_division(
+    duckdb::ClientContext& context, duckdb::ScalarFunction& function,
+    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments) {
+  if (duckdb::Value divisor; arguments[1]->IsFoldable() &&
+                             duckdb::ExpressionExecutor::TryEvaluateScalar(context, *arguments[1], divisor) &&
+                             !divisor.IsNull() && divisor.GetValue<int64_t>() > 0)
+    function.errors = duckdb::FunctionErrors::CANNOT_ERROR;
+  return nullptr;
 }
 
 template <typename T, typename Operation>
@@ -40,6 +52,7 @@ void add_overload(duckdb::ScalarFunctionSet& overloads, std::string_view symbol,
   const duckdb::LogicalType logical_type = get_logical_type({type});
   duckdb::ScalarFunction function({logical_type, logical_type}, logical_type, compute_vector);
   duckdb::BaseScalarFunction::SetReturnsError(function);
+  if (std::is_integral_v<T>) function.bind = bind_integer_division;
   overloads.AddFunction(std::move(function));
 }
 

@@ -18,6 +18,8 @@ constexpr size_t kInternerBytesPerGroup = 36;
 constexpr size_t kMinimumRowsPerGroup = 3;
 // The large tables of all queries together take at most this share of the memory limit.
 constexpr uint64_t kLargeTablePercent = 37;
+// Smaller states stay in the processor's cache.
+constexpr size_t kMinimumPrefetchedStateBytes = 256 << 10;
 constinit std::atomic<uint64_t> total_large_table_bytes = 0;
 
 }  // namespace
@@ -132,6 +134,11 @@ void PartialGroupTable::update_states(duckdb::DataChunk& input, std::span<const 
     for (const uint32_t group : groups) differing_bits |= group ^ groups[0];
     return differing_bits == 0;
   });
+  if (group_count_ * state_offsets_.back() >= kMinimumPrefetchedStateBytes) {
+    const size_t stride = state_offsets_.back();
+    for (const duckdb::data_t* const states = states_.get(); const uint32_t group : groups)
+      __builtin_prefetch(states + group * stride, /*rw=*/1);
+  }
   duckdb::Vector* arguments = input.data.data() + specification_.group_types.size();
   for (size_t i = 0; i < specification_.aggregates.size(); ++i) {
     const auto& [function, bind_data, argument_count] = *specification_.aggregates[i];

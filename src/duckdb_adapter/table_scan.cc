@@ -306,9 +306,13 @@ ScanTarget get_scan_target(const duckdb::LogicalGet& scan) {
   const std::shared_ptr<const Table>& table = scan.bind_data->Cast<TableBinding>().table;
   std::vector<ColumnBounds> bounds;
   bounds.reserve(scan.table_filters.filters.size());
-  for (const auto& [position, filter] : scan.table_filters.filters)
-    bounds.push_back(compute_filter_bounds(table->columns[position], *filter).bounds);
-  return {table, compute_key_range(*table, bounds)};
+  bool are_bounds_exact = true;
+  for (const auto& [position, filter] : scan.table_filters.filters) {
+    FilterBounds filter_bounds = compute_filter_bounds(table->columns[position], *filter);
+    are_bounds_exact &= filter_bounds.is_exact;
+    bounds.push_back(std::move(filter_bounds.bounds));
+  }
+  return {table, compute_key_range(*table, bounds), are_bounds_exact && is_key_range_exact(*table, bounds)};
 }
 
 void add_key_filter(duckdb::LogicalGet& scan, size_t position, std::shared_ptr<const JoinKeySet> keys) {

@@ -16,7 +16,8 @@ SqlType get_scanned_type(const QueryRequest& request, const Column& column);
 
 struct ScanTarget {
   std::shared_ptr<const Table> table;
-  KeyRange range;  // holds the key of every row that passes the scan's filters
+  KeyRange range;               // holds the key of every row that passes the scan's filters
+  bool is_range_exact = false;  // the filters drop no row in range
 };
 
 // scan calls kTableScanFunction.

@@ -9,23 +9,38 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kEnforcementInterval = 1s;
-constexpr uint64_t kMinimumRevertBudgetBytes = uint64_t{256} << 20;
+constexpr uint64_t kMinimumRevertBudgetBytes = uint64_t{32} << 20;
+// Of the bytes of the current rows. It admits one refresh of a fifth of a table and the transactions after it, not two.
+constexpr uint64_t kRevertBudgetPercent = 30;
+// Of the rows of its tables.
+constexpr uint64_t kLargeLoadPercent = 1;
 constexpr uint64_t kStepsPerWindow = 16;
 
-// The hold of a load may take half the space of the current rows of its tables. It may take more until a later load of
-// at least a tenth of its rows, so that the latest refresh of any size can be reverted.
-bool exceeds_revert_budget(const Catalog& catalog, const RetentionHold& hold, const HoldUsageByServer& usages) {
-  const uint64_t held_bytes = sum_held_bytes(usages, hold.lsn);
-  uint64_t stored_bytes = 0;
+// Whether hold belongs to a load that is large for its tables, and that no load of a similar size has followed.
+bool is_latest_large_load(const Catalog& catalog, const RetentionHold& hold, const HoldUsageByServer& usages) {
+  uint64_t table_row_count = 0;
   for (const auto& [server, usage] : usages) {
-    if (usage.stored_bytes_by_hold.contains(hold.lsn)) stored_bytes += usage.stored_bytes_by_hold.at(hold.lsn);
+    for (const MapId table : hold.definition.tables) {
+      if (usage.row_count_by_map.contains(table))
+        table_row_count += usage.row_count_by_map.at(table) / catalog.find_map(table)->replica_count;
+    }
   }
-  return held_bytes > std::max(kMinimumRevertBudgetBytes, stored_bytes / 3) &&
-         std::ranges::any_of(catalog.holds, [&](const auto& entry) {
+  return hold.load->row_count * 100 >= table_row_count * kLargeLoadPercent &&
+         std::ranges::none_of(catalog.holds, [&](const auto& entry) {
            const RetentionHold& later = *entry.second;
            return later.load && later.lsn > hold.lsn && later.load->row_count >= hold.load->row_count / 10 &&
                   std::ranges::find_first_of(later.maps, hold.definition.tables) != later.maps.end();
          });
+}
+
+// The latest refresh of any size is exempt, so that it can always be reverted.
+bool exceeds_revert_budget(const Catalog& catalog, const RetentionHold& hold, const HoldUsageByServer& usages) {
+  uint64_t live_bytes = 0;
+  for (const auto& [server, usage] : usages) {
+    if (usage.live_bytes_by_hold.contains(hold.lsn)) live_bytes += usage.live_bytes_by_hold.at(hold.lsn);
+  }
+  const uint64_t budget_bytes = std::max(kMinimumRevertBudgetBytes, live_bytes * kRevertBudgetPercent / 100);
+  return sum_held_bytes(usages, hold.lsn) > budget_bytes && !is_latest_large_load(catalog, hold, usages);
 }
 
 // step_times has the last step of each window.

@@ -6,6 +6,7 @@
 #include "log_client/configuration_change.h"
 #include "log_client/log_reader.h"
 #include "log_client/proposer.h"
+#include "log_client/truncation_delay.h"
 #include "runtime/version_marker.h"
 #include "runtime/wall_clock.h"
 
@@ -62,6 +63,11 @@ class ElectedLogWriter : public LogWriter {
     return proposer_->get_installed_configuration_number();
   }
   void set_truncation_lsn(Lsn lsn) override { proposer_->set_truncation_lsn(lsn); }
+  void set_truncation_lsn_with_delay(Lsn lsn) override {
+    const Lsn end_lsn = get_end_lsn();
+    const uint64_t free_bytes = std::max(get_capacity_lsn(), end_lsn).value - end_lsn.value;
+    set_truncation_lsn(truncation_delay_.delay_truncation(lsn, free_bytes, get_monotonic_time()));
+  }
 
   Task<> release_lease(NodeName successor) override {
     co_await run_on_loop(loop_, [&]() -> Task<Ok> {
@@ -135,6 +141,7 @@ class ElectedLogWriter : public LogWriter {
   std::shared_ptr<Proposer> proposer_;
   CatalogPointer catalog_;
   Lsn initial_truncation_lsn_;
+  TruncationDelay truncation_delay_{config_.settings.log_file_bytes};
 };
 
 Task<std::unique_ptr<LogWriter>> create_writer(const ClusterConfig& cluster, const NodeConfig& config,

@@ -52,6 +52,8 @@ class LogWriter {
 
   // Allows log nodes to drop records up to lsn.
   virtual void set_truncation_lsn(Lsn lsn) = 0;
+  // The same after a delay; see TruncationDelay. Call it periodically, on one loop.
+  virtual void set_truncation_lsn_with_delay(Lsn lsn) { set_truncation_lsn(lsn); }
 
   // Ends the term, so that successor can be elected at once. Records that are not committed yet may be lost.
   virtual Task<> release_lease(NodeName /*successor*/) { co_return; }

@@ -318,10 +318,6 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
       follower.start_token = state->start_token;
       if (state->term == election_.term && !state->is_recovering) {
         follower.response_time = get_monotonic_time();
-        follower.configuration_number = state->configuration_number;
-        if (find_majority_value(&Follower::configuration_number) == get_configuration().number) {
-          installed_configuration_number_ = get_configuration().number;
-        }
         if (requests_lease) follower.lease_start_time = send_time;
         lease_expiration_time_ = find_majority_value(&Follower::lease_start_time) +
                                  (lease_duration_ - lease_duration_ / kDriftMarginDivisor);
@@ -375,8 +371,13 @@ void Proposer::record_state(size_t node_index, LogNodeState state) {
   }
   // Only this primary creates configurations in its term, so a later one is the successor of its own, and their
   // majorities overlap.
-  state.configuration_number = 0;
+  const uint64_t configuration_number = get_configuration().number;
+  state.configuration_number = std::min(state.configuration_number, configuration_number);
   recorded = std::move(state);
+  if (installed_configuration_number_ < configuration_number &&
+      is_configuration_installed(get_configuration(), states_, election_.term)) {
+    installed_configuration_number_ = configuration_number;
+  }
   const Lsn commit_lsn = compute_commit_lsn(get_configuration(), states_, election_.term);
   if (commit_lsn <= commit_watermark_.get_lsn()) return;
   {

@@ -45,8 +45,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
     Lsn capacity_lsn;  // zero unless the last heartbeat found the follower active
     uint64_t confirmed_round = 0;
     uint64_t start_token = 0;
-    uint64_t configuration_number = 0;  // in the last heartbeat response of this term
-    Duration mean_latency{};            // of appends
+    Duration mean_latency{};  // of appends
     size_t pending_request_count = 0;
     size_t pending_round_count = 0;
     TimePoint response_time;                        // of the last heartbeat

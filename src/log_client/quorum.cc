@@ -52,4 +52,11 @@ Lsn compute_commit_lsn(const LogConfiguration& configuration, const LogNodeState
   return flush_lsns[configuration.get_majority() - 1];
 }
 
+bool is_configuration_installed(const LogConfiguration& configuration, const LogNodeStates& states, Term term) {
+  const auto count = std::ranges::count_if(select_quorum_members(configuration, states), [&](size_t index) {
+    return states[index]->term == term && states[index]->configuration_number == configuration.number;
+  });
+  return std::cmp_greater_equal(count, configuration.get_majority());
+}
+
 }  // namespace sidedb

@@ -52,6 +52,9 @@ std::vector<size_t> select_quorum_members(const LogConfiguration& configuration,
 // The greatest LSN that a majority has flushed in term, while term was their current one; zero if there is none.
 Lsn compute_commit_lsn(const LogConfiguration& configuration, const LogNodeStates& states, Term term);
 
+// True if a majority has stored configuration while term was their current one, and none of them has lost it since.
+bool is_configuration_installed(const LogConfiguration& configuration, const LogNodeStates& states, Term term);
+
 // Yields the results of calls in the order of their completion. It belongs to one loop. Calls that are pending when it
 // is destroyed run to their end unobserved.
 template <typename Response>

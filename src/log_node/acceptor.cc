@@ -325,7 +325,8 @@ Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
   const TimePoint now = get_monotonic_time();
   const LogPositions positions = store_.get_positions();
   const bool is_deriving_commit = now < commit_derivation_deadline_ && positions.committed < positions.flushed;
-  const bool may_vote = !is_recovering_ && !is_deriving_commit && now >= next_vote_time_ && lease_.allows_vote(request);
+  const bool may_vote = !is_recovering_ && !is_deriving_commit &&
+                        now >= std::max(next_vote_time_, suspension_end_time_) && lease_.allows_vote(request);
   if (!request.term) {
     co_return LogVote{.is_granted = may_vote,
                       .state = get_state(),
@@ -438,7 +439,9 @@ Task<bool> Acceptor::apply_fetched_entries(FetchedEntries fetched) {
   if (fetched.boundary <= previous.boundary) co_return false;
   // The next two cases follow only from accept-data-loss while this node was unreachable.
   if (contradicts_checkpoint(fetched, previous.start)) {
-    co_await store_.restart_without_checkpoint("the peers have continued without entries that the checkpoint covers");
+    // After an error, the next poll repeats it.
+    std::ignore = co_await store_.restart_with_checkpoint(
+        {}, "the peers have continued without entries that the checkpoint covers");
     co_return false;
   }
   // A restart forgets the commit position until the log is current.

@@ -48,6 +48,8 @@ class Acceptor {
   Task<Status> adopt_cluster_id(ClusterId cluster_id);
   // Durably moves beyond known_term, any term of an absent node, and any in which this node may have voted.
   Task<Status> skip_forgotten_terms(Term known_term = {});
+  // See SuspendVoting.
+  void suspend_voting(Duration duration) { suspension_end_time_ = get_monotonic_time() + duration; }
   // Takes over the peer's term and what it knows of incarnations, in case this node has forgotten them.
   void merge_peer_state(const LogNodeState& peer);
   // Makes the current state and log durable, after which the node votes and acknowledges.
@@ -124,6 +126,7 @@ class Acceptor {
   int64_t heartbeat_unix_microseconds_ = 0;  // see LogVote
   CommitTime commit_time_;                   // see LogVote
   TimePoint next_vote_time_;
+  TimePoint suspension_end_time_ = TimePoint::min();
   TimePoint commit_derivation_deadline_;
   TimePoint streaming_expiration_time_ = TimePoint::min();
   TimePoint next_acknowledgment_write_time_ = TimePoint::min();

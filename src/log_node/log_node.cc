@@ -83,6 +83,7 @@ class LogNode : public Node {
     server.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     server.add_handler<GetLogNodeState>([this](GetLogNodeState) { return get_state(); });
     server.add_handler<AcceptDataLoss>([this](AcceptDataLoss) { return accept_data_loss(); });
+    server.add_handler<SuspendVoting>([this](SuspendVoting request) { return suspend_voting(request); });
     server.add_handler<ContinueLog>([this](auto request) { return continue_log(std::move(request)); });
     server.add_handler<AnnounceIncarnation>([this](auto request) { return acceptor_.handle_announcement(request); });
     server.add_handler<RequestVote>([this](auto request) { return acceptor_.handle_vote(request); });
@@ -149,16 +150,26 @@ class LogNode : public Node {
     co_return StoredLogSummary{store_.get_positions().start.lsn, store_.list_term_ends()};
   }
 
+  Task<Result<Term>> suspend_voting(SuspendVoting request) {
+    acceptor_.suspend_voting(request.duration_ms * 1ms);
+    co_return acceptor_.get_state().term;
+  }
+
   Task<Result<Ok>> continue_log(ContinueLog request) {
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
                      co_await catalog_follower_.read_stored_catalog(request.expected_end.lsn));
     SIDEDB_CO_TRY(co_await acceptor_.skip_forgotten_terms(request.latest_term));
+    const Term term = acceptor_.get_state().skipped_term;
+    if (request.catalog && request.discards_commits) {
+      co_return co_await store_.restart_with_checkpoint(
+          *make_log_continuation(request, *catalog, term).checkpoint,
+          fmt::format("an operator has accepted the loss of the commits after LSN {}", request.position.lsn));
+    }
     if (store_.get_positions().boundary != request.expected_end) {
       co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                            "the log of {} no longer ends at LSN {}; run the command again", config_.name,
                            request.expected_end.lsn);
     }
-    const Term term = acceptor_.get_state().skipped_term;
     const bool is_applied = co_await acceptor_.apply_fetched_entries(make_log_continuation(request, *catalog, term));
     const bool is_flushed = co_await store_.wait_for_flush(kContinuationFlushTimeout);
     if (!is_applied || !is_flushed) {

@@ -300,9 +300,11 @@ Task<Status> LogStore::repair_checkpoint() {
   co_return co_await directory_.write_metadata(kCheckpointFileName, get_checkpoint());
 }
 
-Task<> LogStore::restart_without_checkpoint(std::string_view reason) {
+Task<Status> LogStore::restart_with_checkpoint(LogCheckpoint checkpoint, std::string_view reason) {
   const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
-  if (co_await directory_.write_metadata(kCheckpointFileName, LogCheckpoint{})) get_environment().restart_node(reason);
+  SIDEDB_CO_TRY(co_await directory_.write_metadata(kCheckpointFileName, std::move(checkpoint)));
+  get_environment().restart_node(reason);
+  co_return Ok{};
 }
 
 Task<Status> LogStore::install_checkpoint(LogCheckpoint checkpoint) {

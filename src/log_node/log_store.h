@@ -78,9 +78,9 @@ class LogStore {
   // Durably makes checkpoint, which is committed, the start of the log, unless the log starts later. A log that does
   // not contain its position is discarded.
   Task<Status> install_checkpoint(LogCheckpoint checkpoint);
-  // Stores the checkpoint of an empty log and restarts the node, which then copies the log from its peers. Does nothing
-  // if the write fails.
-  Task<> restart_without_checkpoint(std::string_view reason);
+  // Stores checkpoint, which may precede the current one and replace committed entries, and restarts the node. After an
+  // empty one, the node copies the log from its peers.
+  Task<Status> restart_with_checkpoint(LogCheckpoint checkpoint, std::string_view reason);
   // Writes the checkpoint's file anew if a restart would not read the current checkpoint from it.
   Task<Status> repair_checkpoint();
 

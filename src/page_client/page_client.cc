@@ -16,6 +16,8 @@ struct RequestClass {
   Address (NodeConfig::*get_address)() const;
   Duration attempt_timeout;
   ReplicaSelector selector;
+  // A request is not hedged within this time while its server answers others: it then only waits in a queue.
+  Duration queue_timeout{};
   RpcChannelPool channels;
 };
 
@@ -63,12 +65,14 @@ const Shard* find_first_shard(const ShardMap& map, const Request& request) {
 }
 
 // Returns early if attempt_ended is notified.
-Task<> wait_until_hedge_starts(ReplicaSelector& selector, Notifier& attempt_ended) {
+Task<> wait_until_hedge_starts(RequestClass& request_class, const NodeName& server, Notifier& attempt_ended) {
+  ReplicaSelector& selector = request_class.selector;
   const TimePoint start_time = get_monotonic_time();
   for (Duration delay = selector.get_hedge_delay();;) {
     if (co_await attempt_ended.wait_for(delay)) co_return;
     delay = get_monotonic_time() - start_time;
-    if (selector.try_start_hedge(1, delay)) co_return;
+    const bool is_queued = delay < request_class.queue_timeout && selector.is_responsive(server, get_monotonic_time());
+    if (!is_queued && selector.try_start_hedge(1, delay)) co_return;
   }
 }
 
@@ -341,7 +345,7 @@ class RoutingPageClient final : public PageClient {
     for (size_t i = 0; !attempts->is_decided() && (i < servers.size() || attempts->pending_count > 0); ++i) {
       if (i < servers.size()) spawn(run_attempt(request_class, servers[i], request, attempts));
       if (i + 1 < servers.size()) {
-        co_await wait_until_hedge_starts(request_class.selector, attempts->attempt_ended);
+        co_await wait_until_hedge_starts(request_class, servers[i], attempts->attempt_ended);
       } else {
         co_await attempts->attempt_ended.wait_for(request_class.attempt_timeout);
       }
@@ -415,7 +419,7 @@ class RoutingPageClient final : public PageClient {
   RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms, /*latency_margin=*/1ms)};
   RequestClass bulk_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(1s, 20s)};
   // A paced server may take seconds for a batch, and the other replica would have to read its own disk for it.
-  RequestClass scans_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(5s, 30s)};
+  RequestClass scans_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(5s, 30s), /*queue_timeout=*/20s};
   RowReadBatcher row_batcher_{
       foreground_.channels, foreground_.selector, foreground_.attempt_timeout,
       [this](RowRead read, const NodeConfig& server) { return retry_row_read(std::move(read), server.name); }};

@@ -33,6 +33,9 @@ class ReplicaSelector {
   std::vector<NodeName> order_servers(std::vector<NodeName> servers, uint64_t affinity, TimePoint now,
                                       std::string_view tried_server = {});
 
+  // False after a recent failure, or if the server has left all requests unanswered for the hedge delay.
+  bool is_responsive(const NodeName& server, TimePoint now);
+
   // A multiple of the mean latency, so that overload, which slows every request, does not double the load.
   Duration get_hedge_delay() const;
   // Whether a request that has exceeded the hedge delay may be repeated now, as request_count requests. Hedges are a
@@ -55,7 +58,6 @@ class ReplicaSelector {
     uint64_t diverted_count = 0;  // of the requests since then
   };
 
-  bool is_responsive(const NodeName& server, TimePoint now);
   // Null if the request should go to preferred.
   const NodeName* find_faster_server(const std::vector<NodeName>& servers, const NodeName& preferred, TimePoint now);
 

@@ -6,10 +6,10 @@
 //   repair loop, repair pool      file copies between page servers; the loop also makes the calls of index sweeps
 //   salvage pool                  verification before an eviction, and repairs by key range
 //   bulk loop, scan, load pools   scans and uploads, at idle priority
-//   compaction and sweep pools    compaction, scrubbing and index sweeps, at idle priority
+//   compaction, sweep, scrub      compaction, index sweeps and scrubbing, at idle priority
 //   merge output pool             writes what other replicas have merged, as part of compaction
 //
-// The repair, salvage, scan, load, compaction and sweep pools go through the bulk gate.
+// The repair, salvage, scan, load, compaction, sweep and scrub pools go through the bulk gate.
 #include "page_server/page_server.h"
 
 #include "page_server/compaction/compactor.h"
@@ -17,6 +17,7 @@
 #include "page_server/history/catalog_history_copier.h"
 #include "page_server/history/history_restorer.h"
 #include "page_server/history/hold_usage.h"
+#include "page_server/history/lost_shard_lease.h"
 #include "page_server/indexes/current_key_sender.h"
 #include "page_server/indexes/index_sweeper.h"
 #include "page_server/indexes/index_warmer.h"
@@ -30,6 +31,7 @@
 #include "page_server/repair/scrubber.h"
 #include "page_server/replicas/log_applier.h"
 #include "page_server/replicas/replica_abandonment.h"
+#include "page_server/replicas/retired_replicas.h"
 #include "page_server/reports/metadata_service.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/memory_pressure.h"
@@ -73,7 +75,8 @@ struct Executors {
             gate->create_thread_pool("compact", compaction_thread_count, gate->get_priority(), BulkClass::kCompaction)),
         merge_output_pool(gate->create_thread_pool("merge-output", compaction_thread_count, gate->get_priority(),
                                                    BulkClass::kCompaction)),
-        sweep_pool(gate->create_thread_pool("sweep", 1, gate->get_priority(), BulkClass::kCompaction)) {
+        sweep_pool(gate->create_thread_pool("sweep", 1, gate->get_priority(), BulkClass::kCompaction)),
+        scrub_pool(gate->create_thread_pool("scrub", 1, gate->get_priority(), BulkClass::kScrub)) {
     for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 2); ++i) {
       read_loops.push_back(&environment.create_event_loop("read", Priority::kInteractive));
     }
@@ -97,6 +100,7 @@ struct Executors {
   Executor& compaction_pool;
   Executor& merge_output_pool;
   Executor& sweep_pool;
+  Executor& scrub_pool;
 };
 
 // The files that no replica uses.
@@ -169,7 +173,8 @@ class PageServer : public Node {
   PageServer(const ClusterConfig& cluster, const NodeConfig& config, const Executors& executors,
              std::unique_ptr<DataDirectory> directory, ClusterId cluster_id, RecoveredState state,
              FileNameSet orphan_files)
-      : config_(config),
+      : cluster_(cluster),
+        config_(config),
         executors_(executors),
         directory_(std::move(directory)),
         store_(config, executors.apply_loop, std::move(state)),
@@ -243,6 +248,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::read_stored_catalog);
     add_method(foreground_server_, apply_loop, *this, &PageServer::report_hold_usage);
     add_method(foreground_server_, apply_loop, labels_, &LabelStore::read_stored_labels);
+    add_method(foreground_server_, apply_loop, *this, &PageServer::flush_stored_data);
     add_method(foreground_server_, apply_loop, *this, &PageServer::stop_applying_log);
     add_method(foreground_server_, apply_loop, binding_, &LogBinding::discard_lost_commits);
     add_method(foreground_server_, apply_loop, *this, &PageServer::get_node_status);
@@ -261,6 +267,7 @@ class PageServer : public Node {
     add_method(bulk_server_, staging_, &LoadStaging::upload_part);
     add_method(bulk_server_, staging_, &LoadStaging::finish_upload);
     add_method(bulk_server_, staging_, &LoadStaging::prepare_load);
+    add_method(bulk_server_, staging_, &LoadStaging::get_manifest);
     add_method(bulk_server_, staging_, &LoadStaging::get_key_filters);
     add_method(bulk_server_, apply_loop, merge_receiver_, &MergeReceiver::begin_merge);
     add_method(bulk_server_, apply_loop, merge_receiver_, &MergeReceiver::write_output);
@@ -299,13 +306,14 @@ class PageServer : public Node {
     spawn(history_copier_.restore_history());
     spawn(labels_.copy_missing_labels(create_log_reader()));
     spawn(history_restorer_.watch_leases());
+    spawn(lease_positions_before_losses(cluster_, store_, copier_));
     spawn(compactor_.run_worker(CompactionClass::kUrgent, executors_.urgent_compaction_pool));
     for (size_t i = 0; i < executors_.compaction_thread_count; ++i) {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
     }
     spawn(maintain_segment_metadata(store_, *directory_, executors_.urgent_compaction_pool));
     spawn(warm_sealed_loads(store_, prepared_loads_, executors_.merge_output_pool));
-    spawn(scrub_segments(store_, *directory_, checkpointer_, executors_.compaction_pool, scrub_progress_, [this] {
+    spawn(scrub_segments(store_, *directory_, checkpointer_, executors_.scrub_pool, scrub_progress_, [this] {
       return run_on_loop(executors_.bulk_loop,
                          [this]() -> Task<std::vector<SegmentPointer>> { co_return staging_.list_segments(); });
     }));
@@ -330,15 +338,18 @@ class PageServer : public Node {
     }
   }
 
-  Task<Result<Ok>> stop_applying_log(StopApplyingLog request) {
-    if (request.flushes_memtables && binding_.is_confirmed()) {
-      const Lsn applied_lsn = store_.get_applied_lsn();
-      spawn(flusher_.flush_until(applied_lsn));
-      for (Backoff backoff({20ms, 20ms, kFinalFlushTimeout});
-           checkpointer_.get_flushed_lsn() < applied_lsn && !backoff.has_expired();) {
-        co_await backoff.wait_for_retry();
-      }
+  Task<Result<Ok>> flush_stored_data(FlushStoredData request) {
+    if (!binding_.is_confirmed()) co_return Ok{};
+    spawn(flusher_.flush_until(request.lsn));
+    for (Backoff backoff({20ms, 20ms, kFinalFlushTimeout});
+         checkpointer_.get_flushed_lsn() < request.lsn && !backoff.has_expired();) {
+      co_await backoff.wait_for_retry();
     }
+    co_return Ok{};
+  }
+
+  Task<Result<Ok>> stop_applying_log(StopApplyingLog request) {
+    if (request.flushes_memtables) SIDEDB_CO_TRY(co_await flush_stored_data({store_.get_applied_lsn()}));
     co_return binding_.stop_applying_log();
   }
 
@@ -373,7 +384,7 @@ class PageServer : public Node {
         {"staged_bytes", staging_.get_staged_bytes()},
         {"stored_bytes", compute_stored_bytes(*view)},
         {"held_bytes", estimate_hold_usage(*view).total_bytes},
-        {"replica_count", view->replicas.size()},
+        {"replica_count", view->replicas.size() - std::ranges::count_if(view->replicas, is_retired_map, &Replica::map)},
         {"incomplete_replicas", view->count_incomplete_replicas()},
         {"pinned_dropped_replicas", std::ranges::count_if(view->replicas, is_pinned)},
         {"scrubbed_bytes", scrub_progress_.scrubbed_bytes},
@@ -405,6 +416,7 @@ class PageServer : public Node {
     co_return status;
   }
 
+  const ClusterConfig& cluster_;
   const NodeConfig& config_;
   Executors executors_;
   std::unique_ptr<DataDirectory> directory_;
@@ -438,19 +450,21 @@ class PageServer : public Node {
   RpcServer repair_server_;
 };
 
-// Blocks.
-Result<std::unique_ptr<PageServer>> recover_page_server(const ClusterConfig& cluster, const NodeConfig& config,
-                                                        const Executors& executors) {
+Task<Result<std::unique_ptr<PageServer>>> recover_page_server(const ClusterConfig& cluster, const NodeConfig& config,
+                                                              const Executors& executors) {
   auto directory = std::make_unique<DataDirectory>(get_environment(), config);
-  SIDEDB_ASSIGN(const std::vector<std::string> file_names, directory->open_directory());
-  SIDEDB_ASSIGN(RecoveredState state, recover_state(*directory));
-  UnusedFiles unused = classify_unused_files(file_names, state);
-  const ClusterId cluster_id = state.cluster_id;
-  auto server = std::make_unique<PageServer>(cluster, config, executors, std::move(directory), cluster_id,
-                                             std::move(state), std::move(unused.orphan_files));
-  SIDEDB_TRY(server->recover_labels());
-  SIDEDB_TRY(server->recover_staged_files(unused.staged_files));
-  return server;
+  SIDEDB_CO_ASSIGN(const std::vector<std::string> file_names,
+                   co_await run_blocking(executors.checkpoint_pool, [&] { return directory->open_directory(); }));
+  SIDEDB_CO_ASSIGN(RecoveredState state, co_await recover_state(*directory, executors.range_pool));
+  co_return co_await run_blocking(executors.checkpoint_pool, [&]() -> Result<std::unique_ptr<PageServer>> {
+    UnusedFiles unused = classify_unused_files(file_names, state);
+    const ClusterId cluster_id = state.cluster_id;
+    auto server = std::make_unique<PageServer>(cluster, config, executors, std::move(directory), cluster_id,
+                                               std::move(state), std::move(unused.orphan_files));
+    SIDEDB_TRY(server->recover_labels());
+    SIDEDB_TRY(server->recover_staged_files(unused.staged_files));
+    return server;
+  });
 }
 
 }  // namespace
@@ -462,9 +476,7 @@ Task<Result<std::unique_ptr<Node>>> start_page_server(const ClusterConfig& clust
 Task<Result<std::unique_ptr<Node>>> start_page_server_with_log(const ClusterConfig& cluster, const NodeConfig& config,
                                                                LogReaderFactory create_log_reader) {
   const Executors executors(get_environment(), BulkGate::start_gate(cluster, config), config.settings);
-  SIDEDB_CO_ASSIGN(std::unique_ptr<PageServer> server, co_await run_blocking(executors.checkpoint_pool, [&] {
-                     return recover_page_server(cluster, config, executors);
-                   }));
+  SIDEDB_CO_ASSIGN(std::unique_ptr<PageServer> server, co_await recover_page_server(cluster, config, executors));
   SIDEDB_CO_TRY(server->start_serving(std::move(create_log_reader)));
   co_return server;
 }

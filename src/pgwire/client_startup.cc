@@ -95,7 +95,7 @@ Task<Status> ClientStartup::answer_ssl_request() {
 }
 
 Task<Result<StartupPacket>> ClientStartup::accept_gateway() {
-  Executor* const pool = credentials_ == nullptr ? nullptr : &credentials_->handshake_pool;
+  Executor* const pool = credentials_ == nullptr ? nullptr : &credentials_->gateway_handshake_pool;
   Network& network = get_environment().get_network();
   SIDEDB_CO_ASSIGN(stream_, co_await network.authenticate_node(std::move(stream_), ConnectionSide::kServer, pool));
   SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kLengthBytes, kMaximumGatewayStartupBytes));

@@ -10,7 +10,7 @@ Error make_descriptor_limit_error(size_t connection_limit) {
 }
 
 Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> connection, RoleId login_role,
-                                                     std::optional<CancelKey> resumed_key) {
+                                                     ObjectId database, std::optional<CancelKey> resumed_key) {
   const auto secret = static_cast<uint32_t>(get_environment().draw_random());
   const std::scoped_lock lock(mutex_);
   if (entries_.size() >= process_id_count_) {
@@ -20,7 +20,7 @@ Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> c
   if (resumed_key) {
     if (entries_
             .try_emplace(resumed_key->process_id, resumed_key->secret, &get_current_loop(), std::move(connection),
-                         login_role)
+                         login_role, database)
             .second)
       return *resumed_key;
     return make_error(ErrorCode::kAdminShutdown, "process id {} is in use", resumed_key->process_id);
@@ -29,7 +29,7 @@ Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> c
   do {
     process_id = first_process_id_ + allocation_count_++ % process_id_count_;
   } while (entries_.contains(process_id));
-  entries_[process_id] = {secret, &get_current_loop(), std::move(connection), login_role};
+  entries_[process_id] = {secret, &get_current_loop(), std::move(connection), login_role, database};
   return CancelKey{process_id, secret};
 }
 
@@ -43,10 +43,11 @@ size_t ConnectionRegistry::get_connection_count() const {
   return entries_.size();
 }
 
-SessionCounts ConnectionRegistry::count_sessions(RoleId login_role) const {
+SessionCounts ConnectionRegistry::count_sessions(CountSessions request) const {
   const std::scoped_lock lock(mutex_);
-  const size_t role_count = std::ranges::count(entries_ | std::views::values, login_role, &Entry::login_role);
-  return {role_count, entries_.size()};
+  const size_t role_count = std::ranges::count(entries_ | std::views::values, request.role, &Entry::login_role);
+  const size_t database_count = std::ranges::count(entries_ | std::views::values, request.database, &Entry::database);
+  return {role_count, database_count};
 }
 
 Task<> ConnectionRegistry::cancel_statement(CancelKey key) {

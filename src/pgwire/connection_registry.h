@@ -18,11 +18,11 @@ class ConnectionRegistry {
 
   // Call it on connection's loop. kTooManyConnections if no process id or descriptor is free. A resumed
   // session keeps its key.
-  Result<CancelKey> add_connection(std::weak_ptr<Connection> connection, RoleId login_role,
+  Result<CancelKey> add_connection(std::weak_ptr<Connection> connection, RoleId login_role, ObjectId database,
                                    std::optional<CancelKey> resumed_key);
   void remove_connection(uint32_t process_id);
   size_t get_connection_count() const;
-  SessionCounts count_sessions(RoleId login_role) const;
+  SessionCounts count_sessions(CountSessions request) const;
 
   // Returns after the delivery, so the request cannot reach a statement that the client sends afterwards. An unknown
   // key is ignored.
@@ -38,6 +38,7 @@ class ConnectionRegistry {
     EventLoop* loop = nullptr;
     std::weak_ptr<Connection> connection;  // locked only on loop
     RoleId login_role;
+    ObjectId database;
   };
 
   std::optional<Entry> find_entry(uint32_t process_id) const;

@@ -9,6 +9,9 @@
 namespace sidedb {
 namespace {
 
+// At a failover, all sessions of the gateways connect at once, and their transactions wait for that.
+constexpr size_t kGatewayHandshakeThreadCount = 8;
+
 // A line of libpq's password file starts with the host, the port, the database and the user.
 std::string format_entry_prefix() { return fmt::format("*:*:*:{}:", kAdministratorName); }
 
@@ -32,7 +35,8 @@ Result<std::shared_ptr<const EndpointCredentials>> read_endpoint_credentials(con
   SIDEDB_ASSIGN(auto secrets, ReloadedValue<EndpointSecrets>::create(
                                   paths, [directory] { return read_endpoint_secrets(directory); }));
   return std::make_shared<const EndpointCredentials>(
-      std::move(secrets), get_environment().create_thread_pool("tls-handshake", 1, Priority::kForeground));
+      std::move(secrets), get_environment().create_thread_pool("tls-handshake", 1, Priority::kForeground),
+      get_environment().create_thread_pool("gateway-tls", kGatewayHandshakeThreadCount, Priority::kForeground));
 }
 
 std::string format_password_file(std::string_view password) {

@@ -21,6 +21,7 @@ struct EndpointSecrets {
 struct EndpointCredentials {
   std::unique_ptr<ReloadedValue<EndpointSecrets>> secrets;
   Executor& handshake_pool;
+  Executor& gateway_handshake_pool;
 };
 
 // Null if cluster has no credentials. It blocks for some milliseconds, so call it while the node starts.

@@ -39,14 +39,15 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
     start.default_settings = std::move(identity.default_settings);
   }
   SIDEDB_CO_ASSIGN(const Login login, co_await authenticate_client(client, request, options_, resumed_role));
-  if (!resumed_role) start.default_settings = list_session_defaults(*login.access, login.role);
+  const ObjectId database_id = find_database_id(*login.access, request.database);
+  if (!resumed_role) start.default_settings = list_session_defaults(*login.access, login.role, database_id);
   std::unique_ptr<Stream> owned_stream = client.release_stream();
   Stream& stream = *owned_stream;
   const auto connection =
       std::make_shared<Connection>(std::move(owned_stream), std::move(request), options_, memory_, gate_);
   PeerMonitor monitor(stream);
   connection->get_settings().set_login(login);
-  Result<CancelKey> key = registry_->add_connection(connection, login.role, resumed_key);
+  Result<CancelKey> key = registry_->add_connection(connection, login.role, database_id, resumed_key);
   if (key && !resumed_role) {
     const std::string& database = connection->get_startup_request().database;
     Status status = check_database_exists(*login.access, database);
@@ -66,9 +67,8 @@ void WireServer::add_handlers(RpcServer& server) {
     if (options_.add_lock_activity && !sessions.empty()) options_.add_lock_activity(sessions);
     co_return sessions;
   });
-  server.add_handler<CountSessions>([this](CountSessions request) -> Task<Result<SessionCounts>> {
-    co_return registry_->count_sessions(request.role);
-  });
+  server.add_handler<CountSessions>(
+      [this](CountSessions request) -> Task<Result<SessionCounts>> { co_return registry_->count_sessions(request); });
   server.add_handler<SignalSession>([this](SignalSession request) { return registry_->signal_session(request); });
 }
 

@@ -1,6 +1,20 @@
 #include "placement/placement_model.h"
 
 namespace sidedb {
+namespace {
+
+// Compaction keeps the obsolete versions fewer than the live ones, and the row estimate is only a lower bound.
+constexpr double kMinimumLiveFraction = 0.5;
+
+// The size without obsolete versions. The shards of a refreshed table are merged one after the other, so their stored
+// sizes differ by a third and more, which no move should follow.
+double estimate_merged_bytes(const ReplicaReport& report) {
+  const double live_fraction =
+      report.row_count == 0 ? 1 : static_cast<double>(report.minimum_existing_rows) / report.row_count;
+  return static_cast<double>(report.size_bytes) * std::clamp(live_fraction, kMinimumLiveFraction, 1.0);
+}
+
+}  // namespace
 
 int ShardModel::compute_colocation_cost(const ServerModel& server, const ServerModel* excluded) const {
   int cost = 0;
@@ -47,7 +61,7 @@ ShardModel PlacementModel::make_shard_model(const Shard& shard) {
     ++model.complete_count;
     if (!model.report || report->size_bytes < model.report->size_bytes) model.report = report;
   }
-  model.weight = model.report ? static_cast<double>(model.report->size_bytes) : 0;
+  model.weight = model.report ? estimate_merged_bytes(*model.report) : 0;
   model.is_small = !model.report || model.report->size_bytes < input_.settings.minimum_shard_bytes;
   if (const auto rate = input_.shard_rates.find(shard.id); rate != input_.shard_rates.end()) model.rate = rate->second;
   if (!shard.joining.empty()) {
@@ -64,10 +78,13 @@ void PlacementModel::add_map(MapId id, const ShardMap& map) {
     model.has_open_load = true;
     model.has_finishing_load |= load.seal.load == load_id;
   }
-  double map_bytes = 0;
+  uint64_t map_bytes = 0;
   model.shards.reserve(map.shards.size());
-  for (const Shard& shard : map.shards) map_bytes += model.shards.emplace_back(make_shard_model(shard)).weight;
-  model.target_shard_bytes = input_.compute_target_shard_bytes(static_cast<uint64_t>(map_bytes));
+  for (const Shard& shard : map.shards) {
+    if (const ReplicaReport* report = model.shards.emplace_back(make_shard_model(shard)).report)
+      map_bytes += report->size_bytes;
+  }
+  model.target_shard_bytes = input_.compute_target_shard_bytes(map_bytes);
 
   // A load will fill the empty shards that were made for it.
   const uint64_t minimum_weight =

@@ -34,7 +34,7 @@ struct ShardModel {
   const ReplicaReport* report = nullptr;  // of the smallest complete replica, which has the least garbage
   size_t complete_count = 0;
   bool is_small = true;  // below minimum_shard_bytes
-  double weight = 0;     // the size in bytes, with a lower bound, so that empty shards are spread too
+  double weight = 0;     // the live bytes, with a lower bound, so that empty shards are spread too
   double rate = 0;
 
   bool is_complete_on(const ServerModel& server) const { return server.view.find_complete_report(shard->id); }

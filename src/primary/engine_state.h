@@ -3,6 +3,7 @@
 
 #include "common/settings.h"
 #include "primary/durability_queue.h"
+#include "primary/exported_snapshots.h"
 #include "primary/locks/table_locks.h"
 #include "primary/notifications/notification_hub.h"
 #include "primary/page_server_health.h"
@@ -44,6 +45,7 @@ struct SharedState {
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
   NotificationHub notifications;
+  ExportedSnapshots exported_snapshots;
   WriteThrottle write_throttle{settings.memory_bytes};
   BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all
   std::atomic<uint64_t> hidden_key_count = 0;
@@ -57,13 +59,15 @@ struct LoopState {
       : page_client(std::move(client)),
         durability(shared.log),
         ranges(*page_client, shared.range_cache, metrics),
-        fetcher(shared.sequencer, shared.cache, ranges, *page_client),
+        preloader(shared.sequencer, shared.cache, shared.settings.cache_bytes, *page_client, metrics),
+        fetcher(shared.sequencer, shared.cache, ranges, preloader, *page_client),
         rows(shared.sequencer, shared.cache, shared.wait_graph, fetcher, metrics) {}
 
   const std::unique_ptr<PageClient> page_client;
   LoopMetrics metrics;
   DurabilityQueue durability;
   RangeAccess ranges;
+  TablePreloader preloader;
   RowFetcher fetcher;
   RowAccess rows;
   StatisticsCache statistics{*page_client};

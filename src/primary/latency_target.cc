@@ -13,6 +13,8 @@ constexpr double kTailFraction = 0.05;
 constexpr double kOutlierFraction = 0.01;
 // Times the target of the 95th. With the default target_percent, the product stays below the promised ratio of 2.
 constexpr double kMinimumOutlierFactor = 1.25;
+// A flush or the host slows single ticks whatever the limits are. So the 95th counts with its median in this many.
+constexpr size_t kMedianTicks = 5;
 // At low transaction rates, one slow sample is not evidence of interference.
 constexpr double kMinimumAllowedSamples = 0.5;
 // The weight that the unloaded samples keep in each tick.
@@ -22,7 +24,7 @@ constexpr double kNegligibleWeight = 1e-6;
 // target at once.
 constexpr double kMaximumTargetGrowth = 1.08;
 // Loaded ticks between two probes. The shorter period applies without a target, and while bulk work is starved.
-constexpr uint64_t kProbePeriodTicks = 50;
+constexpr uint64_t kProbePeriodTicks = 100;
 constexpr uint64_t kMinimumProbePeriodTicks = 20;
 constexpr uint64_t kProbeTicks = 4;
 // Bulk work delays transactions before it is reported, so the ticks just before it do not count as unloaded.
@@ -66,7 +68,8 @@ void LatencyTarget::run_tick(const std::vector<LatencyCounts>& cumulative_counts
   if (!is_unloaded) ++loaded_tick_count_;
   if (is_probing() || unloaded_tick_count_ > kConfirmationTicks) loaded_tick_count_ = 0;
   ++ticks_without_samples_;
-  double excess_ratio = 0;
+  double tail_ratio = 0;
+  double outlier_ratio = 0;
   for (size_t i = 0; i < signals_.size(); ++i) {
     Signal& signal = signals_[i];
     LatencyCounts counts = cumulative_counts[i];
@@ -74,8 +77,8 @@ void LatencyTarget::run_tick(const std::vector<LatencyCounts>& cumulative_counts
     std::ranges::transform(counts, signal.previous_counts, counts.begin(), std::minus());
     signal.previous_counts = cumulative_counts[i];
     if (std::ranges::any_of(counts, std::identity())) ticks_without_samples_ = 0;
-    excess_ratio = std::max({excess_ratio, compute_excess_ratio(counts, signal.target, kTailFraction),
-                             compute_excess_ratio(counts, signal.outlier_target, kOutlierFraction)});
+    tail_ratio = std::max(tail_ratio, compute_excess_ratio(counts, signal.target, kTailFraction));
+    outlier_ratio = std::max(outlier_ratio, compute_excess_ratio(counts, signal.outlier_target, kOutlierFraction));
     update_target(signal, std::move(counts));
   }
 
@@ -85,7 +88,12 @@ void LatencyTarget::run_tick(const std::vector<LatencyCounts>& cumulative_counts
   } else if (is_probe_due(bulk)) {
     remaining_probe_ticks_ = kProbeTicks;
   } else if (!is_unloaded && !bulk.has_backlog && has_transactions()) {
-    excess_ratio_ = excess_ratio;
+    recent_tail_ratios_.push_back(tail_ratio);
+    if (recent_tail_ratios_.size() > kMedianTicks) recent_tail_ratios_.pop_front();
+    std::vector<double> sorted_ratios(recent_tail_ratios_.begin(), recent_tail_ratios_.end());
+    std::ranges::sort(sorted_ratios);
+    // A tick within the target ends a decrease at once.
+    excess_ratio_ = std::max(std::min(tail_ratio, sorted_ratios[sorted_ratios.size() / 2]), outlier_ratio);
   }
 }
 
@@ -99,14 +107,14 @@ void LatencyTarget::update_target(Signal& signal, LatencyCounts counts) const {
     std::ranges::transform(signal.unloaded_weights, signal.unconfirmed_counts.front(), signal.unloaded_weights.begin(),
                            std::plus());
   }
-  const auto compute_target = [&](double tail_fraction, Duration previous_target) {
-    const auto target = find_tail_latency(signal.unloaded_weights, tail_fraction) * target_ratio_;
+  const auto compute_target = [&](double tail_fraction, double ratio, Duration previous_target) {
+    const auto target = find_tail_latency(signal.unloaded_weights, tail_fraction) * ratio;
     const bool is_growth_limited = previous_target > 0s && unloaded_tick_count_ < kIdleTicks;
     return std::chrono::duration_cast<Duration>(
         is_growth_limited ? std::min(target, previous_target * kMaximumTargetGrowth) : target);
   };
-  signal.target = compute_target(kTailFraction, signal.target);
-  signal.outlier_target = std::max(compute_target(kOutlierFraction, signal.outlier_target),
+  signal.target = compute_target(kTailFraction, target_ratio_, signal.target);
+  signal.outlier_target = std::max(compute_target(kOutlierFraction, target_ratio_, signal.outlier_target),
                                    std::chrono::duration_cast<Duration>(kMinimumOutlierFactor * signal.target));
 }
 

@@ -53,6 +53,7 @@ class LatencyTarget {
   std::vector<Signal> signals_;
   double target_ratio_;
   std::optional<double> excess_ratio_;
+  std::deque<double> recent_tail_ratios_;  // of the 95th percentile, in the latest loaded ticks
   uint64_t ticks_without_samples_ = UINT32_MAX;
   uint64_t loaded_tick_count_ = 0;  // since the unloaded latency was measured
   uint64_t unloaded_tick_count_ = 0;

@@ -1,6 +1,6 @@
 // How much of its CPUs, disks and network one machine gives to bulk work. Each resource has a limit of its own, which
 // falls only if transactions are too slow and that resource delays them. Pure state machines; see
-// journal/resource-budgets.md.
+// journal/bulk-scheduling.md.
 #pragma once
 
 #include <algorithm>
@@ -13,7 +13,7 @@ namespace sidedb {
 enum class Resource : uint8_t { kCpu, kDisk, kNetwork };
 constexpr std::array kResources = {Resource::kCpu, Resource::kDisk, Resource::kNetwork};
 
-// Threads for kCpu, the share of a disk's time for kDisk, and bytes per second for kNetwork.
+// Cores for kCpu, and bytes per second for the others.
 struct ResourceAmounts {
   double& operator[](Resource resource) { return values[static_cast<size_t>(resource)]; }
   double operator[](Resource resource) const { return values[static_cast<size_t>(resource)]; }
@@ -43,12 +43,12 @@ class DelayMonitor {
 class MachineBudget {
  public:
   // These keep uploads and scans within their timeouts.
-  static constexpr ResourceAmounts kMinimumLimits{{0.5, 1.0 / 64, 8e6}};
+  static constexpr ResourceAmounts kMinimumLimits{{0.5, 16e6, 8e6}};
 
   void set_core_count(uint32_t core_count) { core_count_ = core_count; }
   void add_delays(const ForegroundDelays& delays);
-  // demands: what bulk work would use, or at least what it uses. bulk_cores: the CPU time that it gets.
-  void run_tick(const ResourceAmounts& demands, double bulk_cores, bool is_unloaded);
+  // runnable_threads: the bulk threads that ran or waited for a core.
+  void run_tick(const ResourceAmounts& usage, double runnable_threads, bool is_unloaded);
   // Returns to the initial limits, for bulk work that may be of another kind.
   void reset_limits() { resources_ = {}; }
 
@@ -56,8 +56,8 @@ class MachineBudget {
   bool is_used(Resource resource) const;
   // An estimate of what resource adds to a transaction, compared with no bulk work. Zero unless it is used.
   double estimate_added_microseconds(Resource resource) const;
-  // Changes the logarithm of the limit by step. The limit stays near the demand, and does not change while the resource
-  // is not used.
+  // Changes the logarithm of the limit by step. Beyond its initial value it grows only while bulk work reaches it. It
+  // does not change while the resource is not used, so each phase of a load finds the limit that it had left.
   void adjust_limit(Resource resource, double step);
   double get_limit(Resource resource) const;
   // The cores that bulk threads may use: those that transactions do not need. Unlike the limit of kCpu, which is a
@@ -69,9 +69,8 @@ class MachineBudget {
  private:
   struct ResourceState {
     double limit = 0;  // zero for the initial one
-    double demand = 0;
-    double peak_demand = 0;  // older ticks weigh less
-    double peak_limit = 0;   // the same
+    double usage = 0;
+    double peak_limit = 0;  // older ticks weigh less
   };
 
   double get_initial_limit(Resource resource) const;
@@ -80,7 +79,7 @@ class MachineBudget {
 
   uint32_t core_count_ = 1;
   uint32_t reserved_core_count_ = 0;
-  double peak_bulk_cores_ = 0;   // older ticks weigh less
+  double runnable_threads_ = 0;
   double cpu_microseconds_ = 0;  // since the last tick
   double unloaded_cores_ = 0;    // the mean number that the nodes use without bulk work
   std::array<ResourceState, kResources.size()> resources_;

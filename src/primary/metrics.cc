@@ -55,7 +55,7 @@ void LoopMetrics::add_to_metrics(MetricValues& metrics) const {
   metrics["lock_waits"] += lock_waits.get_value();
   metrics["throttled_commits"] += throttled_commits.get_value();
   metrics["publish_probes"] += publish_probes.get_value();
-  metrics["warmed_keys"] += warmed_keys.get_value();
+  metrics["preloaded_rows"] += preloaded_rows.get_value();
   metrics["publish_delayed_transactions"] += publish_delayed_transactions.get_value();
   metrics["slow_transactions"] += slow_transactions.get_value();
   for (size_t i = 0; i < kDelayCauseCount; ++i) {

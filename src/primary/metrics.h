@@ -64,7 +64,7 @@ struct LoopMetrics {
   Counter lock_waits;
   Counter throttled_commits;
   Counter publish_probes;
-  Counter warmed_keys;
+  Counter preloaded_rows;
   Counter publish_delayed_transactions;
   LatencyHistogram commit_latency;
   LatencyHistogram transaction_latency;  // until the last reply may be sent, without the waits for the client

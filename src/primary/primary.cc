@@ -9,7 +9,6 @@
 #include "primary/bulk_governor.h"
 #include "primary/ddl/bulk_ddl_client.h"
 #include "primary/failover/role_coordinator.h"
-#include "primary/hot_keys.h"
 #include "primary/locks/lock_activity.h"
 #include "primary/session.h"
 #include "primary/transaction_engine.h"
@@ -55,7 +54,6 @@ class Primary final : public PrimaryNode {
     rpc_server_.add_handler<ListLaggingServers>([this](ListLaggingServers) { return list_lagging_servers(); });
     rpc_server_.add_handler<ReportBulkUsage>(
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
-    rpc_server_.add_handler<ListHotKeys>([this](ListHotKeys request) { return list_hot_keys(request); });
     rpc_server_.add_handler<SendControllerHeartbeat>([this](auto request) { return accept_heartbeat(request); });
     wire_server_.add_handlers(rpc_server_);
     role_coordinator_.add_handlers(rpc_server_);
@@ -78,7 +76,6 @@ class Primary final : public PrimaryNode {
     }
     get_environment().dedicate_cores(sql_loops);
 
-    spawn(hot_keys_.follow_primary(cluster_, config_.settings.standby_key_bytes));
     log_ = co_await role_coordinator_.win_election();
     engine_.emplace(config_.settings, *log_, cluster_, [this](RoutingCatalogSource source) {
       return PageClient::create(cluster_, std::move(source), &read_coalescer_);
@@ -90,7 +87,6 @@ class Primary final : public PrimaryNode {
     is_active_ = true;
     role_coordinator_.start_serving(*log_, [this] { return engine_->get_catalog(); });
     spawn(govern_bulk_work());
-    if (auto keys = hot_keys_.take_keys(); !keys.empty()) spawn(engine_->warm_cache(std::move(keys)));
     spdlog::info("serving SQL on {} as the primary of term {}", config_.get_sql_address(),
                  log_->get_initial_catalog()->term);
     co_await accept_connections(*std::move(listener), std::move(sql_loops), [this](std::unique_ptr<Stream> stream) {
@@ -119,11 +115,6 @@ class Primary final : public PrimaryNode {
     co_return governor_.accept_report(report, get_monotonic_time());
   }
 
-  Task<Result<HotKeySlice>> list_hot_keys(ListHotKeys request) const {
-    if (!is_active_) co_return make_standby_error();
-    co_return engine_->list_hot_keys(request);
-  }
-
   Task<Result<std::set<NodeName>>> list_lagging_servers() const {
     if (!is_active_ || !log_->has_lease()) co_return make_standby_error();
     co_return engine_->list_lagging_servers();
@@ -141,7 +132,7 @@ class Primary final : public PrimaryNode {
   Error make_standby_error() const { return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name); }
 
   Task<Result<NodeStatus>> get_status() const {
-    if (!is_active_) co_return NodeStatus{.metrics = {{"hot_keys", hot_keys_.get_key_count()}}};
+    if (!is_active_) co_return NodeStatus{};
     NodeStatus status{.is_active = role_coordinator_.is_serving(), .metrics = engine_->get_metrics()};
     add_error_counts(status.metrics);
     status.metrics["connections"] = wire_server_.get_connection_count();
@@ -163,7 +154,6 @@ class Primary final : public PrimaryNode {
   Lsn governed_membership_;  // the version of the members that governor_ knows
   Lsn controller_epoch_;     // the latest that has sent a heartbeat
   TimePoint controller_heartbeat_time_;
-  HotKeyCopy hot_keys_;
   BulkDdlClient bulk_ddl_client_{cluster_};
   std::unique_ptr<LogWriter> log_;
   std::optional<TransactionEngine> engine_;

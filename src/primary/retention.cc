@@ -169,13 +169,13 @@ Task<> Retention::watch_page_servers() {
       // truncation cannot wait for that: the record may need the space that it frees.
       ReplicaCounts possible_holders = holders;
       for (const auto& [server, state] : servers) possible_holders.try_emplace(server);
-      shared_.log.set_truncation_lsn(
+      shared_.log.set_truncation_lsn_with_delay(
           std::min(unarchived_lsn,
                    compute_truncation_lsn(possible_holders, servers, dead_servers, commit_lsn, shared_.settings)));
       continue;
     }
     const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, dead_servers, commit_lsn, shared_.settings);
-    shared_.log.set_truncation_lsn(std::min(truncation_lsn, unarchived_lsn));
+    shared_.log.set_truncation_lsn_with_delay(std::min(truncation_lsn, unarchived_lsn));
     if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
       co_await evict_lagging_servers(*catalog);
     }

@@ -384,6 +384,7 @@ void Session::end_transaction() {
   // It starts tasks, which a DetachableSection must not. Those who get the locks see which indexes it has abandoned.
   offload_ = nullptr;
   bulk_ddl_ = nullptr;
+  shared_snapshots_ = nullptr;
   if (notifications_) notifications_->undo_actions(0);
   release_transaction_resources();
   transaction_.observe_lsn(hidden_lsn_);
@@ -433,8 +434,14 @@ Task<Status> Session::lock_table(MapId table, TableLockMode mode, LockWaitPolicy
   if (offload_) SIDEDB_CO_TRY(offload_->check_may_lock_table(table, mode));
   if (is_weak_mode(mode) && shared_.table_locks.try_acquire_weak(owner_, table, mode)) co_return Ok{};
   const TracedWait wait(owner_.get_trace(), DelayCause::kTableLock);
-  SIDEDB_CO_ASSIGN(const bool is_acquired, co_await locks_.acquire_lock(table, mode, LockScope::kTransaction, policy));
-  if (!is_acquired) co_return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on relation");
+  // Unlike kFail, a wait that times out at once names the holders.
+  const TimePoint deadline = policy == LockWaitPolicy::kFail ? TimePoint::min() : TimePoint::max();
+  const Result<bool> result =
+      co_await locks_.acquire_lock(table, mode, LockScope::kTransaction, LockWaitPolicy::kWait, deadline);
+  if (policy == LockWaitPolicy::kFail && result.has_error(ErrorCode::kLockNotAvailable)) {
+    co_return Error{ErrorCode::kLockNotAvailable, "could not obtain lock on relation", result.get_error().detail};
+  }
+  SIDEDB_CO_TRY(result);
   observe_latest_commit();
   // A statement that took its snapshot before the lock must see what the previous holder committed.
   if (snapshot_) begin_statement();

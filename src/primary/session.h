@@ -12,6 +12,8 @@
 
 namespace sidedb {
 
+class SessionSnapshots;
+
 class SessionOffload;
 
 // A snapshot includes commits that are not yet durable, because their locks are already released. The session records
@@ -70,11 +72,14 @@ class Session final : public EngineSession {
   Task<Result<MapSizes>> read_map_sizes() override;
   BulkDdlService* get_bulk_ddl_service() override;
   OffloadService* get_offload_service() override;
+  SnapshotSharing* get_snapshot_sharing() override;
   NotificationAccess* open_notifications() override;
   NotificationAccess* find_notifications() override { return notifications_.get(); }
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
+  Task<Result<RowBatch>> read_range_columns(MapId map, KeyRange range, Direction direction, size_t row_limit,
+                                            std::span<const ColumnId> columns) override;
   Task<Result<std::vector<RowBatch>>> read_ranges(MapId map, std::span<const KeyRange> ranges, Direction direction,
                                                   size_t row_limit) override;
   Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) override;
@@ -115,6 +120,7 @@ class Session final : public EngineSession {
 
  private:
   friend class SessionOffload;
+  friend class SessionSnapshots;
 
   struct Savepoint {
     size_t undo_entry_count = 0;
@@ -140,7 +146,7 @@ class Session final : public EngineSession {
   // These record what they read in reads, unless it is null.
   Task<Result<RowPointer>> read_row_at(MapId map, std::string_view key, Lsn lsn, ReadSet* reads);
   Task<Result<RowBatch>> read_range_at(MapId map, KeyRange range, Direction direction, size_t row_limit, Lsn lsn,
-                                       ReadSet* reads);
+                                       ReadSet* reads, ColumnsInUse columns = {});
   // The result of lock_row() for a key whose newest version, newest_row, is after the transaction's snapshot.
   Task<Result<RowPointer>> resolve_concurrent_update(MapId map, std::string_view key, RowPointer newest_row,
                                                      RowLockMode mode);
@@ -184,6 +190,7 @@ class Session final : public EngineSession {
   std::unique_ptr<SessionOffload> offload_;              // too
   std::unique_ptr<StatementViews> views_;                // null before the transaction's first
   std::unique_ptr<SessionNotifications> notifications_;  // null before the session needs it
+  std::shared_ptr<SessionSnapshots> shared_snapshots_;   // null before the transaction needs it
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
   WriteDebt write_debt_{shared_.write_throttle};

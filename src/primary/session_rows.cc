@@ -13,6 +13,11 @@ Task<Result<RowBatch>> Session::read_range(MapId map, KeyRange range, Direction 
   return read_range_at(map, std::move(range), direction, row_limit, snapshot_, reads_.get());
 }
 
+Task<Result<RowBatch>> Session::read_range_columns(MapId map, KeyRange range, Direction direction, size_t row_limit,
+                                                   std::span<const ColumnId> columns) {
+  return read_range_at(map, std::move(range), direction, row_limit, snapshot_, reads_.get(), columns);
+}
+
 Task<Result<std::vector<RowBatch>>> Session::read_ranges(MapId map, std::span<const KeyRange> ranges,
                                                          Direction direction, size_t row_limit) {
   SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, snapshot_));
@@ -69,11 +74,11 @@ Task<Result<RowPointer>> Session::read_row_at(MapId map, std::string_view key, L
 }
 
 Task<Result<RowBatch>> Session::read_range_at(MapId map, KeyRange range, Direction direction, size_t row_limit, Lsn lsn,
-                                              ReadSet* reads) {
+                                              ReadSet* reads, ColumnsInUse columns) {
   SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, lsn));
   KeyRange covered = reads ? range : KeyRange{};
   Result<RowBatch> batch =
-      co_await loop_.ranges.read_range(transaction_, *state, std::move(range), direction, row_limit, lsn);
+      co_await loop_.ranges.read_range(transaction_, *state, std::move(range), direction, row_limit, lsn, columns);
   if (batch && reads) {
     reads->add_range(*state, batch->get_covered_range(std::move(covered), direction));
     SIDEDB_CO_TRY(reserve_transaction_memory());

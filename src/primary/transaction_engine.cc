@@ -3,7 +3,6 @@
 #include "common/election_number.h"
 #include "log_client/configuration_change.h"
 #include "primary/ddl/restore_steps.h"
-#include "primary/hot_keys.h"
 #include "primary/publish/publisher.h"
 #include "primary/retention.h"
 #include "primary/session.h"
@@ -189,15 +188,7 @@ std::set<NodeName> TransactionEngine::list_lagging_servers() const {
   return components_->retention.list_lagging_servers();
 }
 
-Task<> TransactionEngine::warm_cache(std::vector<HotKey> keys) {
-  return sidedb::warm_cache(components_->shared, components_->maintenance_loop, std::move(keys));
-}
-
 CatalogPointer TransactionEngine::get_catalog() const { return components_->shared.sequencer.get_catalog().catalog; }
-
-HotKeySlice TransactionEngine::list_hot_keys(const ListHotKeys& request) const {
-  return sidedb::list_hot_keys(components_->shared.cache, request);
-}
 
 MetricValues TransactionEngine::get_metrics() const {
   const SharedState& shared = components_->shared;

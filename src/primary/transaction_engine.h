@@ -41,10 +41,8 @@ class TransactionEngine {
   Task<Result<ProposalResult>> propose_change(ProposePlacement request);
   Task<Result<ProposalResult>> propose_change(ProposeRestoreStep request);
   std::set<NodeName> list_lagging_servers() const;
-  Task<> warm_cache(std::vector<HotKey> keys);
-  // These two are thread-safe.
+  // Thread-safe.
   CatalogPointer get_catalog() const;
-  HotKeySlice list_hot_keys(const ListHotKeys& request) const;
   // On the maintenance loop. The position is durable.
   MetricValues get_metrics() const;
   ForegroundLatencies get_latencies() const;

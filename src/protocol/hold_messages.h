@@ -13,7 +13,8 @@ struct HoldUsage {
   std::map<Lsn, uint64_t> bytes_by_hold;  // by position; bytes that several holds need count for each
   uint64_t total_bytes = 0;
   bool is_low_on_space = false;
-  std::map<Lsn, uint64_t> stored_bytes_by_hold;  // all bytes of the held maps
+  std::map<Lsn, uint64_t> live_bytes_by_hold;  // of the current rows of the held maps
+  std::map<MapId, uint64_t> row_count_by_map;  // the current rows of the held maps
 };
 
 struct MeasureHolds {

@@ -65,6 +65,7 @@ struct ReadRange {
   ReadPosition position;
   Direction direction = Direction::kForward;
   uint32_t row_limit = 0;
+  std::optional<std::vector<ColumnId>> columns;  // if set: the rows have only these cells
 };
 
 struct ServerProgress {

@@ -22,22 +22,4 @@ struct ProposeChange {
   Lsn checked_members_lsn;  // if set, the change is kPreconditionFailed if a member has changed after this position
 };
 
-struct HotKey {
-  MapId map;
-  std::string key;
-  uint8_t frequency = 0;  // as CacheEntry::frequency
-};
-
-struct HotKeySlice {
-  uint64_t slice_count = 0;
-  std::vector<HotKey> keys;
-};
-
-// The keys that several transactions have read, in one slice of the row cache.
-struct ListHotKeys {
-  static constexpr std::string_view kMethod = "primary.list_hot_keys";
-  using Response = HotKeySlice;
-  uint64_t slice_index = 0;  // modulo HotKeySlice::slice_count
-};
-
 }  // namespace sidedb

@@ -1,5 +1,5 @@
 // The RPCs of `sidedb log accept-data-loss`, which reconciles the log with page servers that have commits that it
-// lacks.
+// lacks, or that lack the files of its loads.
 #pragma once
 
 #include "catalog/catalog.h"
@@ -17,6 +17,7 @@ struct ReplicaSummary {
   bool is_complete = false;  // it may have a corrupt page
   Lsn flushed_lsn;
   LsnSet collected_positions;  // at which the rows cannot be restored
+  Lsn first_missing_lsn;       // if set, the replica is not complete, but is for the positions before it
 };
 
 struct StoredDataSummary {
@@ -48,6 +49,14 @@ struct ReadStoredLabels {
   static constexpr bool kHasLargeResponse = true;
   using Response = StoredLabels;
   LsnRange positions;
+};
+
+// Returns once the server has flushed lsn, after a timeout, or at once if it does not apply the log.
+struct FlushStoredData {
+  static constexpr std::string_view kMethod = "page.flush_stored_data";
+  static constexpr bool kIsForAnyCluster = true;
+  using Response = Ok;
+  Lsn lsn;
 };
 
 // Succeeds if the server waits for the log's confirmation, and so changes no file. Otherwise it restarts the server.
@@ -107,6 +116,14 @@ struct SummarizeStoredLog {
 
 // ---- For a log node's RPC address, also while it recovers ----
 
+// The node refuses votes until it restarts, or for duration_ms. Returns its term.
+struct SuspendVoting {
+  static constexpr std::string_view kMethod = "log.suspend_voting";
+  static constexpr bool kIsForAnyCluster = true;
+  using Response = Term;
+  uint32_t duration_ms = 0;
+};
+
 // Durably begins a term at position that is later than that of any absent log node, so that the other log nodes adopt
 // this log. kObjectNotInPrerequisiteState unless the log ends at expected_end.
 struct ContinueLog {
@@ -118,6 +135,9 @@ struct ContinueLog {
   Term latest_term;                       // among the page servers
   std::optional<CatalogPointer> catalog;  // set if the log lacks position, and starts anew there
   StoredLabels labels;                    // with catalog: they replace those that the log has at these positions
+  // With catalog: position precedes committed records. The log may have grown beyond expected_end, and the node
+  // restarts instead of responding.
+  bool discards_commits = false;
 };
 
 }  // namespace sidedb

@@ -44,13 +44,14 @@ struct ListSessions {
 // Of a node's sessions, those that are starting included.
 struct SessionCounts {
   uint64_t role_count = 0;
-  uint64_t total_count = 0;
+  uint64_t database_count = 0;
 };
 
 struct CountSessions {
   static constexpr std::string_view kMethod = "session.count_sessions";
   using Response = SessionCounts;
   RoleId role;
+  ObjectId database;
 };
 
 // Cancels the session's statement, or ends the session. The response is false if there is no such session.

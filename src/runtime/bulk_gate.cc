@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "common/bytes.h"
 #include "runtime/failover_channel.h"
 
 namespace sidedb {
 namespace {
 
 constexpr Duration kReportInterval = 100ms;
-// After a surge, other nodes probably start too, and the duty cycles change again at once.
-constexpr Duration kSurgeReportInterval = 10ms;
 constexpr Duration kIdleReportInterval = 1h;
 // A node that serves transactions reports its delays too. While it has none, it looks for them this often.
 constexpr Duration kIdleDelayInterval = 1s;
@@ -18,8 +17,8 @@ constexpr double kMinimumCpuWaitsPerSecond = 1000;
 // A longer round trip is a stall of the primary or a new connection, and says nothing about the network.
 constexpr Duration kMaximumRoundTrip = 50ms;
 constexpr Duration kReportTimeout = 500ms;
-// The last duty cycles stay in force this long without an answer, because silence may mean an overloaded primary.
-constexpr Duration kDutyCycleLifetime = 2s;
+// The last limits stay in force this long without an answer, because silence may mean an overloaded primary.
+constexpr Duration kLimitLifetime = 2s;
 
 bool has_demand(const std::vector<BulkUsage>& usage) {
   return std::ranges::any_of(
@@ -43,14 +42,21 @@ bool shows_transactions(const ForegroundDelays& delays, Duration interval) {
 
 }  // namespace
 
-BulkGate::BulkGate(Environment& environment, const Settings& settings)
-    : environment_(environment), is_enabled_(settings.disable_isolation == 0) {
-  for (BulkClassState& state : classes_) state.report_surge = [this] { surge_notifier_.notify(); };
-  for (size_t i = 0; i < kBulkClassCount; ++i) classes_[i].bulk_class = static_cast<BulkClass>(i);
+BulkGate::BulkGate(Environment& environment, const ClusterConfig& cluster, const NodeConfig& config)
+    : environment_(environment), is_enabled_(config.settings.disable_isolation == 0) {
+  // The address of its first primary tells a cluster from the others on the machine.
+  const std::vector<const NodeConfig*> candidates = cluster.list_primary_candidates();
+  const NodeConfig& primary = candidates.empty() ? config : *candidates.front();
+  const uint64_t bucket_key = compute_checksum(config.host, compute_checksum(primary.host, primary.port));
+  for (size_t i = 0; i < kBulkClassCount; ++i) {
+    classes_[i].queue = {static_cast<BulkClass>(i), config.role == Role::kPageServer};
+    classes_[i].bucket_key = bucket_key;
+    classes_[i].report_surge = [this] { surge_notifier_.notify(); };
+  }
 }
 
 std::shared_ptr<BulkGate> BulkGate::start_gate(const ClusterConfig& cluster, const NodeConfig& config) {
-  std::shared_ptr<BulkGate> gate(new BulkGate(get_environment(), config.settings));
+  std::shared_ptr<BulkGate> gate(new BulkGate(get_environment(), cluster, config));
   spawn_on(
       get_environment().create_event_loop("bulk-gate", Priority::kForeground),
       [gate, &cluster, node = config.name, role = config.role] { return gate->report_usage(cluster, node, role); });
@@ -88,25 +94,24 @@ Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node, Role 
       report.delays = subtract_delays(total_delays, previous_delays);
       report.delays.round_trips = std::exchange(round_trip, {});
     }
-    // An idle gate does not report, so it must not keep a duty cycle of zero.
+    // An idle gate does not report, so it must not keep a limit of zero.
     const bool is_idle =
         !has_demand(report.classes) && !report.network.has_demand() && !shows_transactions(report.delays, elapsed_time);
-    interval = is_idle ? idle_interval : kReportInterval;
-    if (is_surge) interval = kSurgeReportInterval;
+    interval = is_idle && !is_surge ? idle_interval : kReportInterval;
     if (std::exchange(was_idle, is_idle) && is_idle) continue;
     const TimePoint send_time = get_monotonic_time();
     // A total timeout of zero makes one attempt; the next report goes to the next candidate.
     const Result<BulkLimits> limits = co_await primary.call(report, kReportTimeout, 0s);
-    const bool is_answered = limits && limits->duty_cycles.size() == kBulkClassCount;
+    const bool is_answered = limits.is_ok();
     if (is_answered) {
       answer_time = get_monotonic_time();
       round_trip = {static_cast<uint64_t>(std::min(answer_time - send_time, kMaximumRoundTrip) / 1us), 1};
     }
-    const bool is_outdated = get_monotonic_time() - answer_time > kDutyCycleLifetime;
+    const bool is_outdated = get_monotonic_time() - answer_time > kLimitLifetime;
     // The cores stay restricted while the gate is idle, because the start of a job is the greatest burst.
     if (is_answered || is_outdated) confine_threads(is_answered ? limits->core_count : BulkLimits().core_count);
     if (is_idle || is_outdated) {
-      apply_limits({std::vector<double>(kBulkClassCount, 1)}, report.classes);
+      apply_limits({}, report.classes);
     } else if (is_answered) {
       apply_limits(*limits, report.classes);
     }
@@ -117,14 +122,15 @@ std::vector<BulkUsage> BulkGate::take_usage(Duration interval, bool is_surge) {
   const double interval_nanoseconds = std::max<Duration>(interval, 1ms).count();
   std::vector<BulkUsage> usage;
   for (BulkClassState& state : classes_) {
-    const double mean_demand =
-        (state.running_nanoseconds.exchange(0) + state.paused_nanoseconds.exchange(0)) / interval_nanoseconds;
+    const double paused_threads = state.paused_nanoseconds.exchange(0) / interval_nanoseconds;
+    const double mean_demand = state.running_nanoseconds.exchange(0) / interval_nanoseconds + paused_threads;
     // A thread that has not reached pace_bulk_thread() in the interval has not added its time yet.
     const bool counts_threads = is_surge || mean_demand == 0;
     usage.push_back({std::max<double>(mean_demand, counts_threads ? state.active_thread_count.load() : 0),
                      state.disk_nanoseconds.exchange(0) / interval_nanoseconds, state.started_job_count.exchange(0),
                      state.queue_delay_nanoseconds.exchange(0) / 1000,
-                     state.cpu_nanoseconds.exchange(0) / interval_nanoseconds});
+                     state.cpu_nanoseconds.exchange(0) / interval_nanoseconds, paused_threads,
+                     state.disk_cost_bytes.exchange(0) / (interval_nanoseconds / 1e9)});
   }
   return usage;
 }
@@ -136,15 +142,11 @@ void BulkGate::confine_threads(uint32_t core_count) {
 
 void BulkGate::apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage) {
   network_.set_rate(limits.network_bytes_per_second > 0 ? limits.network_bytes_per_second : 0);
-  const std::vector<double>& duty_cycles = limits.duty_cycles;
   for (size_t i = 0; i < kBulkClassCount; ++i) {
-    const double duty_cycle = duty_cycles[i] > 0 ? std::clamp(duty_cycles[i], kMinimumDutyCycle, 1.0) : 0;
-    classes_[i].duty_cycle = duty_cycle;
-    classes_[i].disk_share = limits.disk_share > 0 ? limits.disk_share : 0;
-    const bool has_class_share = i < limits.class_disk_shares.size() && limits.class_disk_shares[i] > 0;
-    classes_[i].class_disk_share = has_class_share ? limits.class_disk_shares[i] : INFINITY;
-    classes_[i].expected_nanoseconds =
-        static_cast<int64_t>((usage[i].demand * duty_cycle + usage[i].disk_demand) * kReportInterval.count());
+    classes_[i].core_limit = limits.cores > 0 ? limits.cores : 0;
+    classes_[i].disk_limit = limits.disk_bytes_per_second > 0 ? limits.disk_bytes_per_second : 0;
+    const double active_threads = usage[i].demand - usage[i].paused_threads + usage[i].disk_demand;
+    classes_[i].expected_nanoseconds = static_cast<int64_t>(active_threads * kReportInterval.count());
   }
 }
 

@@ -1,6 +1,5 @@
-// The gate that all bulk work of a node goes through. Each class of work has its own threads, which alternate between
-// running and pausing, in the duty cycle that the primary assigns to the class. Their disk requests get the
-// share of the disk's time that it assigns to the machine. See docs/isolation.md.
+// The gate that all bulk work of a node goes through. Each class of work has its own threads, which pay for their CPU
+// time and disk requests from the machine's token buckets. The primary sets the rates of those. See docs/isolation.md.
 #pragma once
 
 #include <deque>
@@ -47,7 +46,7 @@ class BulkGate {
     BulkClassState& state_;
   };
 
-  BulkGate(Environment& environment, const Settings& settings);
+  BulkGate(Environment& environment, const ClusterConfig& cluster, const NodeConfig& config);
 
   Task<> report_usage(const ClusterConfig& cluster, NodeName node, Role role);
   // is_surge: the demand has just risen, so its mean over interval understates it.

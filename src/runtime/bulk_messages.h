@@ -12,20 +12,16 @@
 
 namespace sidedb {
 
-enum class BulkClass : uint8_t { kRepair, kCompaction, kLoad, kScan };
+enum class BulkClass : uint8_t { kRepair, kCompaction, kLoad, kScan, kScrub };
 
 // Indexed by BulkClass.
-constexpr auto kBulkClassNames = std::to_array<std::string_view>({"repair", "compaction", "load", "scan"});
+constexpr auto kBulkClassNames = std::to_array<std::string_view>({"repair", "compaction", "load", "scan", "scrub"});
 constexpr size_t kBulkClassCount = kBulkClassNames.size();
 
 // Bulk work is limited only on the machines that have a node of such a role.
 inline bool serves_transactions(Role role) {
   return role != Role::kLoader && role != Role::kScanWorker && role != Role::kController;
 }
-
-// A duty cycle is the fraction of the time in which a thread that has a job may run it. The minimum keeps a pause
-// within about two seconds. Zero is allowed too, for the moments in which the primary measures its unloaded latency.
-constexpr double kMinimumDutyCycle = 1.0 / 1024;
 
 // One class on one node, since its previous report.
 struct BulkUsage {
@@ -34,6 +30,8 @@ struct BulkUsage {
   uint64_t started_job_count = 0;
   uint64_t queue_delay_microseconds = 0;  // the sum of the started jobs' waits for a thread
   double used_cores = 0;                  // the mean number on which its threads ran
+  double paused_threads = 0;              // the part of demand that waited for tokens
+  double disk_bytes_per_second = 0;       // including the fixed cost of each request
 };
 
 // The bulk traffic between one node and other machines, since its previous report.
@@ -44,17 +42,17 @@ struct NetworkUsage {
   bool has_demand() const { return bytes_per_second > 0 || waiting_stream_count > 0; }
 };
 
+// The first two are for all bulk work of the machine. They are zero while the primary measures its unloaded latency.
 struct BulkLimits {
-  std::vector<double> duty_cycles;             // of each class
-  double disk_share = INFINITY;                // of all classes on the machine; see DiskSchedule::reserve_interval()
+  double cores = INFINITY;                     // CPU seconds per second
+  double disk_bytes_per_second = INFINITY;     // of each disk
   double network_bytes_per_second = INFINITY;  // of the node; see NetworkPacer::set_rate()
   uint32_t core_count = UINT32_MAX;            // see Environment::confine_bulk_threads()
-  std::vector<double> class_disk_shares;       // the part of disk_share that each class may use; empty for no limit
 };
 
 // Sent to the primary's RPC address while a node has bulk work, or serves transactions.
 struct ReportBulkUsage {
-  static constexpr std::string_view kMethod = "primary.report_bulk_usage";
+  static constexpr std::string_view kMethod = "primary.report_bulk_work";
   using Response = BulkLimits;
 
   NodeName node;

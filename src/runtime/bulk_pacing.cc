@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/disk_schedule.h"
-
 namespace sidedb {
 namespace {
 
@@ -13,12 +11,14 @@ constexpr Duration kMinimumSlice = 2ms;
 constexpr Duration kAccountingInterval = 250us;
 // A longer slice probably includes time in which the process or its disk was stopped.
 constexpr Duration kMaximumSlice = 50ms;
-// A paused thread notices a greater duty cycle after this long.
-constexpr Duration kMaximumSleep = 50ms;
-// Many threads share a small duty cycle, so each checks it less often.
-constexpr double kSmallDutyCycle = 1.0 / 64;
-constexpr Duration kMaximumSleepAtSmallDutyCycle = 200ms;
+// A paused thread notices a new limit or an interrupt after this long. Far back in a queue of many threads, it checks
+// less often.
+constexpr Duration kRecheckInterval = 50ms;
+constexpr Duration kLongRecheckInterval = 200ms;
 constexpr Duration kMinimumSurge = 3ms;
+// Repair gets these on each machine however small its limits are, except zero: until it ends, a failure may lose data.
+constexpr double kRepairCores = 1;
+constexpr double kRepairDiskBytesPerSecond = 160e6;
 
 // Set only during a job, which the simulator runs in one step.
 thread_local PacedJob* current_job = nullptr;
@@ -33,9 +33,10 @@ void add_used_time(BulkClassState& state, std::atomic<int64_t>& total, int64_t n
   if (previous_total + nanoseconds >= surge_total && !was_reported) state.report_surge();
 }
 
-void add_disk_time(TimePoint start_time) {
+void add_disk_time(TimePoint& start_time) {
   BulkClassState& state = current_job->state;
-  add_used_time(state, state.disk_nanoseconds, Duration(get_monotonic_time() - start_time).count());
+  const TimePoint previous_time = std::exchange(start_time, get_monotonic_time());
+  add_used_time(state, state.disk_nanoseconds, Duration(start_time - previous_time).count());
 }
 
 // The demand includes the time in which the thread waited for a CPU. The pause follows from its CPU time alone, or a
@@ -50,19 +51,62 @@ void add_running_time(PacedJob& job) {
   add_used_time(state, state.running_nanoseconds, Duration(job.slice_start_time - start_time).count());
 }
 
-// The next part of the pause that running_nanoseconds require, which are reduced by its share; nullopt at the end.
-std::optional<Duration> take_next_sleep(double duty_cycle, double& running_nanoseconds) {
-  if (running_nanoseconds <= 0 || duty_cycle == 1) return std::nullopt;
-  const double pause_ratio = duty_cycle > 0 ? 1 / duty_cycle - 1 : INFINITY;
-  const Duration maximum =
-      duty_cycle > 0 && duty_cycle < kSmallDutyCycle ? kMaximumSleepAtSmallDutyCycle : kMaximumSleep;
-  const Duration sleep(static_cast<int64_t>(std::min<double>(running_nanoseconds * pause_ratio, maximum.count())));
-  running_nanoseconds = sleep < maximum ? 0 : running_nanoseconds - sleep.count() / pause_ratio;
-  return sleep;
-}
+// A request for the tokens of one slice of CPU time or one disk request.
+class TokenWait {
+ public:
+  static TokenWait request_cpu_time(const BulkClassState& state, int64_t nanoseconds) {
+    static TokenBucketTable& table = TokenBucketTable::open_table("cpu");
+    return {state,
+            table,
+            state.core_limit,
+            {Duration(1s).count(), 2 * kMinimumSlice.count(), kRepairCores * Duration(1s).count()},
+            nanoseconds};
+  }
 
-void pause_after_running(PacedJob& job, double running_nanoseconds) {
-  while (const std::optional<Duration> sleep = take_next_sleep(job.state.duty_cycle, running_nanoseconds)) {
+  static TokenWait request_disk_bytes(const BulkClassState& state, TokenBucketTable& disk, int64_t cost_bytes) {
+    return {state,
+            disk,
+            state.disk_limit,
+            {1, BulkDiskRequest::kMaximumBytes + BulkDiskRequest::kOverheadBytes, kRepairDiskBytesPerSecond},
+            cost_bytes};
+  }
+
+  // nullopt once the caller may continue.
+  std::optional<Duration> find_next_sleep() const {
+    const TokenRate rate = get_rate();
+    if (!ticket_ || rate.tokens_per_second == INFINITY) return std::nullopt;
+    // Also in a suspension, whose time would otherwise yield a burst of tokens at its end.
+    const Duration wait = bucket_.estimate_wait(queue_, *ticket_, rate, get_monotonic_time());
+    if (rate.tokens_per_second == 0) return kRecheckInterval;
+    if (wait == 0s) return std::nullopt;
+    return std::min(wait, std::clamp(wait / 2, kRecheckInterval, kLongRecheckInterval));
+  }
+
+ private:
+  // unit_rate is the rate at a limit of 1.
+  TokenWait(const BulkClassState& state, TokenBucketTable& table, const std::atomic<double>& limit, TokenRate unit_rate,
+            int64_t cost)
+      : bucket_(table.get_bucket(state.bucket_key)), queue_(state.queue), limit_(limit), unit_rate_(unit_rate) {
+    const TokenRate rate = get_rate();
+    if (rate.tokens_per_second != INFINITY) ticket_ = bucket_.take_ticket(queue_, cost, rate, get_monotonic_time());
+  }
+
+  TokenRate get_rate() const {
+    const double limit = limit_;
+    return {limit * unit_rate_.tokens_per_second, unit_rate_.burst_tokens,
+            limit > 0 ? unit_rate_.repair_tokens_per_second : 0};
+  }
+
+  TokenBucket& bucket_;
+  TokenQueue queue_;
+  const std::atomic<double>& limit_;
+  TokenRate unit_rate_;
+  std::optional<int64_t> ticket_;  // nullopt without a limit
+};
+
+void pause_after_running(PacedJob& job, int64_t cpu_nanoseconds) {
+  const TokenWait wait = TokenWait::request_cpu_time(job.state, cpu_nanoseconds);
+  while (const std::optional<Duration> sleep = wait.find_next_sleep()) {
     if (pause_interrupt != nullptr && *pause_interrupt) return;
     get_environment().sleep_thread(*sleep);
     const TimePoint start_time = std::exchange(job.slice_start_time, get_monotonic_time());
@@ -78,8 +122,8 @@ Task<> pace_bulk_coroutine(BulkClassState& state, Duration running_time, std::fu
   state.cpu_nanoseconds += nanoseconds;
   state.unpaced_nanoseconds += nanoseconds;
   if (state.unpaced_nanoseconds < kMinimumSlice.count()) co_return;
-  double running_nanoseconds = state.unpaced_nanoseconds.exchange(0);
-  while (const std::optional<Duration> sleep = take_next_sleep(state.duty_cycle, running_nanoseconds)) {
+  const TokenWait wait = TokenWait::request_cpu_time(state, state.unpaced_nanoseconds.exchange(0));
+  while (const std::optional<Duration> sleep = wait.find_next_sleep()) {
     if (is_interrupted()) co_return;
     co_await sleep_for(*sleep);
     state.paused_nanoseconds += sleep->count();
@@ -110,32 +154,19 @@ void set_pause_interrupt(const std::atomic<bool>* is_interrupted) { pause_interr
 
 bool is_paced_thread() { return current_job != nullptr; }
 
-BulkDiskRequest::BulkDiskRequest(DiskSchedule& schedule, size_t size_bytes)
-    : schedule_(schedule), size_bytes_(size_bytes) {
-  const BulkClass bulk_class = current_job->state.bulk_class;
-  if (const double share = current_job->state.class_disk_share; share != INFINITY) {
-    const TimePoint now = get_monotonic_time();
-    get_environment().sleep_thread(
-        schedule.reserve_class_interval(bulk_class, schedule.estimate_duration(size_bytes), share, now) - now);
-    add_disk_time(now);
+BulkDiskRequest::BulkDiskRequest(TokenBucketTable& disk, size_t size_bytes) {
+  BulkClassState& state = current_job->state;
+  const size_t cost_bytes = size_bytes + kOverheadBytes;
+  const TokenWait wait = TokenWait::request_disk_bytes(state, disk, static_cast<int64_t>(cost_bytes));
+  while (const std::optional<Duration> sleep = wait.find_next_sleep()) {
+    get_environment().sleep_thread(*sleep);
+    add_disk_time(start_time_);
   }
-  for (bool is_reserved = false; !is_reserved;) {
-    const double share = current_job->state.disk_share;
-    const TimePoint now = get_monotonic_time();
-    if (share == INFINITY) break;
-    is_reserved = share > 0;
-    const auto reserve =
-        bulk_class == BulkClass::kRepair ? &DiskSchedule::reserve_repair_interval : &DiskSchedule::reserve_interval;
-    get_environment().sleep_thread(
-        is_reserved ? (schedule.*reserve)(schedule.estimate_duration(size_bytes), share, now) - now : kMaximumSleep);
-    add_disk_time(now);
-  }
-  start_time_ = get_monotonic_time();
+  state.disk_cost_bytes += cost_bytes;
 }
 
 BulkDiskRequest::~BulkDiskRequest() {
   const int request_error = errno;
-  schedule_.record_duration(size_bytes_, get_monotonic_time() - start_time_);
   add_disk_time(start_time_);
   errno = request_error;
 }

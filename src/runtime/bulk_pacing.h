@@ -9,12 +9,11 @@
 #include "runtime/bulk_messages.h"
 #include "runtime/environment.h"
 #include "runtime/task.h"
+#include "runtime/token_bucket.h"
 
 namespace sidedb {
 
-class DiskSchedule;
-
-// Accounts for the calling thread's time since its previous call, and sleeps as long as the duty cycle requires. File
+// Accounts for the calling thread's time since its previous call, and waits for the tokens of that CPU time. File
 // reads and writes call it; a long computation calls it about every millisecond. A thread that waits for a lock
 // of the caller must use BulkThreadWait, or it would count as demand for a CPU.
 void pace_bulk_thread();
@@ -35,26 +34,30 @@ void set_pause_interrupt(const std::atomic<bool>* is_interrupted);
 // True during a job of a gated pool.
 bool is_paced_thread();
 
-// One request of a paced thread to a disk. The constructor waits for its turn, and the destructor records its duration.
-// Neither counts as running time.
+// One request of a paced thread to a disk. The constructor waits for its tokens. Neither that nor the request counts as
+// running time.
 class BulkDiskRequest {
  public:
-  BulkDiskRequest(DiskSchedule& schedule, size_t size_bytes);
+  // A transaction's request waits for the bulk request ahead of it, so larger ones must be split.
+  static constexpr size_t kMaximumBytes = size_t{256} << 10;
+  // The fixed cost of a request, in the bytes that take as long.
+  static constexpr size_t kOverheadBytes = size_t{64} << 10;
+
+  BulkDiskRequest(TokenBucketTable& disk, size_t size_bytes);
   ~BulkDiskRequest();
 
  private:
   BulkThreadWait wait_;
-  DiskSchedule& schedule_;
-  size_t size_bytes_;
-  TimePoint start_time_;
+  TimePoint start_time_ = get_monotonic_time();
 };
 
 // Shared by the threads of one class and the gate's loop, which resets the totals at each report.
 struct BulkClassState {
-  BulkClass bulk_class = BulkClass::kScan;
-  std::atomic<double> duty_cycle = 1;
-  std::atomic<double> disk_share = INFINITY;  // see DiskSchedule::reserve_interval(); zero suspends disk requests
-  std::atomic<double> class_disk_share = INFINITY;
+  TokenQueue queue;
+  uint64_t bucket_key = 0;  // the same for the nodes of one cluster on one machine
+  // See BulkLimits.
+  std::atomic<double> core_limit = INFINITY;
+  std::atomic<double> disk_limit = INFINITY;
   // The running and disk time that the last report announced for the next interval. Far more than that is a surge.
   std::atomic<int64_t> expected_nanoseconds = 0;
   absl::AnyInvocable<void() const> report_surge;
@@ -65,6 +68,7 @@ struct BulkClassState {
   std::atomic<int64_t> cpu_nanoseconds = 0;  // the part of the running time that was not a wait for a CPU
   std::atomic<int64_t> paused_nanoseconds = 0;
   std::atomic<int64_t> disk_nanoseconds = 0;  // in disk requests, or waiting for their turn
+  std::atomic<uint64_t> disk_cost_bytes = 0;
   std::atomic<uint64_t> started_job_count = 0;
   std::atomic<uint64_t> queue_delay_nanoseconds = 0;
 };
@@ -92,8 +96,8 @@ class PacedJob {
 // Runs job on the calling pool thread as work of state's class.
 void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job);
 
-// Accounts for running_time of a coroutine as work of state's class, and suspends the coroutine as long as the duty
-// cycle requires, or until is_interrupted() returns true.
+// Accounts for running_time of a coroutine as work of state's class, and suspends the coroutine until it has the
+// tokens for that time, or until is_interrupted() returns true.
 Task<> pace_bulk_coroutine(BulkClassState& state, Duration running_time, std::function<bool()> is_interrupted);
 
 }  // namespace sidedb

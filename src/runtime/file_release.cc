@@ -10,14 +10,16 @@
 #include <mutex>
 #include <thread>
 
-#include "runtime/disk_schedule.h"
 #include "runtime/open_file_limit.h"
 #include "runtime/system_clock.h"
+#include "runtime/token_bucket.h"
 
 namespace sidedb {
 namespace {
 
 constexpr off_t kStepBytes = off_t{1} << 20;
+// A longer step has waited for other requests.
+constexpr Duration kMaximumStepCost = 4ms;
 constexpr Duration kPollInterval = 100ms;
 // The share of the disk's time. It grows by 1 for each kBacklogBytes that wait, which bounds the unreleased space.
 constexpr double kMinimumShare = 0.25;
@@ -85,12 +87,18 @@ class FileReleaser {
   }
 
   static void truncate_file(const RemovedFile& file, double share) {
-    DiskSchedule& schedule = DiskSchedule::get_schedule(file.attributes.st_dev);
+    // The tokens are nanoseconds of the disk's time, and all processes of the disk share them.
+    TokenBucket& bucket = TokenBucketTable::open_table(fmt::format("release-{}", file.attributes.st_dev)).get_bucket(0);
+    const TokenRate rate{share * Duration(1s).count()};
     for (off_t size = file.attributes.st_size - kStepBytes; size > 0; size -= kStepBytes) {
       const TimePoint start_time = read_system_clock();
       if (ftruncate(file.descriptor.get_number(), size) != 0) return;  // closing it frees the rest
       const TimePoint now = read_system_clock();
-      std::this_thread::sleep_for(schedule.reserve_interval(now - start_time, share, now) - now);
+      const int64_t ticket =
+          bucket.take_ticket({}, std::min<Duration>(now - start_time, kMaximumStepCost).count(), rate, now);
+      for (Duration wait; (wait = bucket.estimate_wait({}, ticket, rate, read_system_clock())) > 0s;) {
+        std::this_thread::sleep_for(wait);
+      }
     }
   }
 

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kSampleInterval = 2ms;
 // The kernel's timer slack adds up to 50 microseconds.
 constexpr Duration kShortSampleInterval = 100us;
+// A sample may preempt a transaction, and a machine may have dozens of scan workers.
+constexpr Duration kBulkSampleInterval = 10ms;
 constexpr Duration kShortIntervalLifetime = 1s;
 constexpr Duration kIdleTimeBeforeSleep = 20ms;
 
@@ -33,7 +35,8 @@ void LoopMonitor::run() {
     }
     if (now - active_time > kIdleTimeBeforeSleep) sleep_while_loops_sleep(lock);
     lock.unlock();
-    std::this_thread::sleep_for(now - long_work_time < kShortIntervalLifetime ? kShortSampleInterval : kSampleInterval);
+    const Duration interval = now - long_work_time < kShortIntervalLifetime ? kShortSampleInterval : kSampleInterval;
+    std::this_thread::sleep_for(has_foreground_loop_ ? interval : kBulkSampleInterval);
     lock.lock();
   }
 }

@@ -11,11 +11,13 @@
 namespace sidedb {
 
 // A callback that two consecutive samples find running has used up its time slice, and such a section is detached.
-// Samples are 2 ms apart, and about 150 microseconds while long work is running. Thread-safe.
+// Samples are 2 ms apart, and about 150 microseconds while long work is running. While it has only loops of
+// bulk priority, they are 10 ms apart. Thread-safe.
 class LoopMonitor {
  public:
   // loop outlives run().
   void add_loop(LoopThreads& loop);
+  void enable_foreground_intervals() { has_foreground_loop_ = true; }
   // Returns after stop().
   void run();
   void stop();
@@ -41,6 +43,7 @@ class LoopMonitor {
   std::condition_variable state_changed_;
   std::vector<Sample> samples_;
   bool is_stopped_ = false;
+  std::atomic<bool> has_foreground_loop_ = false;
   alignas(64) std::atomic<bool> is_sleeping_ = false;
 };
 

@@ -14,6 +14,8 @@ constexpr size_t kReceiveBufferBytes = size_t{128} << 10;
 constexpr Duration kMaximumBurst = 1ms;
 constexpr Duration kSuspensionPollInterval = 20ms;
 constexpr double kRepairShare = 0.5;
+// Repair may send this much however small the limit is, except zero: until it ends, a failure may lose data.
+constexpr double kMinimumRepairBytesPerSecond = 60e6;
 
 }  // namespace
 
@@ -69,8 +71,8 @@ Task<> NetworkPacer::wait_for_turn(Schedule& schedule, size_t size_bytes) {
   double rate = bytes_per_second_;
   for (; rate == 0; rate = bytes_per_second_) co_await sleep_for(kSuspensionPollInterval);
   if (&schedule == &repair_sends_) {
-    sends_.reserve_interval(size_bytes, rate);
-    rate *= kRepairShare;
+    rate = std::max(kRepairShare * rate, kMinimumRepairBytesPerSecond);
+    sends_.reserve_interval(size_bytes, rate / kRepairShare);
   }
   const Duration delay = schedule.reserve_interval(size_bytes, rate) - get_monotonic_time();
   if (delay > 0s) co_await sleep_for(delay);

@@ -21,8 +21,8 @@ class NetworkPacer {
   // The traffic since the previous call, which was interval ago.
   NetworkUsage take_usage(Duration interval);
 
-  // Streams get equal shares, except that those of repair may take half of the sends. A stream within one machine is
-  // returned as it is.
+  // Streams get equal shares, except that those of repair may take half of the sends, and have a minimum rate. A
+  // stream within one machine is returned as it is.
   std::unique_ptr<Stream> pace_stream(std::unique_ptr<Stream> stream, bool is_repair);
 
  private:

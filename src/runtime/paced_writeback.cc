@@ -5,7 +5,6 @@
 
 #include <system_error>
 
-#include "runtime/disk_schedule.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
 
@@ -19,9 +18,9 @@ Status write_back_range(const std::string& path, uint64_t offset, uint64_t size_
   const FileDescriptor file(open(path.c_str(), O_CLOEXEC | O_WRONLY));
   struct stat attributes{};
   if (!file.is_open() || fstat(file.get_number(), &attributes) != 0) return make_writeback_error();
-  for (const uint64_t end = offset + size_bytes; offset < end; offset += DiskSchedule::kMaximumRequestBytes) {
-    const size_t request_bytes = std::min<uint64_t>(end - offset, DiskSchedule::kMaximumRequestBytes);
-    const BulkDiskRequest request(DiskSchedule::get_schedule(attributes.st_dev), request_bytes);
+  for (const uint64_t end = offset + size_bytes; offset < end; offset += BulkDiskRequest::kMaximumBytes) {
+    const size_t request_bytes = std::min<uint64_t>(end - offset, BulkDiskRequest::kMaximumBytes);
+    const BulkDiskRequest request(TokenBucketTable::open_disk_table(attributes.st_dev), request_bytes);
     if (sync_file_range(file.get_number(), offset, request_bytes, kWriteBackAndWait) != 0)
       return make_writeback_error();
   }
@@ -37,7 +36,7 @@ Status PacedWriteback::run_write(const std::string& path, uint64_t offset, uint6
   std::optional<PacedJob> job;
   if (!is_paced_thread()) job.emplace(*state_, *executor_);
   SIDEDB_TRY(write());
-  if (state_->disk_share == INFINITY) return Ok{};
+  if (state_->disk_limit == INFINITY) return Ok{};
   return write_back_range(path, offset, size_bytes);
 }
 

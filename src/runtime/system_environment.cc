@@ -80,8 +80,8 @@ class LinuxEnvironment final : public SystemEnvironment {
 
   EventLoop& create_event_loop(std::string_view name, Priority priority) override {
     const std::scoped_lock lock(mutex_);
-    EpollEventLoop& loop =
-        loops_.emplace_back(*this, name, priority, [this]() -> LoopMonitor& { return start_monitor(); });
+    EpollEventLoop& loop = loops_.emplace_back(*this, name, priority,
+                                               [this, priority]() -> LoopMonitor& { return start_monitor(priority); });
     if (is_stopped_) return loop;
     started_loops_.push_back(&loop);
     threads_.push_back(start_thread(loop, name, priority, [&loop] { loop.run(); }));
@@ -204,7 +204,8 @@ class LinuxEnvironment final : public SystemEnvironment {
   }
 
  private:
-  LoopMonitor& start_monitor() {
+  LoopMonitor& start_monitor(Priority loop_priority) {
+    if (loop_priority != Priority::kBulk) monitor_.enable_foreground_intervals();
     const std::scoped_lock lock(mutex_);
     if (is_stopped_ || monitor_thread_.joinable()) return monitor_;
     monitor_thread_ = std::jthread([this] {

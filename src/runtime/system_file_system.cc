@@ -10,7 +10,6 @@
 
 #include "runtime/bulk_pacing.h"
 #include "runtime/descriptor_cache.h"
-#include "runtime/disk_schedule.h"
 #include "runtime/disk_stalls.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/file_release.h"
@@ -141,21 +140,21 @@ class SystemFile final : public File {
   ssize_t transfer_bytes(size_t size, absl::FunctionRef<ssize_t(size_t)> transfer) {
     pace_bulk_thread();
     if (caching_ != Caching::kDirect || !is_paced_thread()) return transfer(size);
-    size = std::min(size, DiskSchedule::kMaximumRequestBytes);
-    const BulkDiskRequest request(get_disk_schedule(), size);
+    size = std::min(size, BulkDiskRequest::kMaximumBytes);
+    const BulkDiskRequest request(get_disk_buckets(), size);
     return transfer(size);
   }
 
-  DiskSchedule& get_disk_schedule() {
-    if (schedule_ == nullptr) {
+  TokenBucketTable& get_disk_buckets() {
+    if (disk_buckets_ == nullptr) {
       struct stat attributes{};
       fstat(descriptor_, &attributes);
-      schedule_ = &DiskSchedule::get_schedule(attributes.st_dev);
+      disk_buckets_ = &TokenBucketTable::open_disk_table(attributes.st_dev);
     }
-    return *schedule_;
+    return *disk_buckets_;
   }
 
-  std::atomic<DiskSchedule*> schedule_ = nullptr;
+  std::atomic<TokenBucketTable*> disk_buckets_ = nullptr;
   int descriptor_;
   std::string path_;
   Caching caching_;

@@ -6,6 +6,7 @@
 #include "catalog/databases.h"
 #include "catalog/load_holds.h"
 #include "runtime/wall_clock.h"
+#include "scan/load_snapshots.h"
 #include "types/unix_time.h"
 
 namespace sidedb {
@@ -21,12 +22,13 @@ Task<Result<SnapshotPointer>> SnapshotManager::acquire_snapshot() {
   transaction.snapshot_object_id = snapshot->get_catalog().last_object_id;
   if (has_transaction_snapshot(transaction.isolation_level)) transaction_snapshot_ = snapshot;
   transaction_label_ = get_setting(kSnapshotLoadSetting);
+  transaction_preview_ = get_setting(kPreviewSetting);
   co_return snapshot;
 }
 
 bool SnapshotManager::reads_latest_position() const {
   return !transaction_snapshot_ && get_setting(kSnapshotSetting) == "0" && get_setting(kSnapshotTimeSetting).empty() &&
-         get_setting(kSnapshotLoadSetting).empty();
+         get_setting(kSnapshotLoadSetting).empty() && get_setting(kPreviewSetting).empty();
 }
 
 std::string SnapshotManager::get_setting(std::string_view name) const {
@@ -34,13 +36,16 @@ std::string SnapshotManager::get_setting(std::string_view name) const {
 }
 
 Task<Result<Lsn>> SnapshotManager::resolve_selected_lsn() {
+  held_tables_.clear();
   Lsn lsn;
   std::ignore = absl::SimpleAtoi(get_setting(kSnapshotSetting), &lsn.value);
   const std::string time = get_setting(kSnapshotTimeSetting);
   const std::string label = get_setting(kSnapshotLoadSetting);
-  if ((lsn ? 1 : 0) + (time.empty() ? 0 : 1) + (label.empty() ? 0 : 1) > 1) {
-    co_return make_error(ErrorCode::kInvalidParameterValue, "only one of {}, {} and {} can be set", kSnapshotSetting,
-                         kSnapshotTimeSetting, kSnapshotLoadSetting);
+  if ((lsn ? 1 : 0) + (time.empty() ? 0 : 1) + (label.empty() ? 0 : 1) +
+          (get_setting(kPreviewSetting).empty() ? 0 : 1) >
+      1) {
+    co_return make_error(ErrorCode::kInvalidParameterValue, "only one of {}, {}, {} and {} can be set",
+                         kSnapshotSetting, kSnapshotTimeSetting, kSnapshotLoadSetting, kPreviewSetting);
   }
   if (!time.empty()) co_return co_await resolve_time(time);
   if (label.empty()) co_return lsn;
@@ -49,6 +54,7 @@ Task<Result<Lsn>> SnapshotManager::resolve_selected_lsn() {
   SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
                    co_await context_.run_interruptibly(context_.services.load_driver.read_latest_catalog()));
   SIDEDB_CO_ASSIGN(const RetentionHold* hold, get_load_hold(*catalog, label));
+  held_tables_ = hold->definition.tables;
   co_return hold->lsn;
 }
 
@@ -99,18 +105,30 @@ Task<Result<SnapshotPointer>> SnapshotManager::pin_position() {
         find_database_id(context_.get_authorization().get_access(), context_.connection.get_startup_request().database);
   }
   SIDEDB_CO_ASSIGN(const Lsn lsn, co_await resolve_selected_lsn());
+  const std::string preview_label = get_setting(kPreviewSetting);
   if (transaction_snapshot_) {
-    if (!lsn || lsn == transaction_snapshot_->get_lsn()) co_return transaction_snapshot_;
+    const bool has_same_preview = preview_label == transaction_preview_;
+    if (has_same_preview && (!lsn || lsn == transaction_snapshot_->get_lsn())) co_return transaction_snapshot_;
     co_return make_error(ErrorCode::kActiveSqlTransaction,
-                         "{} cannot change after the first query of a REPEATABLE READ transaction", kSnapshotSetting);
+                         "{} cannot change after the first query of a REPEATABLE READ transaction",
+                         has_same_preview ? kSnapshotSetting : kPreviewSetting);
   }
   SIDEDB_CO_ASSIGN(Lsn latest_lsn, co_await context_.run_interruptibly(context_.services.snapshots.read_latest_lsn()));
   while (latest_lsn < lsn) {
     co_await sleep_for(kLsnPollInterval);
     SIDEDB_CO_ASSIGN(latest_lsn, co_await context_.run_interruptibly(context_.services.snapshots.read_latest_lsn()));
   }
-  co_return co_await context_.run_interruptibly(
-      context_.services.snapshots.pin_snapshot(lsn ? lsn : latest_lsn, /*is_recent=*/!lsn, database_));
+  SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot,
+                   co_await context_.run_interruptibly(context_.services.snapshots.pin_snapshot(
+                       lsn ? lsn : latest_lsn, /*is_recent=*/!lsn, database_)));
+  if (!held_tables_.empty()) co_return create_unindexed_snapshot(snapshot, held_tables_);
+  if (preview_label.empty()) co_return snapshot;
+  const OpenLoad* load = snapshot->get_catalog().find_open_load(preview_label);
+  if (load == nullptr || !load->staged_until) {
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is \"{}\", but no staged load has that label",
+                         kPreviewSetting, preview_label);
+  }
+  co_return create_preview_snapshot(snapshot, load->id);
 }
 
 void SnapshotManager::update_access(AccessPointer access) {

@@ -106,6 +106,8 @@ Task<CatalogPointer> SnapshotSource::get_routing_catalog(MapId map, bool is_stal
 }
 
 Task<> SnapshotSource::refresh_statistics(SnapshotPointer snapshot, std::vector<MapId> tables) {
+  // Other sources may hide indexes, and all snapshots share the statistics.
+  if (dynamic_cast<const Snapshot*>(snapshot.get()) == nullptr) co_return;
   std::vector<std::shared_ptr<const Table>> definitions;
   std::vector<Task<TableStatisticsPointer>> tasks;
   for (const MapId id : tables) {

@@ -12,7 +12,7 @@ class StatementPacer {
   // budget is null if bulk work is not paced. Both outlive the pacer.
   StatementPacer(BulkClassState* budget, const ComputationControl& control) : budget_(budget), control_(control) {}
 
-  // Pauses as long as the duty cycle requires, or until the statement is interrupted.
+  // Pauses until it has the tokens for its CPU time, or until the statement is interrupted.
   Task<> pace_statement() {
     if (budget_ == nullptr) co_return;
     co_await pace_bulk_coroutine(*budget_, get_monotonic_time() - slice_start_time_,

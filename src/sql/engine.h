@@ -19,6 +19,7 @@ namespace sidedb {
 
 class BulkDdlService;
 class NotificationAccess;
+class SnapshotSharing;
 class OffloadService;
 struct TableStatistics;
 
@@ -114,6 +115,11 @@ class ReadAccess {
  public:
   virtual Task<Result<RowPointer>> read_row(MapId map, std::string_view key) = 0;
   virtual Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) = 0;
+  // As read_range(), but a row may lack the cells that are not of columns.
+  virtual Task<Result<RowBatch>> read_range_columns(MapId map, KeyRange range, Direction direction, size_t row_limit,
+                                                    std::span<const ColumnId> /*columns*/) {
+    return read_range(map, std::move(range), direction, row_limit);
+  }
   // The result of read_range() for each of ranges. An engine may read them concurrently.
   virtual Task<Result<std::vector<RowBatch>>> read_ranges(MapId map, std::span<const KeyRange> ranges,
                                                           Direction direction, size_t row_limit) {
@@ -278,6 +284,8 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   virtual BulkDdlService* get_bulk_ddl_service() { return nullptr; }
   virtual OffloadService* get_offload_service() { return nullptr; }
 
+  // Null if the engine cannot share its snapshots.
+  virtual SnapshotSharing* get_snapshot_sharing() { return nullptr; }
   // Null if the engine has no notifications.
   virtual NotificationAccess* open_notifications() { return nullptr; }
   // Also null before the first open_notifications().

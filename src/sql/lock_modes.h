@@ -34,6 +34,7 @@ enum class TableLockMode : uint8_t {
 struct AdvisoryKey {
   int64_t value = 0;
   bool is_pair = false;
+  uint32_t database_id = 0;
 
   auto operator<=>(const AdvisoryKey&) const = default;
 };

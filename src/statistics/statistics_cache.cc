@@ -23,8 +23,10 @@ Task<> StatisticsCache::refresh_entry(std::shared_ptr<Entry> entry, Lsn lsn) {
   // After a failure, plans use the previous statistics or none. A statement that meets its cause reports it.
   if (statistics) entry->statistics = std::make_shared<const TableStatistics>(*std::move(statistics));
   const TimePoint now = get_monotonic_time();
-  entry->expiry_time =
-      now + std::clamp<Duration>((now - start_time) * kLifetimeFactor, kMinimumLifetime, kMaximumLifetime);
+  // A small table is cheap to sample, so a long duration was a wait. Its statistics are also the first to be outdated.
+  const bool is_small = statistics && entry->statistics->get_row_count() < kSmallTableRowCount;
+  entry->expiry_time = now + std::clamp<Duration>((now - start_time) * kLifetimeFactor, kMinimumLifetime,
+                                                  is_small ? kSmallTablePause : kMaximumLifetime);
   entry->wait_deadline.reset();
   for (const Future<>& waiter : std::exchange(entry->waiters, {})) waiter.set_value({});
 }

@@ -12,6 +12,7 @@ import sqlalchemy
 from psycopg.types import TypeInfo
 from psycopg.types.json import Jsonb
 from sqlalchemy import orm
+from sqlalchemy.dialects import postgresql
 from support.cluster import DEPENDENCY_DIRECTORY, run_program, run_psql
 
 DIRECTORY = Path(__file__).parent
@@ -144,6 +145,38 @@ def run_orm_client(url):
 
 def test_sqlalchemy_orm_round_trip(cluster, reference):
     assert run_orm_client(cluster.primary_url) == run_orm_client(reference.url)
+
+
+def run_migration_client(url):
+    """Reflects a table after a migration, as Alembic's comparison with a model does."""
+    engine = sqlalchemy.create_engine("postgresql+psycopg://", creator=lambda: psycopg.connect(url))
+    metadata = sqlalchemy.MetaData()
+    weight = postgresql.DOMAIN("weight", sqlalchemy.Integer, default="1", not_null=True, check="VALUE > 0")
+    holds = sqlalchemy.Table(
+        "holds",
+        metadata,
+        sqlalchemy.Column("id", sqlalchemy.BigInteger, sqlalchemy.Identity(), primary_key=True),
+        sqlalchemy.Column("owner", postgresql.CITEXT, unique=True),
+        sqlalchemy.Column("state", sqlalchemy.Enum("held", "booked", name="hold_state"), server_default="held"),
+        sqlalchemy.Column("weight", weight),
+    )
+    with engine.begin() as connection:
+        connection.exec_driver_sql("CREATE EXTENSION citext")
+        metadata.create_all(connection)
+        connection.execute(postgresql.insert(holds).on_conflict_do_nothing(), [{"owner": "Ann"}, {"owner": "ANN"}])
+        connection.exec_driver_sql("ALTER TABLE holds ADD lane text NOT NULL DEFAULT 'none'")
+    with engine.begin() as connection:
+        inspector = sqlalchemy.inspect(connection)
+        results = [repr(inspector.get_columns("holds")), inspector.get_domains(), inspector.get_enums()]
+        results.append(connection.execute(holds.select().where(holds.c.owner == "aNN")).all())
+        metadata.drop_all(connection)
+        connection.exec_driver_sql("DROP EXTENSION citext")
+    engine.dispose()
+    return results
+
+
+def test_sqlalchemy_migration_with_user_types(cluster, reference):
+    assert run_migration_client(cluster.primary_url) == run_migration_client(reference.url)
 
 
 def test_psql_copies_a_file_in_and_out(cluster, endpoint_url, tmp_path):

@@ -1,5 +1,8 @@
 """pg_dump reads a cluster, and PostgreSQL restores its output."""
 
+import os
+
+import pytest
 from support.cluster import run_program
 
 SCHEMA = """
@@ -16,6 +19,11 @@ CREATE UNLOGGED TABLE freight.legs (
 CREATE FUNCTION freight.keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
 CREATE FUNCTION freight.add_tax(net numeric, rate int = 21) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT net * rate';
 CREATE TRIGGER keep_row BEFORE UPDATE OF mode ON freight.legs FOR EACH ROW EXECUTE FUNCTION freight.keep_row('a');
+CREATE EXTENSION citext SCHEMA freight; CREATE DOMAIN freight.weight numeric(6, 1) DEFAULT 1 NOT NULL CHECK (VALUE > 0);
+CREATE DOMAIN freight.email freight.citext CONSTRAINT has_host CHECK (length(VALUE) > 2);
+CREATE TABLE freight.parcels (owner freight.email UNIQUE, weight freight.weight, tare freight.weight DEFAULT 2,
+    tag freight.citext DEFAULT 'New');
+INSERT INTO freight.parcels (owner) VALUES ('Ann@Example.org');
 INSERT INTO freight.legs (id, origin) VALUES (NULL, '::1');
 CREATE SEQUENCE freight.unused_numbers START 7; GRANT SELECT ON freight.bookings TO PUBLIC;
 INSERT INTO freight.customers (name) VALUES (E'tab\\tname'), (NULL);
@@ -23,19 +31,47 @@ INSERT INTO freight.bookings (customer_id, price) SELECT 1, n FROM generate_seri
 """
 
 
+def list_script_lines(script):
+    return [line for line in script.splitlines() if line and not line.startswith(("--", "\\restrict", "\\unrestrict"))]
+
+
 def dump_database(url):
-    output = run_program("pg_dump", url, "--no-owner").stdout
-    return [line for line in output.splitlines() if line and not line.startswith(("--", "\\restrict", "\\unrestrict"))]
+    return list_script_lines(run_program("pg_dump", url, "--no-owner").stdout)
 
 
-def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postgres):
+def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postgres, tmp_path):
     url = cluster.get_status()["primary_url"]
     with postgres.connect() as reference:
         for connection in (administrator, reference):
             connection.execute(SCHEMA)
         assert dump_database(url) == dump_database(postgres.url)
+        run_program("pg_dump", url, "--jobs=3", "--format=directory", "--file", tmp_path / "dump")
+        restored_script = run_program("pg_restore", "--no-owner", "--file=-", tmp_path / "dump").stdout
+        assert list_script_lines(restored_script) == dump_database(url)
         administrator.execute("CREATE VIEW freight.totals AS SELECT sum(gross) FROM freight.bookings")
         reference.execute("DROP SCHEMA freight CASCADE")
         run_program("psql", postgres.url, "-v", "ON_ERROR_STOP=1", input="\n".join(dump_database(url)))
         for query in ["TABLE freight.totals", "INSERT INTO freight.bookings DEFAULT VALUES RETURNING id"]:
             assert reference.execute(query).fetchall() == administrator.execute(query).fetchall()
+
+
+@pytest.mark.parametrize(
+    "session_options",
+    [
+        "-c sidedb.statement_row_budget=1000000000",
+        pytest.param(
+            "", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="COPY TO has a row budget")
+        ),
+    ],
+)
+def test_dump_has_all_rows_of_a_table_beyond_the_row_budget(cluster, session_options, tmp_path):
+    url = cluster.get_status()["primary_url"]
+    script_path = tmp_path / "dump.sql"
+    environment = {**os.environ, "PGOPTIONS": session_options}
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE dumped_rows AS SELECT 'dumped ' || generate_series(1, 100001) AS name")
+        try:
+            run_program("pg_dump", url, "--table=dumped_rows", "--file", script_path, env=environment)
+        finally:
+            primary.execute("DROP TABLE dumped_rows")
+    assert sum(line.startswith("dumped ") for line in script_path.read_text().splitlines()) == 100001

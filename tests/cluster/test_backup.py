@@ -64,9 +64,7 @@ def load_items(cluster, keys, generation, *options):
 @pytest.fixture
 def source(tmp_path):
     """A cluster with a table of several shards, and a backup whose URL is its attribute `url`."""
-    with run_cluster(
-        tmp_path / "source", *SOURCE_OPTIONS, settings=[*SHORT_HISTORY, "load_revert_seconds=600"]
-    ) as cluster:
+    with run_cluster(tmp_path / "source", *SOURCE_OPTIONS, settings=SHORT_HISTORY) as cluster:
         execute_sql(cluster, "CREATE TABLE items (k int PRIMARY KEY, v int, note text); CREATE INDEX ON items (v)")
         load_items(cluster, range(30_000), 1)
         cluster.url = f"file://{tmp_path}/archive"
@@ -83,7 +81,8 @@ def test_restore_has_all_objects_and_rows(tmp_path):
         load_csv(source, "events", "kind,value", [("later", 3)] * 2, "--label=after")
         execute_sql(source, "DELETE FROM orders WHERE id > 40; UPDATE events SET value = 4 WHERE kind = 'later'")
         assert run_json_command(source, "backup stop")["state"] == "off"
-        assert run_json_command(source, "holds list")["holds"] == []
+        holds = run_json_command(source, "holds list")["holds"]
+        assert sorted(hold["name"] for hold in holds) == ["sidedb:load:after", "sidedb:load:before"]
         expected_tables, expected_schema = read_all_tables(source)[1], dump_schema(source)
     assert run_archive_command("verify", url)[0] == 0
 
@@ -113,6 +112,42 @@ def test_restore_has_all_objects_and_rows(tmp_path):
 
         assert "needs an empty cluster" in target.run_command("restore", "--from", url, check=False).stderr
         assert "another cluster" in target.run_command("backup start", "--to", url, check=False).stderr
+
+
+def test_restore_has_the_objects_of_each_database(tmp_path):
+    url = f"file://{tmp_path}/archive"
+    schema = """
+        CREATE TYPE mode AS ENUM ('{0}', 'rail'); CREATE DOMAIN weight AS int CHECK (VALUE > 0);
+        CREATE TABLE items (id serial PRIMARY KEY, mode mode DEFAULT '{0}', weight weight, note text);
+        CREATE FUNCTION get_name() RETURNS text LANGUAGE sql AS $$SELECT '{0}'$$;
+        CREATE FUNCTION set_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := get_name(); RETURN NEW; END';
+        CREATE TRIGGER set_note BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION set_note();
+        INSERT INTO items (weight) VALUES (1);
+        CREATE MATERIALIZED VIEW totals AS SELECT mode, note, sum(weight) AS total FROM items GROUP BY 1, 2"""
+    with run_cluster(tmp_path / "source", *SMALL_CLUSTER) as source:
+        # The first two databases come from the base of the archive, and the third from its log.
+        for name in ("sidedb", "early", "late"):
+            if name == "late":
+                source.run_command("backup start", "--to", url)
+            if name != "sidedb":
+                execute_sql(source, f"CREATE DATABASE {name}")
+            with source.connect_primary(dbname=name) as connection:
+                connection.execute(schema.format(name))
+                connection.execute("ALTER TYPE mode ADD VALUE 'air' BEFORE 'rail'")
+                connection.execute("INSERT INTO items (mode, weight) VALUES ('rail', 2), ('air', 3)")
+        source.run_command("backup stop")
+    with run_restored_cluster(tmp_path / "target", url) as target:
+        execute_sql(target, "CREATE DATABASE added")
+        for name in ("sidedb", "early", "late"):
+            with target.connect_primary(dbname=name) as connection, target.connect_scan(dbname=name) as scan:
+                assert scan.execute("TABLE totals").fetchall() == [(name, name, 1)]
+                with pytest.raises(psycopg.errors.CheckViolation):
+                    connection.execute("INSERT INTO items (weight) VALUES (0)")
+                connection.execute("INSERT INTO items (weight) VALUES (10); REFRESH MATERIALIZED VIEW totals")
+                expected_rows = [(name, name, 11), ("air", name, 3), ("rail", name, 2)]
+                assert scan.execute("SELECT * FROM totals ORDER BY mode").fetchall() == expected_rows
+        with target.connect_primary(dbname="added") as connection:
+            connection.execute(schema.format("added"))
 
 
 def test_restore_has_types_and_triggers_but_no_temporary_tables(tmp_path):
@@ -220,7 +255,7 @@ def test_table_of_many_partitions_keeps_every_value(tmp_path):
         path.write_text(run_program(SIDEDB, "bench", "generate", table, *arguments).stdout)
         source.run_command("load", f"--table={table}", *options, path)
 
-    with run_cluster(tmp_path / "source", *SMALL_CLUSTER, settings=["load_revert_seconds=600"]) as source:
+    with run_cluster(tmp_path / "source", *SMALL_CLUSTER) as source:
         execute_sql(source, (WORKLOAD_DIRECTORY / "schema.sql").read_text())
         load_generated_rows("voyages")
         load_generated_rows("shipments", "200000", "0", "0", "1")

@@ -71,8 +71,6 @@ def test_database_statements_are_checked(cluster, administrator):
             "DROP DATABASE alias": errors.InvalidCatalogName,
             "DROP DATABASE tests": errors.ObjectInUse,
             "DROP ROLE tester": errors.DependentObjectsStillExist,
-            "GRANT CREATE ON DATABASE tests TO tester": errors.FeatureNotSupported,
-            "ALTER DATABASE tests SET search_path = ''": errors.FeatureNotSupported,
         }.items():
             with pytest.raises(error):
                 administrator.execute(statement)
@@ -82,9 +80,63 @@ def test_database_statements_are_checked(cluster, administrator):
     administrator.execute("DROP ROLE tester")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an advisory lock's key has no database")
 def test_advisory_locks_belong_to_a_database(cluster, administrator):
     administrator.execute("CREATE DATABASE locks")
     administrator.execute("SELECT pg_advisory_lock(1)")
     with cluster.connect_primary(dbname="locks") as other:
         assert fetch_value(other, "SELECT pg_try_advisory_lock(1)")
+        with cluster.connect_primary(dbname="locks") as third, cluster.connect_primary(dbname="alias") as default:
+            assert not fetch_value(third, "SELECT pg_try_advisory_lock(1)")
+            assert not fetch_value(default, "SELECT pg_try_advisory_lock(1)")
+            assert fetch_value(other, "SELECT pg_advisory_unlock(1)")
+            assert fetch_value(third, "SELECT pg_try_advisory_lock(1)")
+
+
+def test_notification_channels_belong_to_a_database(cluster, administrator):
+    administrator.execute("CREATE DATABASE channels")
+    with cluster.connect_primary(dbname="channels") as other, cluster.connect_primary() as default:
+        payloads = {default: [], other: []}
+        for connection, received in payloads.items():
+            connection.add_notify_handler(lambda notification, received=received: received.append(notification.payload))
+            connection.execute("LISTEN events")
+        for connection, payload in ((default, "first"), (other, "second"), (default, "third"), (other, "fourth")):
+            connection.execute(f"NOTIFY events, '{payload}'")
+        assert list(payloads.values()) == [["first", "third"], ["second", "fourth"]]
+
+
+def test_privileges_and_defaults_belong_to_a_database(create_cluster):
+    cluster = create_cluster()
+    with cluster.connect_primary() as default:
+        default.execute("CREATE DATABASE second")
+        default.execute("""
+            CREATE ROLE clerk LOGIN PASSWORD 'secret'; GRANT CREATE ON DATABASE second TO clerk;
+            REVOKE TEMPORARY ON DATABASE sidedb FROM PUBLIC; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk;
+            ALTER DATABASE sidedb SET lock_timeout = '1s'; ALTER DATABASE second SET statement_timeout = '2min';
+            ALTER ROLE clerk IN DATABASE second SET application_name = 'desk';
+            ALTER DATABASE second CONNECTION LIMIT 1; CREATE TABLE items (id int)""")
+    with cluster.connect_primary(dbname="second") as second:
+        second.execute("ALTER DEFAULT PRIVILEGES GRANT INSERT ON TABLES TO clerk; CREATE TABLE items (id int)")
+    cluster.stop()
+    cluster.start()
+    query = """
+        SELECT has_database_privilege(current_database(), 'CREATE'), has_database_privilege(oid, 'TEMPORARY'),
+            has_table_privilege('items', 'SELECT'), has_table_privilege('items', 'INSERT'), datconnlimit,
+            current_setting('lock_timeout'), current_setting('statement_timeout'), current_setting('application_name')
+        FROM pg_database WHERE datname = current_database()"""
+    login = {"user": "clerk", "password": "secret"}
+    with cluster.connect_primary(**login) as default, cluster.connect_primary(dbname="second", **login) as second:
+        assert default.execute(query).fetchone() == (False, False, True, False, -1, "1s", "0", "")
+        assert second.execute(query).fetchone() == (True, True, False, True, 1, "0", "2min", "desk")
+        for statement in ("CREATE SCHEMA drafts", "CREATE TEMP TABLE drafts ()"):
+            second.execute(statement)
+            with pytest.raises(errors.InsufficientPrivilege):
+                default.execute(statement)
+        with pytest.raises(psycopg.OperationalError, match='too many connections for database "second"'):
+            cluster.connect_scan(dbname="second", **login)
+    with cluster.connect_primary() as default:
+        default.execute("DROP OWNED BY clerk")
+        with cluster.connect_primary(dbname="second") as second:
+            assert fetch_value(second, "SELECT count(*) FROM pg_default_acl") == 1
+        default.execute("DROP DATABASE second")
+        assert fetch_value(default, "SELECT count(*) FROM pg_db_role_setting") == 1
+        default.execute("DROP ROLE clerk")

@@ -141,6 +141,15 @@ def test_refusals_leave_no_manifest_and_no_hold(cluster, administrator, table, t
     assert json.loads(cluster.run_command("holds list", "--json").stdout)["holds"] == json.loads(holds)["holds"]
 
 
+def test_changes_of_a_citext_key_are_refused(cluster, administrator, table, tmp_path):
+    administrator.execute(f"CREATE EXTENSION citext; CREATE TABLE {table} (name citext PRIMARY KEY)")
+    administrator.execute(f"INSERT INTO {table} VALUES ('Ann')")
+    result = cluster.run_command("export", "--table", table, "--json", "--to", f"file://{tmp_path}/whole")
+    administrator.execute(f"DELETE FROM {table}")
+    since = f"--since={json.loads(result.stdout)['lsn']}"
+    assert "primary key without citext" in fail_export(cluster, tmp_path / "changes", "--table", table, since)
+
+
 def test_a_directory_holds_one_export(cluster, administrator, table, tmp_path):
     administrator.execute(f"CREATE TABLE {table} (id int)")
     (tmp_path / "notes.csv").write_text("keep")
@@ -286,7 +295,17 @@ def test_exports_under_faults_rebuild_the_table_in_postgresql(create_cluster, po
         assert sorted(other.execute("SELECT * FROM items")) == read_parquet_rows(tmp_path / "paused")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest formats type names without a catalog")
-def test_the_manifest_names_an_enum_type(cluster, administrator, table, tmp_path):
-    administrator.execute(f"CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE {table} (value mood)")
-    assert export(cluster, tmp_path, "--table", table)["columns"] == [{"name": "value", "type": "mood"}]
+@pytest.mark.parametrize("source", ["table", "query"])
+def test_the_manifest_names_an_enum_type(cluster, administrator, table, tmp_path, source):
+    administrator.execute(
+        f"""CREATE TYPE {source}_mood AS ENUM ('calm'); CREATE SCHEMA {source}_types;
+            CREATE TYPE {source}_types."Size" AS ENUM ('small');
+            CREATE TABLE {table} (mood {source}_mood, sizes {source}_types."Size"[]);
+            INSERT INTO {table} VALUES ('calm', '{{small}}')"""
+    )
+    argument = f"--table={table}" if source == "table" else f"--query=SELECT * FROM {table}"
+    assert export(cluster, tmp_path, argument)["columns"] == [
+        {"name": "mood", "type": f"{source}_mood"},
+        {"name": "sizes", "type": f'{source}_types."Size"[]'},
+    ]
+    assert read_parquet_rows(tmp_path) == [("calm", "{small}")]

@@ -254,7 +254,12 @@ def test_a_switchover_waits_for_a_long_transaction_without_blocking_others(clust
 
 def test_a_switchover_to_an_unavailable_node_changes_nothing(cluster, connect):
     standby = cluster.list_nodes("standby")[0]["name"]
-    wait_until(lambda: cluster.get_node(standby)["metrics"].keys() == {"hot_keys"}, "the node runs as a standby")
+
+    def is_standby():
+        node = cluster.get_node(standby)
+        return node["state"] == "up" and not node["metrics"]
+
+    wait_until(is_standby, "the node runs as a standby")
     cluster.kill_node(standby)
     with cluster.connect_primary() as session:
         for name in (standby, "page-1"):

@@ -370,3 +370,10 @@ def test_failover_discards_uncommitted_large_writes(cluster, primary, other):
         query = "SELECT (SELECT count(*) FROM committed), (SELECT count(*) FROM archive)"
         assert session.execute(query).fetchone() == (ROW_COUNT, 0)
         assert fetch_value(session, "SELECT to_regclass('copied')") is None
+
+
+@pytest.mark.xfail(strict=True, raises=errors.ProgramLimitExceeded, reason="the budget ends after the first writes")
+def test_insert_of_a_series_slightly_beyond_the_budget(primary):
+    row_count = 60 * ROW_BUDGET
+    primary.execute(f"INSERT INTO events SELECT n FROM generate_series(1, {row_count}) n")
+    assert fetch_value(primary, "SELECT count(*) FROM events") == ROW_COUNT + row_count

@@ -349,3 +349,16 @@ def test_the_systemd_units_are_valid(tmp_path):
         (tmp_path / unit.name).write_text(unit.read_text().replace("/opt/sidedb/bin/sidedb", str(SIDEDB)))
     units = [tmp_path / name for name in ("sidedb@page-1.service", "sidedb.target", "sidedb.slice")]
     assert "sidedb" not in run_program("systemd-analyze", "verify", *units).stderr
+
+
+def test_a_repair_does_not_ask_the_lost_server_for_each_shard(tmp_path):
+    settings = [*SETTINGS, "minimum_shard_bytes=16384", "maximum_shard_bytes=131072"]
+    with run_cluster(tmp_path, "--page-servers=3", *WORKER_OPTIONS, settings=settings) as cluster:
+        create_rates(cluster)
+        wait_until(lambda: get_replica_counts(cluster)["page-1"] >= 20, "page-1 has 20 replicas")
+        cluster.kill_node("page-1")
+        wait_until(lambda: get_replica_counts(cluster)["page-1"] == 0, "its replicas are replaced")
+        assert_scan_finds_price(cluster, 1)
+        logs = "".join(path.read_text() for path in tmp_path.glob("logs/page-*.log"))
+        # Each of the two other servers starts two copies at once.
+        assert 0 < logs.count("Connection refused") <= 4

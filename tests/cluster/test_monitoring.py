@@ -1,6 +1,7 @@
 """`sidedb status --check`, and the shipped alert rules and dashboard on a real Prometheus."""
 
 import contextlib
+import functools
 import json
 import os
 import re
@@ -30,7 +31,9 @@ def read_url(url):
 @contextlib.contextmanager
 def run_prometheus(cluster, directory):
     """Yields a function that runs a query. The rules fire without their delays."""
-    rules = re.sub(r" +for: .*\n", "", (MONITORING_DIRECTORY / "alerts.yml").read_text())
+    rules = re.sub(r" +for: .*\n", "", (MONITORING_DIRECTORY / "alerts.yml").read_text()).replace(
+        "offset 1m", "offset 2s"
+    )
     (directory / "alerts.yml").write_text(rules)
     targets = [urllib.parse.urlparse(node["metrics_url"]).netloc for node in cluster.get_status()["nodes"]]
     configuration = {
@@ -85,18 +88,18 @@ def wait_for_problem(cluster, text):
     wait_until(has_problem, text)
 
 
+def wait_for_named_alert(run_query, name, labels=""):
+    wait_until(lambda: run_query(f'ALERTS{{alertname="SideDB{name}", {labels}}}'), f"{name} fires")
+
+
 def test_faults_raise_their_alerts_and_fail_the_check(create_cluster, tmp_path):
-    cluster = create_cluster(*OPTIONS, settings=["replica_count=3"])
-    create_rates(cluster)  # a page server cannot rebuild loaded rows from the log
+    cluster = create_cluster(*OPTIONS)
     wait_until(lambda: cluster.run_command("status", "--check", check=False).returncode == 0, "the cluster is healthy")
     with cluster.connect_primary() as connection:
         connection.execute("CREATE TABLE secret_table AS SELECT 'secret' AS secret_column")
     assert not any("secret" in read_url(node["metrics_url"]) for node in cluster.get_status()["nodes"])
     with run_prometheus(cluster, tmp_path) as run_query:
-
-        def wait_for_alert(name, labels=""):
-            wait_until(lambda: run_query(f'ALERTS{{alertname="SideDB{name}", {labels}}}'), f"{name} fires")
-
+        wait_for_alert = functools.partial(wait_for_named_alert, run_query)
         for panel in json.loads((MONITORING_DIRECTORY / "grafana-dashboard.json").read_text())["panels"]:
             for target in panel["targets"]:
                 wait_until(lambda query=target["expr"]: run_query(query), f"{panel['title']} has data")
@@ -118,11 +121,6 @@ def test_faults_raise_their_alerts_and_fail_the_check(create_cluster, tmp_path):
         cluster.kill_node("page-2")
         wait_for_alert("NodeDown")
         wait_for_alert("PageServerUnreachable", 'peer="page-2"')
-        for name in ("page-1", "page-3"):
-            cluster.kill_node(name)
-        shutil.rmtree(cluster.get_node("page-1")["data_directory"])
-        cluster.start_node("page-1")
-        wait_for_alert("IncompleteReplicas", 'node="page-1"')
         cluster.kill_node("log-1")
         cluster.kill_node("log-2")
         shutil.rmtree(cluster.get_node("log-2")["data_directory"])
@@ -131,6 +129,37 @@ def test_faults_raise_their_alerts_and_fail_the_check(create_cluster, tmp_path):
         wait_for_alert("NodeRecovering", 'node="log-2"')
         wait_for_alert("LogNodeMissing", 'node="log-2"')
         wait_for_problem(cluster, "no primary is active")
+
+
+def test_an_emptied_page_server_raises_its_alert(create_cluster, tmp_path):
+    cluster = create_cluster(*OPTIONS, settings=["replica_count=3"])
+    create_rates(cluster)  # a page server cannot rebuild loaded rows from the log
+    with run_prometheus(cluster, tmp_path) as run_query:
+        wait_until(lambda: not run_query('ALERTS{alertname!="SideDBSlowCommits"}'), "no alert fires")
+        for name in ("page-1", "page-2", "page-3"):
+            cluster.kill_node(name)
+        shutil.rmtree(cluster.get_node("page-1")["data_directory"])
+        cluster.start_node("page-1")
+        wait_for_named_alert(run_query, "IncompleteReplicas", 'node="page-1"')
+
+
+def test_a_page_server_that_does_not_reach_the_log_raises_its_alert(create_cluster, tmp_path):
+    cluster = create_cluster(*OPTIONS)
+    with run_prometheus(cluster, tmp_path) as run_query, cluster.connect_primary() as connection:
+        cluster.kill_node("page-1")
+        entries = cluster.cluster_file.read_text().split("[[node]]")
+        entries = [entry.replace("127.0.0.1", "127.0.0.2") if "log_node" in entry else entry for entry in entries]
+        changed_file = cluster.directory / "changed.toml"
+        changed_file.write_text("[[node]]".join(entries))
+        with subprocess.Popen([SIDEDB, "serve", "--cluster", changed_file, "--node", "page-1"]) as server:
+            try:
+                connection.execute("CREATE TABLE unapplied (k int)")
+                wait_for_named_alert(run_query, "PageServerLagging", 'node="page-1"')
+            finally:
+                server.kill()
+        cluster.start_node("page-1")
+        wait_until(lambda: run_query('sidedb_recovering{node="page-1"} == 0'), "page-1 has caught up")
+        wait_until(lambda: not run_query('ALERTS{alertname="SideDBPageServerLagging"}'), "the alert has ended")
 
 
 def test_errors_and_scrubbing_are_counted(create_cluster):

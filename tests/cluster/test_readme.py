@@ -4,14 +4,16 @@ import re
 from support.cluster import REPOSITORY, SIDEDB, Cluster, run_program
 
 
-def test_example_prints_the_documented_result(tmp_path):
-    example = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "README.md").read_text(), re.DOTALL)[1]
+def test_examples_print_the_documented_results(tmp_path):
+    _, first_example, backup_example = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "README.md").read_text(), re.DOTALL)
     environment = {**os.environ, "PATH": f"{SIDEDB.parent}:{os.environ['PATH']}"}
-    try:
-        output = run_program("bash", "-euc", example, cwd=tmp_path, env=environment).stdout
-    finally:
-        Cluster(tmp_path / "freight").stop()
-    assert output.splitlines()[-1] == re.search(r"This prints (\S+)\.\n", example)[1]
+    for example in (first_example, backup_example):
+        try:
+            output = run_program("bash", "-euc", example, cwd=tmp_path, env=environment).stdout
+        finally:
+            for name in ("freight", "restored"):
+                Cluster(tmp_path / name).stop()
+        assert output.splitlines()[-1] == re.search(r"This prints (\S+)\.\n", example)[1]
 
 
 def test_documentation_links_resolve():

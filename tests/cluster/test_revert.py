@@ -1,13 +1,14 @@
 """`sidedb loads revert`, and scans of the position before a load or at a time."""
 
 import contextlib
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from support.backups import SHORT_HISTORY, execute_sql, load_csv, query_rows, run_json_command
+from support.backups import SHORT_HISTORY, SMALL_CLUSTER, execute_sql, load_csv, query_rows, run_json_command
 from support.cluster import run_cluster, wait_until
 
 ROW_COUNT = 20_000
@@ -15,9 +16,8 @@ ROW_COUNT = 20_000
 
 @pytest.fixture(scope="module")
 def source(tmp_path_factory):
-    settings = [*SHORT_HISTORY, "load_revert_seconds=86400"]
     options = ["--loaders=2", "--scan-workers=1", "--standbys=0"]
-    with run_cluster(tmp_path_factory.mktemp("revert"), *options, settings=settings) as cluster:
+    with run_cluster(tmp_path_factory.mktemp("revert"), *options, settings=SHORT_HISTORY) as cluster:
         execute_sql(cluster, "CREATE TABLE ticks (k int)")
         yield cluster
 
@@ -93,6 +93,9 @@ def test_revert_keeps_later_writes(source, table, mode, policy, step):
     later_rows = {1: -1, 2: -2, -5: -5}
     wait_for_collection(source)
     assert scan_rows(source, table, "sidedb.snapshot_before_load", table) == earlier_rows
+    with source.connect_scan(options=f"-c sidedb.snapshot_before_load={table}") as connection:
+        # The hold keeps no history of the index, which the row executor would otherwise use.
+        assert connection.execute(f"SELECT k FROM {table} WHERE v = 3 LIMIT (SELECT 9)").fetchall() == [(3,)]
 
     result = run_json_command(source, "loads revert", table, "--dry-run", "--list-kept")
     assert (result["state"], [kept["key"] for kept in result["kept_keys"]]) == ("validated", ["(k)=(1)", "(k)=(2)"])
@@ -138,6 +141,48 @@ def test_revert_is_atomic_and_checks_constraints(source):
     source.run_command("loads revert", "family")
     assert query_rows(source, "TABLE parents") == [(1, "a", 5)]
     assert query_rows(source, "TABLE children") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("owner", "condition"), [("TABLE guarded", "v > 0"), ("DOMAIN amount", "VALUE > 0")], ids=["table", "domain"]
+)
+def test_revert_checks_a_check_constraint_that_is_newer_than_the_load(source, owner, condition):
+    label = owner.split()[1]
+    execute_sql(
+        source,
+        "DROP TABLE IF EXISTS guarded; DROP DOMAIN IF EXISTS amount; CREATE DOMAIN amount int;"
+        "CREATE TABLE guarded (k int PRIMARY KEY, v amount); INSERT INTO guarded VALUES (1, -1), (2, 2)",
+    )
+    load_csv(source, "guarded", "k,v", [(1, 10), (2, 20), (3, 30)], f"--label={label}", "--on-conflict=replace")
+    execute_sql(source, f"ALTER {owner} ADD CONSTRAINT is_positive CHECK ({condition})")
+    assert "is_positive" in run_failing_revert(source, label)
+    execute_sql(source, "UPDATE guarded SET v = 11 WHERE k = 1")
+    source.run_command("loads revert", label)
+    assert query_rows(source, "TABLE guarded") == [(1, 11), (2, 2)]
+
+
+def test_revert_restores_a_row_that_an_unchanged_table_has_admitted(source):
+    execute_sql(
+        source,
+        "CREATE TABLE unchecked (k int PRIMARY KEY); INSERT INTO unchecked VALUES (-1);"
+        "ALTER TABLE unchecked ADD CHECK (k > 0) NOT VALID",
+    )
+    load_csv(source, "unchecked", "k", [(-1,)], "--label=unchecked", "--mode=delete")
+    source.run_command("loads revert", "unchecked")
+    assert query_rows(source, "TABLE unchecked") == [(-1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any DDL makes a revert evaluate the older checks too")
+def test_revert_ignores_an_older_check_after_unrelated_ddl(source):
+    execute_sql(
+        source,
+        "CREATE TABLE indexed (k int PRIMARY KEY, v int); INSERT INTO indexed VALUES (-1);"
+        "ALTER TABLE indexed ADD CHECK (k > 0) NOT VALID",
+    )
+    load_csv(source, "indexed", "k", [(-1,)], "--label=indexed", "--mode=delete")
+    execute_sql(source, "CREATE INDEX ON indexed (v)")
+    source.run_command("loads revert", "indexed")
+    assert query_rows(source, "SELECT k FROM indexed") == [(-1,)]
 
 
 def test_reference_that_commits_during_a_revert_stops_it(source):
@@ -221,6 +266,29 @@ def test_holds_of_loads_are_bounded(source, table):
     with pytest.raises(psycopg.Error) as failure:
         scan_rows(source, table, "sidedb.snapshot_before_load", "small-16")
     assert failure.value.sqlstate == "72000"
+
+
+def test_budget_keeps_the_latest_refresh_and_frees_the_earlier_rows(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER, settings=[*SHORT_HISTORY[:3], "minimum_shard_bytes=268435456"])
+    execute_sql(cluster, "CREATE TABLE blobs (k int PRIMARY KEY, v int, value bytea)")
+    row_count, value_bytes = 2000, 50_000  # incompressible, so that two refreshes exceed the minimum budget
+
+    def load_blobs(generation, keys):
+        rows = [(k, generation, "\\x" + random.Random(k * 10 + generation).randbytes(value_bytes).hex()) for k in keys]
+        load_csv(cluster, "blobs", "k,v,value", rows, f"--label=blobs-{generation}", "--on-conflict=replace")
+
+    def has_only_the_latest_refresh():
+        states = [load["revert"] for load in run_json_command(cluster, "loads list")]
+        stored_bytes = cluster.get_node("page-1")["metrics"]["stored_bytes"]
+        return states == ["impossible"] * 3 + ["possible"] and stored_bytes < 1.3 * row_count * value_bytes
+
+    load_blobs(0, range(row_count))
+    for generation in range(1, 4):
+        load_blobs(generation, range(generation, row_count, 5))
+    wait_until(has_only_the_latest_refresh, "the earlier refreshes are merged")
+    assert "over_budget" in run_failing_revert(cluster, "blobs-2")
+    cluster.run_command("loads revert", "blobs-3")
+    assert scan_rows(cluster, "blobs") == {k: k % 5 if k % 5 < 3 else 0 for k in range(row_count)}
 
 
 def test_window_keeps_every_time_of_its_table(source, table):

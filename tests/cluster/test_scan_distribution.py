@@ -67,6 +67,10 @@ QUERIES = {
            FROM sales a JOIN (SELECT * FROM sales WHERE id < 300 LIMIT 999) b USING (shop) GROUP BY 1""",
         """SELECT a.id, b.id, upper(b.label), b.weight FROM sales a JOIN (SELECT * FROM sales WHERE id < 99 LIMIT 999) b
            ON a.buyer * 1000003 = b.buyer * 1000003""",
+        # Keys without gaps, in descending order, beside a NULL key.
+        """SELECT a.id, b.label, b.exact, b.day, b.weight FROM sales a
+           JOIN (SELECT *, nullif(3030 - id, 0) AS key FROM sales WHERE id BETWEEN 10 AND 3030 LIMIT 9999) b
+           ON a.id - 40 = b.key""",
         """SELECT count(*), min(region) FROM sales JOIN shops
            ON (shop - 27) * 341606371735362066 = (least(shops.id, 54) - 27) * 341606371735362066""",
         "SELECT count(*) FROM sales JOIN shops ON shops.id = shop AND region < 'a'",
@@ -195,6 +199,26 @@ def test_explain_reports_the_rows_and_bytes_of_stages(scan):
 def test_small_query_stays_on_one_worker(scan):
     scan.execute("SET sidedb.distribution = auto")
     assert list_stages(scan, "SELECT shop, count(*) FROM sales GROUP BY 1") == []
+
+
+def test_rows_of_a_key_range_are_not_exchanged(tmp_path):
+    options = ["--scan-workers=2", "--standbys=0", "--loaders=1"]
+    with run_cluster(tmp_path, *options, settings=["minimum_shard_bytes=100000"]) as cluster:
+        run_psql(cluster.primary_url, "-c", "CREATE TABLE readings (site int, id int, PRIMARY KEY (site, id))")
+        path = tmp_path / "readings.csv"
+        path.write_text("site,id\n" + "".join(f"1,{number}\n" for number in range(3_000_000)))
+        cluster.run_command("load", "--table=readings", path)
+        with cluster.connect_scan() as connection:
+
+            def count_stages(condition):
+                plan = connection.execute(f"EXPLAIN SELECT * FROM readings WHERE {condition}")
+                return sum(line.startswith("Stage") for (line,) in plan)
+
+            connection.execute("SET sidedb.distribution = auto")
+            wait_until(lambda: count_stages("site = 1 AND id % 9 = 0") == 1, "a filtered scan is distributed")
+            assert count_stages("site > 0 AND id > 9") == 1
+            assert count_stages("site > 0") == 0
+            assert count_stages("site = 1 AND id BETWEEN 9 AND 2999990") == 0
 
 
 def test_limit_ends_a_streamed_stage_early(scan):

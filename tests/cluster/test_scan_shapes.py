@@ -36,6 +36,10 @@ PIVOT_AGGREGATES = [
 PIVOT_COLUMNS = ", ".join(f"{call} FILTER (WHERE id > {key})" for call in PIVOT_AGGREGATES for key in (1, 3, 5))
 
 DUCKDB_QUERIES = [
+    # Only a positive constant divisor lets the table scan apply the filter.
+    "SELECT id FROM crates WHERE slot % 2 = 0 AND weight / 20 > 0",
+    "SELECT id FROM crates WHERE id > 5 AND slot % 0 = 0",
+    "SELECT id FROM crates WHERE slot % NULL::int = 0 OR slot / -1 = -2",
     pytest.param(f"SELECT {PIVOT_COLUMNS} FROM crates", id="many filters"),
     pytest.param(f"SELECT {PIVOT_COLUMNS} FROM crates GROUP BY ROLLUP (dock)", id="many filters in groups"),
     "SELECT mode() WITHIN GROUP (ORDER BY coalesce(slot::float8, 'NaN')) FROM crates",
@@ -364,6 +368,11 @@ def test_subquery_fails_only_for_a_row_that_needs_it(connections, query):
 def test_long_in_list_keeps_the_order_of_a_large_sort(connections, query):
     for _ in range(3):
         assert_same_outcome(connections, query.format(DESCENDING))
+
+
+def test_filter_with_a_constant_divisor_of_zero_fails(connections):
+    query = "SELECT id FROM crates WHERE slot % (1 - 1) = 0"
+    assert [run_simple_query(connection, query).sqlstate for connection in connections] == ["22012", "22012"]
 
 
 def expect_timeout(reason):

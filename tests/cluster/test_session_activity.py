@@ -40,6 +40,14 @@ def test_the_holder_of_a_lock_is_found_and_terminated(cluster, endpoint, stateme
         if statement.startswith("UPDATE"):
             with pytest.raises(errors.LockNotAvailable, match=f"Blocked by process {holder.info.backend_pid}"):
                 waiter.execute("SELECT FROM locked FOR UPDATE NOWAIT")
+            with (
+                pytest.raises(
+                    errors.LockNotAvailable,
+                    match=f'relation "locked"\nDETAIL:  Blocked by process {holder.info.backend_pid}',
+                ),
+                waiter.transaction(),
+            ):
+                waiter.execute("LOCK locked NOWAIT")
         result = executor.submit(waiter.execute, f"BEGIN; {statement}; ROLLBACK")
         expected = ("active", "Lock", [holder.info.backend_pid])
         columns = "state, wait_event_type, pg_blocking_pids(pid)"

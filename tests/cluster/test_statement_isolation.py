@@ -283,9 +283,18 @@ COLD_STATEMENTS = {
 }
 
 
+@pytest.fixture(scope="module")
+def small_cache_cluster(tmp_path_factory):
+    """Its cache holds two tables of ROW_COUNT rows, but is too small to preload one."""
+    settings = ["primary.thread_count=1", f"primary.cache_bytes={2 << 20}"]
+    with run_cluster(tmp_path_factory.mktemp("small_cache"), settings=settings) as cluster:
+        yield cluster
+        assert get_primary_metric(cluster, "preloaded_rows") == 0
+
+
 @pytest.mark.parametrize("kind", COLD_STATEMENTS)
-def test_writes_read_uncached_rows_in_batches(single_loop_cluster, tmp_path, kind):
-    cluster, names = single_loop_cluster, {"parent": f"parents_{kind}", "child": f"children_{kind}"}
+def test_writes_read_uncached_rows_in_batches(small_cache_cluster, tmp_path, kind):
+    cluster, names = small_cache_cluster, {"parent": f"parents_{kind}", "child": f"children_{kind}"}
 
     with cluster.connect_primary() as connection:
         connection.execute(
@@ -306,8 +315,8 @@ def test_writes_read_uncached_rows_in_batches(single_loop_cluster, tmp_path, kin
     assert miss_count >= ROW_COUNT // 2 and hit_count > miss_count // 2
 
 
-def test_cascade_reads_the_children_of_many_parents_in_batches(single_loop_cluster, tmp_path):
-    cluster = single_loop_cluster
+def test_cascade_reads_the_children_of_many_parents_in_batches(small_cache_cluster, tmp_path):
+    cluster = small_cache_cluster
     with cluster.connect_primary() as connection:
         connection.execute(
             f"""CREATE TABLE orders (id int PRIMARY KEY);

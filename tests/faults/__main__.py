@@ -11,7 +11,7 @@ from pathlib import Path
 from faults.checker.check import check_history
 from faults.history import Fault, Load, Transaction, read_history, select_records
 from faults.injector.injector import Injector
-from faults.injector.maintenance import MaintenanceInjector
+from faults.injector.maintenance import MaintenanceInjector, UpgradeInjector
 from faults.runs import HISTORY_FILE_NAME, record_with_faults, record_without_faults
 
 PRINTED_VIOLATIONS_PER_RULE = 3
@@ -28,6 +28,9 @@ def parse_arguments():
         "--namespaces", action="store_true", help="also inject partitions and full disks; needs root and iproute2"
     )
     mode.add_argument("--maintenance", action="store_true", help="replace log nodes and credentials, and switch over")
+    mode.add_argument(
+        "--upgrade", action="store_true", help="mix releases, with slow nodes, new log nodes and a switchover"
+    )
     mode.add_argument("--cluster", type=Path, help="use this running cluster, and inject no faults")
     mode.add_argument("--check-only", action="store_true", help="check the history in output_directory")
     return parser.parse_args()
@@ -60,7 +63,9 @@ def main():
         if arguments.cluster:
             record_without_faults(directory, arguments.seed, arguments.duration, arguments.cluster)
         else:
-            injector_type = MaintenanceInjector if arguments.maintenance else Injector
+            injector_type = (
+                MaintenanceInjector if arguments.maintenance else UpgradeInjector if arguments.upgrade else Injector
+            )
             record_with_faults(
                 directory, arguments.seed, arguments.duration, arguments.faults, arguments.namespaces, injector_type
             )

@@ -31,10 +31,11 @@ def execute(cluster, statement):
 
 
 def wait_for_equal_logs(cluster):
-    wait_until(
-        lambda: len({node["metrics"].get("flush_lsn") for node in cluster.list_nodes("log_node")}) == 1,
-        "logs are equal",
-    )
+    def are_logs_equal():
+        flush_lsns = {node["metrics"].get("flush_lsn") for node in cluster.list_nodes("log_node")}
+        return None not in flush_lsns and len(flush_lsns) == 1
+
+    wait_until(are_logs_equal, "every log node reports the same flush_lsn")
 
 
 def start_cluster_without_log_3(create_cluster, *settings):
@@ -450,7 +451,6 @@ def test_the_files_of_a_lost_load_are_removed(create_cluster):
     wait_until(lambda: not list_load_files(cluster), "the files are removed", timeout=20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command examines only servers ahead of the log")
 def test_the_command_names_page_servers_that_are_older_than_the_start_of_the_log(create_cluster, tmp_path):
     settings = ["flush_interval_ms=100", "log_file_bytes=262144"]
     cluster = create_cluster(*SMALL_CLUSTER, "--standbys=0", settings=settings)

@@ -265,7 +265,6 @@ def test_interrupted_restore_continues(create_cluster, tmp_path, failure):
     assert count_mapped_rows() < 2900 if failure == "command" else count_mapped_rows() == 4700
 
 
-@pytest.mark.xfail(reason="accept-data-loss cannot end the log before a publish whose files no page server has")
 def test_volume_snapshots_across_a_load_keep_the_earlier_rows(create_cluster, tmp_path):
     cluster = create_cluster(*SMALL_CLUSTER)
     execute_sql(cluster, "CREATE TABLE items (k int PRIMARY KEY); INSERT INTO items VALUES (1)")

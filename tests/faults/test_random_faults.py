@@ -41,6 +41,12 @@ def test_maintenance_during_faults_changes_no_answer(tmp_path):
     assert summary["faults"].keys() >= {"added log node", "removed log node", "switchover", "rotation", "kill"}
 
 
+def test_mixed_releases_and_slow_nodes_during_maintenance_change_no_answer(tmp_path):
+    summary = run_history_check(tmp_path, "--upgrade")
+    expected_kinds = {"upgrade", "downgrade", "finalized upgrade", "slow node", "added log node", "switchover"}
+    assert summary["faults"].keys() >= expected_kinds
+
+
 @pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
 def test_partitions_and_full_disks_change_no_answer(tmp_path):
     summary = run_history_check(tmp_path, "--seed=2", "--namespaces")

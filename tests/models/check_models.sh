@@ -22,7 +22,7 @@ check_model() {
 }
 
 check_model 0 4 7 15 11
-for macro in SKIP_INSTALLATION COUNT_NEWER_RESPONSES RECOVER_FROM_HALF; do
+for macro in SKIP_INSTALLATION COUNT_NEWER_RESPONSES RECOVER_FROM_HALF COUNT_LOST_INSTALLATION; do
   check_model 1 4 7 15 11 "$macro"
 done
 if [ "${1:-}" = --all ]; then

@@ -2,7 +2,8 @@
  * check_models.sh checks it with spin. journal/log-membership.md explains the protocol and the abstractions.
  *
  * VOTERS_0 to VOTERS_2 are the successive configurations, as bit masks of nodes. Each of these macros removes one
- * rule, and must lead to a violation: SKIP_INSTALLATION, COUNT_NEWER_RESPONSES, RECOVER_FROM_HALF. */
+ * rule, and must lead to a violation: SKIP_INSTALLATION, COUNT_NEWER_RESPONSES, RECOVER_FROM_HALF,
+ * COUNT_LOST_INSTALLATION. */
 
 #ifndef TERM_COUNT
 #define TERM_COUNT 2
@@ -44,6 +45,9 @@ Primary primaries[TERM_COUNT + 1];
 byte committed_position;
 byte committed_number;
 bool has_lost_disk;
+#ifdef COUNT_LOST_INSTALLATION
+byte lost_node_mask, lost_term, lost_number; /* what that node had reported before */
+#endif
 hidden byte loop_index, node_mask, length, newest;
 
 #define select_nodes(condition) \
@@ -116,6 +120,9 @@ end:
 #else
        select_nodes(nodes[loop_index].term == own_term && nodes[loop_index].number >= own.number);
 #endif
+#ifdef COUNT_LOST_INSTALLATION
+       node_mask = node_mask | (lost_term == own_term && lost_number >= own.number -> lost_node_mask : 0);
+#endif
        if
        :: is_majority(node_mask, own.number) -> append_record(own.number + 1)
        :: else
@@ -153,6 +160,11 @@ inline lose_disk(older_term, older_position, older_number) {
   d_step {
     !has_lost_disk ->
     has_lost_disk = true;
+#ifdef COUNT_LOST_INSTALLATION
+    lost_node_mask = 1 << node;
+    lost_term = nodes[node].term;
+    lost_number = nodes[node].number;
+#endif
     for (loop_index : 1 .. TERM_COUNT) { primaries[loop_index].votes = primaries[loop_index].votes & ~(1 << node) }
     nodes[node].is_recovering = true;
     nodes[node].term = older_term;

@@ -16,7 +16,10 @@ SELECT id, name ILIKE ANY (ARRAY['%σ%', 'SÃO%']), ascii_name ILIKE 'gö%', nam
 SELECT id, name ~ '^\w+$', name ~* '^gö', name ~* '[à-ÿ]', name ~ '[[:upper:]]{2}', name ~* 'ǅ', name ~* '[ǅ]', name ~ '^[[:alpha:] ]+$', name ~ '\W', name ~ '\d', ascii_name ~ '^\w+$', name SIMILAR TO '[[:alpha:]]+' FROM cities;
 SELECT id, regexp_replace(name, '\W+', '-', 'g'), regexp_replace(ascii_name, '\W+', '-', 'g'), regexp_split_to_array(name, '[^[:lower:]]+'), substring(name FROM '\w{3,200}') FROM cities WHERE id IN (1, 3, 7, 9);
 SELECT id, regexp_matches(name, '(\w)\w*', 'g') FROM cities;
-SELECT name ~ '\yTEXT\y' FROM cities WHERE id = 9;
+SELECT id, name ~ '\yTEXT\y', name ~ '\yTEBORG', name ~ 'G\y', name ~* '\ygö.*\y$', name ~ '\y\y', ascii_name ~ '\yTEBORG', name::name ~ 'G\y' FROM cities;
+SELECT id, regexp_replace(name, '\y', '|', 'g'), regexp_replace(name, '\y(\w)(\w*?)(\w?)\y', '\3\2\1', 'g'), regexp_split_to_array(name, '\y'), regexp_count(name, '\y.', 3), regexp_instr(name, '.\y', 2), regexp_replace(name, '\y|o*', '-', 'g') FROM cities;
+SELECT id, regexp_matches(name || E'\n' || name, '^(?:(\W)|(.))+?\y|\y(\w+)$', 'gn') FROM cities;
+SELECT '– –' ~ '\y', 'ö' ~ '^\yö\y$', regexp_replace(E'é\n\n–\nb', '^|\y', '>', 'gn');
 SELECT md5(string_agg(lower(letter) || upper(letter) || initcap(letter || 'a' || letter), '' ORDER BY code)) FROM (SELECT code, chr(code) AS letter FROM generate_series(1, 55000) AS code) AS letters;
 SELECT sum(code) FILTER (WHERE letter ~ '\w'), sum(code) FILTER (WHERE letter ~ '\S'), sum(code) FILTER (WHERE letter ~ '[[:punct:]]'), sum(code) FILTER (WHERE letter ~ '[[:print:]]'), sum(code) FILTER (WHERE letter ~ '[[:graph:]]'), sum(code) FILTER (WHERE letter ~* '[[:lower:]]'), sum(code) FILTER (WHERE letter ~ '[[:cntrl:][:blank:]]') FROM (SELECT code, chr(code) AS letter FROM generate_series(1, 13000) AS code) AS letters;
 CREATE TABLE copied_cities AS SELECT name, ascii_name FROM cities;

@@ -166,18 +166,34 @@ def test_cursor_keeps_the_table_of_a_regclass_literal(cluster, endpoint, cursor_
         ("SELECT current_setting('app.' || left('step', n + 9)) FROM {}", "SET app.step = '2'", "app.step"),
         ("SELECT n FROM {} WHERE n::text = current_setting('app.step')", "SET app.step = '2'", "app.step"),
         ("SELECT (SELECT n || current_setting('app.step')) FROM {}", "RESET ALL", "app.step"),
+        ("SELECT current_setting('app.step') FROM {} ORDER BY n DESC", "SET app.step = '2'", "app.step"),
+        ("SELECT count(*), current_setting('app.step') FROM {} GROUP BY n", "SET app.step = '2'", "app.step"),
         ("SELECT to_timestamp(n)::text FROM {}", "SET TIME ZONE 'Asia/Tokyo'", "TimeZone"),
         ("SELECT (n / 7::float8)::text FROM {}", "SET extra_float_digits = -10", "extra_float_digits"),
         ("SELECT current_schema FROM {}", "SELECT set_config('search_path', '', false)", "search_path"),
     ],
 )
 def test_refetch_is_refused_after_a_change_of_a_read_setting(cluster, endpoint, query, change, setting_name):
-    for refetch in ["FETCH FIRST c", "FETCH RELATIVE 0 c", "COMMIT; RESET ALL; FETCH FIRST c"]:
+    for refetch in [
+        "FETCH FIRST c",
+        "FETCH RELATIVE 0 c",
+        "FETCH c; FETCH PRIOR c",
+        "COMMIT; RESET ALL; FETCH FIRST c",
+    ]:
         with getattr(cluster, f"connect_{endpoint}")() as connection:
             declaration = "DECLARE c SCROLL CURSOR WITH HOLD FOR " + query.format("generate_series(1, 2) n")
             connection.execute(f"BEGIN; SET app.step = '1'; {declaration}; FETCH c; FETCH FIRST c; {change}")
             with pytest.raises(psycopg.errors.FeatureNotSupported, match=f'row 1, because parameter "{setting_name}"'):
                 connection.execute(refetch)
+
+
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+def test_held_cursor_computes_its_remaining_rows_with_the_settings_of_the_commit(cluster, endpoint):
+    with getattr(cluster, f"connect_{endpoint}")() as connection:
+        connection.execute("""BEGIN; SET LOCAL app.step = 'first';
+            DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT n || current_setting('app.step') FROM generate_series(1, 3) n;
+            FETCH c; SET LOCAL app.step = 'commit'; COMMIT; SET app.step = 'later'""")
+        assert connection.execute("FETCH ALL c").fetchall() == [("2commit",), ("3commit",)]
 
 
 @pytest.mark.parametrize("endpoint", ["primary", "scan"])

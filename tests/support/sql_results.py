@@ -5,12 +5,14 @@ import re
 
 from psycopg import pq
 
+FIRST_GENERATED_OID = 10000  # PostgreSQL fixes only lower ones
+
 
 @dataclasses.dataclass
 class Outcome:
     sqlstate: str | None = None
     command_tag: bytes | None = None
-    columns: list = dataclasses.field(default_factory=list)  # of (name, type OID, type modifier)
+    columns: list = dataclasses.field(default_factory=list)  # of (name, identify_type(), type modifier)
     rows: list = dataclasses.field(default_factory=list)  # of tuples of text values
     parameter_types: list = dataclasses.field(default_factory=list)
     transaction_status: int = 0
@@ -28,9 +30,14 @@ def is_ordered(statement):
     return False
 
 
-def normalize_type_oid(oid):
-    """Each server chooses the OIDs of users' types, from 16384 on."""
-    return min(oid, 16384)
+def identify_type(connection, oid):
+    """The OID of a built-in type, or the name of a user's type, whose OID each server chooses."""
+    if oid < FIRST_GENERATED_OID:
+        return oid
+    result = connection.pgconn.exec_(b"SELECT pg_catalog.format_type(%d, NULL)" % oid)
+    assert result.status == pq.ExecStatus.TUPLES_OK, result.error_message
+    assert result.get_value(0, 0) != b"???", f"no type has OID {oid}"
+    return result.get_value(0, 0)
 
 
 def read_outcome(connection, result, statement=None):
@@ -44,7 +51,7 @@ def read_outcome(connection, result, statement=None):
         return outcome
     fields = range(result.nfields)
     outcome.command_tag = result.command_status
-    outcome.columns = [(result.fname(i), normalize_type_oid(result.ftype(i)), result.fmod(i)) for i in fields]
+    outcome.columns = [(result.fname(i), identify_type(connection, result.ftype(i)), result.fmod(i)) for i in fields]
     outcome.rows = [tuple(result.get_value(row, i) for i in fields) for row in range(result.ntuples)]
     if statement is not None and not is_ordered(statement):
         outcome.rows.sort(key=repr)
@@ -62,9 +69,12 @@ def run_prepared_statement(connection, statement, parameters):
     if result.status == pq.ExecStatus.FATAL_ERROR:
         return read_outcome(connection, result, statement)
     description = connection.pgconn.describe_prepared(b"")
+    parameter_types = [identify_type(connection, description.param_type(i)) for i in range(description.nparams)]
+    if any(isinstance(parameter_type, bytes) for parameter_type in parameter_types):
+        connection.pgconn.prepare(b"", statement.encode())  # the query for the name has replaced the unnamed statement
     values = [None if parameter is None else parameter.encode() for parameter in parameters]
     outcome = read_outcome(connection, connection.pgconn.exec_prepared(b"", values), statement)
-    outcome.parameter_types = [normalize_type_oid(description.param_type(i)) for i in range(description.nparams)]
+    outcome.parameter_types = parameter_types
     return outcome
 
 

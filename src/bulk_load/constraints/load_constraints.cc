@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "bulk_load/key_spellings.h"
+
 namespace sidedb {
 namespace {
 
@@ -87,7 +89,8 @@ class LoadConstraints::Builder {
       const bool is_checked_by_record =
           std::ranges::all_of(check.columns, [&](ColumnId column) { return is_in_input(*table, column); });
       // As for an UPDATE, a row that violates a NOT VALID check cannot be updated in any column.
-      const bool may_be_violated = !check.is_validated && is_loaded(*table) && load_.mode == LoadMode::kUpdate;
+      const bool may_be_violated = is_loaded(*table) && load_.mode == LoadMode::kUpdate &&
+                                   (!check.is_validated || has_key_with_several_spellings(*table, check.columns));
       if (is_checked_by_record || !(may_be_violated || writes_any_column(*table, check.columns))) continue;
       add_columns(table, check.columns).checks.push_back(check);
     }

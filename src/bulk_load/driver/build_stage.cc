@@ -180,6 +180,7 @@ Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, st
                          .keeps_last_duplicate = context_.options.keeps_last_duplicate,
                          .writes_tombstones = context_.options.mode == LoadMode::kDelete};
   request.deletes_empty_rows = !context_.options.reverted_label.empty();
+  request.is_coalesced = std::ranges::count(context_.plan.coalesced_maps, partition.map) > 0;
   if (!request.is_index) request.rejected_keys = map_stage_.list_rejected_keys(partition.table_index, partition.range);
   for (const LocatedSource& source : sources) {
     request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
@@ -219,11 +220,10 @@ Result<LoadManifest> BuildStage::make_manifest() const {
   for (size_t i = 0; i < plan.tables.size(); ++i) {
     const Table& table = *plan.tables[i].table;
     for (const MapId map : table.list_maps()) {
-      // The staging table of an index has no columns, and does not show whether the index is partial.
       const auto index = std::ranges::find(table.indexes, map, &Index::id);
       // The deletions of a revert have no index entries.
       const bool may_be_partial = index == table.indexes.end()
-                                      ? table.columns.empty()
+                                      ? context_.source->fills_partial_index()
                                       : !index->predicate.empty() || !context_.options.reverted_label.empty();
       if (built_counts[map] == (may_be_partial ? mapped_counts[map] : record_counts[i])) continue;
       return make_error(ErrorCode::kInternalError, "map {} of table \"{}\" has {} entries for {} input records", map,

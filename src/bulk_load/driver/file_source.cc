@@ -10,6 +10,7 @@
 #include "bulk_load/input/default_evaluator.h"
 #include "bulk_load/input/input_errors.h"
 #include "bulk_load/input/key_sampler.h"
+#include "bulk_load/key_spellings.h"
 #include "catalog/materialized_view.h"
 #include "catalog/name_resolution.h"
 
@@ -44,6 +45,27 @@ Status check_conditions_are_supported(const std::shared_ptr<const Table>& table,
     if (mode != LoadMode::kDelete && (check.columns.empty() || std::ranges::any_of(check.columns, is_written))) {
       SIDEDB_TRY(CheckEvaluator::create(table, std::span(&check, 1), 0, {}));
     }
+  }
+  return Ok{};
+}
+
+// Refuses an update whose spelling of a key would change a generated column or index entry that it does not write.
+Status check_key_spellings_are_unused(const Table& table, const Table& written_table) {
+  const auto make_refusal = [](std::string_view kind, std::string_view name) {
+    return Error{ErrorCode::kFeatureNotSupported,
+                 fmt::format("--mode update cannot recompute {} \"{}\", which may depend on the spelling of the key",
+                             kind, name),
+                 "", "Load whole rows with --on-conflict replace, or use UPDATE."};
+  };
+  for (const Column& column : table.columns) {
+    if (has_key_with_several_spellings(table, column.generation_columns) &&
+        std::ranges::count(written_table.columns, column.id, &Column::id) == 0)
+      return make_refusal("column", column.name);
+  }
+  for (const Index& index : table.indexes) {
+    if (has_key_with_several_spellings(table, index.expression_columns) &&
+        std::ranges::count(written_table.indexes, index.id, &Index::id) == 0)
+      return make_refusal("index", index.name);
   }
   return Ok{};
 }
@@ -93,6 +115,7 @@ class FileSource final : public InputSource {
       const size_t table_index = std::ranges::find(tables, table->id, &Table::id) - tables.begin();
       if (table_index == tables.size()) {
         SIDEDB_TRY(check_conditions_are_supported(table, *layout.table, options.mode));
+        if (options.mode == LoadMode::kUpdate) SIDEDB_TRY(check_key_spellings_are_unused(*table, *layout.table));
         tables.push_back(layout.table);
       } else if (!std::ranges::equal(tables[table_index]->columns, layout.table->columns, {}, &Column::id,
                                      &Column::id)) {

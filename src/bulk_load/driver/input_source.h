@@ -39,6 +39,8 @@ class InputSource {
   // By default a loader does it.
   virtual Task<Result<SplitSample>> sample_split(LoadContext& context, size_t split_index, SampleSize size);
 
+  // Whether the table's own map becomes a partial index, and so may have fewer entries than the input has records.
+  virtual bool fills_partial_index() const { return false; }
   // split_digests has the SplitSummary::digest of each split. nullopt if no second run can follow.
   virtual std::optional<LoadIdentity> compute_identity(const LoadContext& /*context*/,
                                                        std::span<const uint64_t> /*split_digests*/) const {

@@ -18,6 +18,10 @@ constexpr TaskSizes kPartitionSizes{uint64_t{24} << 20, uint64_t{48} << 20};
 constexpr uint64_t kTasksPerThread = 8;
 // Every loader of a load fetches from every other, so their number is limited to give each pair this much input.
 constexpr double kInputBytesPerLoaderPair = 1 << 20;
+// The shuffle has a block for each split and partition, whose fixed cost is that of a few rows. A map with more blocks
+// than this gets so few partitions that its average block has this size, which keeps their number linear in the input.
+constexpr uint64_t kMaximumSmallBlockCount = 100'000;
+constexpr uint64_t kMinimumBlockBytes = 8 << 10;
 
 uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) { return (dividend + divisor - 1) / divisor; }
 
@@ -36,6 +40,38 @@ std::vector<std::string> choose_boundaries(const ShardMap& map, std::span<const 
   }
   boundaries.erase(std::ranges::unique(boundaries).begin(), boundaries.end());
   return boundaries;
+}
+
+// Assumes that a split has entries in all partitions between those of its first and last sampled keys.
+uint64_t estimate_block_count(std::span<const std::string> boundaries, std::span<const SampledKey> sorted_keys) {
+  std::map<uint32_t, size_t> last_partitions;  // by split
+  uint64_t block_count = 0;
+  size_t partition = 0;
+  for (const SampledKey& sample : sorted_keys) {
+    while (partition < boundaries.size() && boundaries[partition] <= sample.key) ++partition;
+    const auto [last, is_new] = last_partitions.try_emplace(sample.split, partition);
+    block_count += is_new + partition - std::exchange(last->second, partition);
+  }
+  return block_count;
+}
+
+// Returns whether it has removed boundaries.
+bool coalesce_partitions(std::vector<std::string>& boundaries, std::span<const SampledKey> sorted_keys,
+                         uint64_t minimum_count) {
+  const uint64_t block_count = estimate_block_count(boundaries, sorted_keys);
+  if (block_count <= kMaximumSmallBlockCount) return false;
+  const uint64_t block_bytes = sum_represented_bytes(sorted_keys) / block_count;
+  const uint64_t part_count = std::max(minimum_count, boundaries.size() * block_bytes / kMinimumBlockBytes);
+  // A smaller reduction would not pay for the spilling of the sorts.
+  if (part_count * 2 > boundaries.size()) return false;
+  std::vector<std::string> kept_boundaries;
+  for (const std::string& key : choose_quantile_keys(sorted_keys, part_count)) {
+    const auto boundary = std::ranges::lower_bound(boundaries, key);
+    if (boundary != boundaries.end() && (kept_boundaries.empty() || kept_boundaries.back() != *boundary))
+      kept_boundaries.push_back(*boundary);
+  }
+  boundaries = std::move(kept_boundaries);
+  return true;
 }
 
 }  // namespace
@@ -70,7 +106,8 @@ uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> lo
   if (std::ranges::all_of(loaders, [&](const NodeConfig* loader) { return loader->host == loaders[0]->host; })) {
     plan.shuffle_encoding = ShuffleEncoding::kPlain;
   }
-  const uint64_t bytes_per_thread = input_bytes / (plan.loader_count * std::max<uint64_t>(settings.thread_count, 1));
+  plan.thread_count = plan.loader_count * std::max<uint64_t>(settings.thread_count, 1);
+  const uint64_t bytes_per_thread = input_bytes / plan.thread_count;
   const auto choose_size = [&](uint64_t requested, const TaskSizes& sizes, uint64_t maximum) {
     const uint64_t preferred = std::max({sizes.minimum_bytes, std::min(bytes_per_thread / 2, sizes.efficient_bytes),
                                          bytes_per_thread / kTasksPerThread});
@@ -88,6 +125,8 @@ void plan_partitions(LoadPlan& plan, const Catalog& catalog, std::span<const Tab
     for (const MapId map : table.table->list_maps()) {
       const std::vector<SampledKey>& keys = samples[table_index][boundaries.size()];
       boundaries.push_back(choose_boundaries(*catalog.find_map(map), keys, plan.partition_bytes));
+      if (coalesce_partitions(boundaries.back(), keys, plan.thread_count * kTasksPerThread))
+        plan.coalesced_maps.push_back(map);
       plan.partitions.push_back({table_index, map});
       for (const std::string& boundary : boundaries.back()) {
         plan.partitions.back().range.end = boundary;

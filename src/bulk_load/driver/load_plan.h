@@ -42,6 +42,9 @@ struct LoadPlan {
   size_t loader_count = 0;
   ShuffleEncoding shuffle_encoding = ShuffleEncoding::kCompressed;
   uint64_t partition_bytes = 0;  // the intended sort memory of a partition
+  uint64_t thread_count = 0;     // of all loader_count loaders
+  // Their partitions may be many times partition_bytes, so a task takes one thread's memory and sorts in spill files.
+  std::vector<MapId> coalesced_maps;
 
   std::vector<MapId> list_tables() const;
   // The index of the loader that should map a split, if the shuffle crosses a network. Consecutive splits share one, so
@@ -49,14 +52,16 @@ struct LoadPlan {
   std::optional<size_t> find_split_home(size_t split_index) const;
 };
 
-// Sets plan's loader_count, shuffle_encoding and partition_bytes from the input_bytes of its tables, and returns the
-// size of a split. loaders is not empty.
+// Sets plan's loader_count, thread_count, shuffle_encoding and partition_bytes from the input_bytes of its tables, and
+// returns the size of a split. loaders is not empty.
 uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> loaders, const LoadOptions& options);
 
 // Per map of a table, its sampled keys in ascending order.
 using TableSample = std::vector<std::vector<SampledKey>>;
 
 // Divides each map at its shard boundaries, and within shards at sampled keys. A map without a sample is one partition.
+// Neighbors are coalesced if the shuffle would otherwise have very many tiny blocks. See
+// journal/shuffle-bookkeeping.md.
 void plan_partitions(LoadPlan& plan, const Catalog& catalog, std::span<const TableSample> samples);
 
 // The keys that divide sorted_keys into part_count parts of about equal represented_bytes. They ascend, but may repeat.

@@ -53,6 +53,7 @@ Task<Status> add_split_sample(LoadContext& context, size_t split_index, uint64_t
   context.progress.estimated_row_count += sample->estimated_row_count;
   std::ranges::move(sample->rows, std::back_inserter(rows));
   for (size_t i = 0; i < std::min(table_sample.size(), sample->keys.size()); ++i) {
+    for (SampledKey& key : sample->keys[i]) key.split = split_index;
     std::ranges::move(sample->keys[i], std::back_inserter(table_sample[i]));
   }
   co_return Ok{};

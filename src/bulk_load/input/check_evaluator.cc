@@ -51,6 +51,7 @@ class ConditionEvaluator final : public CheckEvaluator {
     const Table& table = get_table();
     Error error = make_check_error(table, check, {});
     std::vector<ColumnId> columns = check.columns;
+    std::ranges::sort(columns);
     std::erase_if(columns, [&](ColumnId id) { return std::ranges::count(table.columns, id, &Column::id) == 0; });
     error.detail = fmt::format("Failing row contains {:.{}}.",
                                format_key_values(table, columns, extract_key_values(table, columns, cells)),

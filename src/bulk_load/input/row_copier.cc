@@ -4,6 +4,7 @@
 #include "bulk_load/memory_budget.h"
 #include "sql/binder/bind_context.h"
 #include "sql/constraints/violation_errors.h"
+#include "sql/executor/execution_context.h"
 #include "types/cast.h"
 
 namespace sidedb {
@@ -12,6 +13,7 @@ RowCopier::RowCopier(const TableCopy& copy, const GenerationSeed& seed)
     : copy_(copy),
       seed_(seed),
       time_zone_(load_time_zone(copy.time_zone_name)),
+      timestamp_(get_current_timestamp()),
       source_codec_(*copy.source),
       builder_(*copy.target),
       cells_(copy.source->columns.size()),
@@ -70,7 +72,11 @@ Status RowCopier::convert_cells() {
     const Column& column = copy_.target->columns[i];
     if (column.is_not_null && is_null_cell(cells_[i])) return make_existing_null_error(*copy_.source, column);
   }
-  return Ok{};
+  if (copy_.target->checks.empty()) return Ok{};
+  if (!checks_) {
+    SIDEDB_ASSIGN(checks_, CheckEvaluator::create(copy_.target, copy_.target->checks, timestamp_, *time_zone_));
+  }
+  return checks_->check_row(cells_);
 }
 
 uint64_t RowCopier::estimate_entry_bytes(size_t map_index) const {

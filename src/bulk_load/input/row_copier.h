@@ -1,6 +1,7 @@
 // Turns the rows of a table into the records of a TableCopy.
 #pragma once
 
+#include "bulk_load/input/check_evaluator.h"
 #include "bulk_load/input/file_split.h"
 #include "catalog/table_copy.h"
 #include "sql/rows/enum_columns.h"
@@ -29,10 +30,12 @@ class RowCopier {
   const TableCopy& copy_;
   GenerationSeed seed_;
   Result<TimeZone> time_zone_;
+  const int64_t timestamp_;  // for the clock functions of checks
   TableCodec source_codec_;
   RowBuilder builder_;
   const EnumColumns enum_columns_{*copy_.target};
   std::optional<IndexCodec> index_codec_;
+  std::unique_ptr<CheckEvaluator> checks_;  // of the target; created for the first row
   std::vector<Cell> cells_;
   std::vector<Value> cast_values_;  // by column; cells_ may view them
   CellArena arena_;

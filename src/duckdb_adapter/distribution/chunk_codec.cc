@@ -153,6 +153,19 @@ bool has_strings(const duckdb::LogicalType& type) {
                              [](const auto& field) { return has_strings(field.second); });
 }
 
+// DuckDB's constructor calls memcpy() for an inlined string. text is followed by kPaddingBytes.
+duckdb::string_t make_string(std::string_view text) {
+  const size_t size = text.size();
+  if (size == 0 || size > duckdb::string_t::INLINE_LENGTH) return {text.data(), static_cast<uint32_t>(size)};
+  constexpr size_t kPrefixBytes = duckdb::string_t::PREFIX_BYTES;
+  const auto load_bytes = [&](size_t offset, size_t byte_count) {
+    return load_fixed<uint64_t>(text.data() + offset) & ((uint64_t{1} << 4 * byte_count << 4 * byte_count) - 1);
+  };
+  const size_t prefix_bytes = std::min(size, kPrefixBytes);
+  return std::bit_cast<duckdb::string_t>(
+      std::array{size | load_bytes(0, prefix_bytes) << 32, load_bytes(prefix_bytes, size - prefix_bytes)});
+}
+
 struct SegmentOwner final : duckdb::VectorBuffer {
   explicit SegmentOwner(SegmentBytes segment)
       : VectorBuffer(duckdb::VectorBufferType::OPAQUE_BUFFER), bytes(std::move(segment)) {}
@@ -249,8 +262,7 @@ void SegmentDecoder::decode_strings(duckdb::Vector& vector, size_t offset, size_
   const size_t valid_count = read_nulls(blocks_, validity, offset, row_count);
   auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(vector);
   read_differences(blocks_, validity, offset, row_count, valid_count, [&](size_t row, uint64_t size_bytes) {
-    const std::string_view string = blocks_.read_bytes(size_bytes);
-    strings[row] = duckdb::string_t(string.data(), string.size());
+    strings[row] = make_string(blocks_.read_bytes(size_bytes));
   });
   duckdb::StringVector::AddBuffer(vector, owner_);
 }

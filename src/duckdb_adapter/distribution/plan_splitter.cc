@@ -38,9 +38,10 @@ bool contains_operator(LogicalOperator& plan, absl::FunctionRef<bool(LogicalOper
   return is_found;
 }
 
-// Whether plan returns all rows of its tables, so that fragments would only add a hop to their way.
+// Whether plan returns all rows of key ranges, so that fragments would only add a hop to their way.
 bool is_plain_scan(LogicalOperator& plan) {
   return !contains_operator(plan, [](const LogicalOperator& each) {
+    if (is_table_scan(each)) return !get_scan_target(each.Cast<duckdb::LogicalGet>()).is_range_exact;
     if (each.type == LOGICAL_GET) return !each.Cast<duckdb::LogicalGet>().table_filters.filters.empty();
     return each.type != LOGICAL_PROJECTION && each.type != LOGICAL_UNION;
   });

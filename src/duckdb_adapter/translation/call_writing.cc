@@ -76,7 +76,8 @@ Fragment ExpressionWriter::write_cast(const Expression& cast) {
   OptionalFragment result;
   if (cast.type.modifier < 0 && target != kName) {
     if (id == target) return source;
-    if (is_string_type(id) && is_string_type(target))
+    // The bare column of a citext would let a filter or a grouping rely on the order of its keys.
+    if (is_string_type(id) && is_string_type(target) && id != kCitext)
       return {id == kChar ? fmt::format("{}({})", kTrimPaddingFunction, source.sql) : source.sql, {target}};
     if (is_number_type(id) && is_number_type(target)) result = write_number_cast(source, target);
     const bool needs_time_zone = (id == kTimestampTz || target == kTimestampTz) && !is_in_utc();
@@ -243,7 +244,7 @@ OptionalFragment ExpressionWriter::write_regular_expression(const Expression& ca
   const Alphabet alphabet{call.function->get_character_rules()};
   if (source == nullptr || !RegularExpression::compile_pattern(*source, flags, alphabet)) return std::nullopt;
   const TranslatedPattern translated = *translate_pattern(*source, flags, alphabet);
-  if (translated.has_ascii_word_boundary) return std::nullopt;
+  if (translated.needs_tagged_text) return std::nullopt;
   std::string text = translated.root.text;
   // DuckDB rewrites a pattern outside any group as LIKE, and mistakes anchors and empty matches.
   if (source->find_first_of("^$.\\(|{") != std::string::npos) text = fmt::format("({})", text);

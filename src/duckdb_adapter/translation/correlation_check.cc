@@ -3,14 +3,17 @@
 namespace sidedb {
 namespace {
 
-// Whether expression reads a column, and none before first_slot.
-bool reads_only_columns_from(const TranslationContext& context, const Expression& expression, size_t first_slot) {
-  std::optional<size_t> lowest_slot;
+// Whether expression reads a column, and only those of the join's right side.
+bool reads_only_right_side(const TranslationContext& context, const Expression& expression, const JoinSlots& slots) {
+  bool reads_column = false;
+  bool reads_other_column = false;
   context.visit_slots(expression, [&](size_t slot) {
-    if (context.writer.get_slot(slot).kind == SlotKind::kColumn && context.writer.get_slot(slot).arguments.empty())
-      lowest_slot = std::min(slot, lowest_slot.value_or(slot));
+    const SlotDefinition& definition = context.writer.get_slot(slot);
+    if (definition.kind != SlotKind::kColumn || !definition.arguments.empty()) return;
+    reads_column = true;
+    reads_other_column |= slot < slots.right_begin || slots.added_left_columns.contains(slot);
   });
-  return lowest_slot && *lowest_slot >= first_slot;
+  return reads_column && !reads_other_column;
 }
 
 }  // namespace
@@ -20,7 +23,10 @@ void CorrelationCheck::check_query(const QueryBlock& query) const {
   if (!query.with_queries.empty() ||
       (query.source && std::holds_alternative<SetOperationSource>(query.source->definition)))
     context_.refuse_shape("WITH or a set operation in a correlated subquery");
-  if (context_.counts.correlated_queries != earlier_counts_.correlated_queries)
+  const size_t local_test_count =
+      std::ranges::count_if(std::span(context_.existence_test_slots).subspan(first_existence_test_),
+                            [&](size_t slot) { return slot >= first_slot_; });
+  if (context_.counts.correlated_queries != earlier_counts_.correlated_queries + local_test_count)
     context_.refuse_shape("a correlated subquery inside another");
   context_.check_not_volatile(earlier_counts_, "a correlated subquery");
 }
@@ -58,7 +64,7 @@ bool CorrelationCheck::check_from_item(const RowSource& item, size_t first_claus
 }
 
 void CorrelationCheck::check_join(JoinKind kind, const ExpressionPointer& condition, const Relation& right,
-                                  size_t first_right_slot) const {
+                                  const JoinSlots& slots) const {
   const bool is_inner = kind == JoinKind::kInner;
   const bool is_left = kind == JoinKind::kLeft;
   if (!is_inner && is_correlated()) context_.refuse_shape("an outer join that reads an outer query");
@@ -67,7 +73,7 @@ void CorrelationCheck::check_join(JoinKind kind, const ExpressionPointer& condit
     context_.refuse_shape("a lateral outer join with a condition");
   for (const ExpressionPointer& conjunct : split_conjuncts(condition)) {
     if (!context_.contains_slot(*conjunct, SlotKind::kSubquery)) continue;
-    if (right.is_lateral || !(is_inner || (is_left && reads_only_columns_from(context_, *conjunct, first_right_slot))))
+    if (right.is_lateral || !(is_inner || (is_left && reads_only_right_side(context_, *conjunct, slots))))
       context_.refuse_shape("a subquery in the condition of this join");
   }
 }

@@ -1,8 +1,9 @@
 // The allow-list of correlated subqueries and lateral items. DuckDB turns them into joins, and does so correctly for a
-// single query block whose FROM clause does not depend on the outer row. Other shapes are refused with
-// TranslationContext::refuse_shape().
+// single query block whose FROM clause does not depend on the outer row, also if it has an EXISTS that reads only that
+// clause. Other shapes are refused with TranslationContext::refuse_shape().
 #pragma once
 
+#include "duckdb_adapter/translation/outer_join_condition.h"
 #include "duckdb_adapter/translation/translation_context.h"
 
 namespace sidedb {
@@ -23,14 +24,15 @@ class CorrelationCheck {
   void check_block(const QueryBlock& query, std::span<const Target> targets) const;
   // The columns of the item's FROM clause start at first_clause_slot. Returns true if the item reads one of them.
   bool check_from_item(const RowSource& item, size_t first_clause_slot, ItemPosition position) const;
-  // condition may be null. The columns of right start at first_right_slot.
+  // condition may be null.
   void check_join(JoinKind kind, const ExpressionPointer& condition, const Relation& right,
-                  size_t first_right_slot) const;
+                  const JoinSlots& slots) const;
 
  private:
   TranslationContext& context_;
   const size_t first_reference_ = context_.referenced_columns.size();
   const size_t first_slot_ = context_.writer.get_slot_count();
+  const size_t first_existence_test_ = context_.existence_test_slots.size();
   const ConstructCounts earlier_counts_ = context_.counts;
 };
 

@@ -53,6 +53,34 @@ std::vector<const RowSource*> list_cross_joined_items(const RowSource& source) {
   return items;
 }
 
+// DuckDB cannot run a subquery in the condition of an outer join. This makes each one that reads only the left side a
+// column of that side, and returns expression with those columns. A subquery that can fail stays, because it would
+// also run for the rows without a match.
+ExpressionPointer move_subqueries_to_left(TranslationContext& context, const ExpressionPointer& expression,
+                                          JoinSlots& slots, Relation& left) {
+  if (expression->kind != ExpressionKind::kSlot) {
+    if (!expression->reads_slots) return expression;
+    ExpressionList arguments;
+    for (const ExpressionPointer& argument : expression->arguments)
+      arguments.push_back(move_subqueries_to_left(context, argument, slots, left));
+    return replace_arguments(expression, std::move(arguments));
+  }
+  const SlotDefinition& subquery = context.writer.get_slot(expression->index);
+  const auto is_left_column = [&](const ExpressionPointer& column) {
+    return column->index >= slots.left_begin && column->index < slots.right_begin;
+  };
+  if (subquery.kind != SlotKind::kSubquery || !subquery.arguments.empty() || !subquery.guarded_sql.empty() ||
+      subquery.has_partial_operation || subquery.correlated_columns.empty() ||
+      !std::ranges::all_of(subquery.correlated_columns, is_left_column))
+    return expression;
+  const Fragment value = context.writer.write_expression(*expression);
+  ExpressionPointer column = context.add_column("subquery", expression->type, value.type);
+  left.sql = fmt::format("(SELECT *, {} AS {} FROM {}) AS {}", value.sql, context.writer.write_expression(*column).sql,
+                         left.sql, context.generate_name("t"));
+  slots.added_left_columns.insert(column->index);
+  return column;
+}
+
 class FromTranslator {
  public:
   FromTranslator(TranslationContext& context, const RowSource& clause) : context_(context), clause_(clause) {}
@@ -147,11 +175,13 @@ class FromTranslator {
     mark_function_input(context_, left, *join.right);
     const size_t first_right_slot = context_.writer.get_slot_count();
     const Relation right = translate_item(*join.right);
-    const JoinSlots slots{first_left_slot, first_right_slot, context_.writer.get_slot_count()};
+    JoinSlots slots{first_left_slot, first_right_slot, context_.writer.get_slot_count()};
     const ConstructCounts earlier_counts = context_.counts;
     ExpressionPointer predicate = ExpressionTranslator(context_).translate_expression(join.condition);
     context_.check_not_volatile(earlier_counts, "a join condition");
-    check.check_join(join.kind, predicate, right, first_right_slot);
+    if (predicate && join.kind == JoinKind::kLeft && !right.is_lateral && left.order == OrderState::kNone)
+      predicate = move_subqueries_to_left(context_, predicate, slots, left);
+    check.check_join(join.kind, predicate, right, slots);
     if (join.kind != JoinKind::kInner && !right.is_lateral)
       predicate = make_hashable_condition(predicate, join.kind, slots);
     const std::string_view separator = join.kind == JoinKind::kInner  ? " INNER JOIN "

@@ -13,7 +13,9 @@ constexpr size_t kRightSide = 1;
 
 // nullopt unless expression reads columns of one side, and no other slot.
 std::optional<size_t> find_side(const ExpressionPointer& expression, const JoinSlots& join) {
-  const SlotSet slots = list_slots({&expression, 1});
+  SlotSet slots;
+  for (const size_t slot : list_slots({&expression, 1}))
+    slots.insert(join.added_left_columns.contains(slot) ? join.left_begin : slot);
   if (slots.empty() || *slots.begin() < join.left_begin || *slots.rbegin() >= join.right_end) return std::nullopt;
   if (*slots.rbegin() < join.right_begin) return kLeftSide;
   return *slots.begin() >= join.right_begin ? std::optional(kRightSide) : std::nullopt;

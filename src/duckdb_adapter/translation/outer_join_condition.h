@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sql/executor/join_nodes.h"
+#include "sql/expression/slot_usage.h"
 
 namespace sidedb {
 
@@ -10,6 +11,7 @@ struct JoinSlots {
   size_t left_begin = 0;
   size_t right_begin = 0;
   size_t right_end = 0;
+  SlotSet added_left_columns;  // the exception: subqueries of the condition that the left side computes
 };
 
 // If condition has an equality of the two sides, returns an equivalent one in which the conjuncts that read one side

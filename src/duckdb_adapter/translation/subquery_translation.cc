@@ -32,6 +32,10 @@ ExpressionPointer ExpressionTranslator::translate_subquery(const Expression& cal
   if (!definition.correlated_columns.empty()) ++context_.counts.correlated_queries;
   switch (function.kind) {
     case SubqueryKind::kExists:
+      if (!definition.correlated_columns.empty()) {
+        context_.existence_test_slots.push_back(
+            std::ranges::min(definition.correlated_columns, {}, &Expression::index)->index);
+      }
       definition.fragment = {fmt::format("EXISTS ({})", query.sql), {TypeId::kBoolean}};
       return SlotBuilder(context_).add_slot(std::move(definition), kBooleanType);
     case SubqueryKind::kAny:

@@ -123,7 +123,8 @@ struct TranslationContext {
   std::map<const WithQuery*, Subquery> with_queries;
   std::map<const WorkingTable*, Subquery> working_tables;
 
-  ExpressionList referenced_columns;  // in the order of their translation
+  ExpressionList referenced_columns;         // in the order of their translation
+  std::vector<size_t> existence_test_slots;  // for each correlated EXISTS, the lowest slot of its outer columns
   size_t table_reference_count = 0;
   size_t union_count = 0;                // of set operations, and of references to common tables, which may contain one
   size_t recursive_reference_count = 0;  // to the recursive queries that are being translated

@@ -73,8 +73,9 @@ class BuildTask {
       SIDEDB_CO_ASSIGN(CodedColumns coded_columns, parse_shared_dictionaries(plan.shared_dictionaries));
       builder_.set_coded_columns(std::move(coded_columns));
     }
-    const uint64_t sort_bytes = std::min(request_.size.entry_bytes + request_.size.entry_count * kSortBytesPerEntry,
-                                         resources_.budget.get_maximum_sort_bytes());
+    const uint64_t sort_bytes = std::min(
+        request_.size.entry_bytes + request_.size.entry_count * kSortBytesPerEntry,
+        request_.is_coalesced ? resources_.budget.get_thread_sort_bytes() : resources_.budget.get_maximum_sort_bytes());
     SIDEDB_CO_ASSIGN(
         Semaphore::Permit memory,
         co_await resources_.admit_task(request_.load, /*input_bytes=*/0, MemoryBudget::get_build_bytes(sort_bytes)));

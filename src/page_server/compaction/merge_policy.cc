@@ -29,8 +29,15 @@ constexpr uint64_t kSampledEstimatePercent = 150;
 constexpr size_t kMaximumCachedEstimates = 8;
 
 bool has_open_load(const Catalog& catalog, MapId table) {
-  return std::ranges::any_of(
-      catalog.open_loads, [&](const auto& entry) { return std::ranges::count(entry.second.begin.tables, table) > 0; });
+  return std::ranges::any_of(catalog.open_loads, [&](const auto& entry) {
+    return entry.second.has_driver() && std::ranges::count(entry.second.begin.tables, table) > 0;
+  });
+}
+
+bool has_load_hold(const Catalog& catalog, MapId map) {
+  return std::ranges::any_of(catalog.holds, [&](const auto& entry) {
+    return entry.second->load && std::ranges::binary_search(entry.second->maps, map);
+  });
 }
 
 bool is_loaded_run(const RunPointer& run) { return run->load_stamp.has_value(); }
@@ -165,22 +172,34 @@ bool MergePolicy::is_large_merge(const Replica& replica, std::vector<RunPointer>
 
 MergePolicy::Candidates MergePolicy::list_candidates(const Replica& replica, const RetentionHorizons& horizons) const {
   Candidates candidates{replica.contents};
+  const bool is_held = has_load_hold(*view_->catalog, replica.map);
+  // No gap follows a held publish that is the last record, so the horizon without holds counts too.
+  const Lsn unheld_horizon = outlook_ == MergeOutlook::kCurrent
+                                 ? retention_.get_horizon()
+                                 : std::min(applied_lsn_, retention_.get_oldest_lease_lsn());
+  const Lsn settled_lsn = std::max(horizons.get_continuous_begin(), is_held ? unheld_horizon : Lsn());
   // Until the horizon passes a publish, a merge would keep every replaced row, and a second one would have to follow.
   // But the loads after a long snapshot also replace each other's rows.
   const auto follows_long_snapshot = [&](const RunPointer& run) {
     return is_loaded_run(run) && run->load_stamp->visibility > horizons.history &&
-           run->load_stamp->visibility <= horizons.get_continuous_begin();
+           run->load_stamp->visibility <= settled_lsn;
   };
   const bool has_many_loads =
       std::ranges::count_if(replica.contents.runs, follows_long_snapshot) > kMaximumLoadsAfterSnapshot;
-  const Lsn publish_limit = has_many_loads ? horizons.get_continuous_begin() : horizons.history;
+  // The hold of a load lasts for hours. A small replica is merged meanwhile, because only that reveals how many rows
+  // it has, and thus whether its indexes need a sweep.
+  const bool merges_later_loads = has_many_loads || (is_held && !is_large_table_replica(replica));
+  const Lsn publish_limit = merges_later_loads ? settled_lsn : horizons.history;
   std::erase_if(candidates.view.runs, [&](const RunPointer& run) {
     return run->is_deferred() || (is_loaded_run(run) && run->load_stamp->visibility > publish_limit);
   });
   // An open load does not postpone an index: it is small, and a lookup reads a page of each of its runs. A large load
-  // that the horizon has yet to pass postpones any merge.
+  // that the horizon has yet to pass postpones any merge, unless a hold keeps the horizon before it.
+  ShardView settled = candidates.view;
+  if (is_held && !merges_later_loads)
+    std::ranges::copy_if(replica.contents.runs, std::back_inserter(settled.runs), follows_long_snapshot);
   candidates.is_postponed = (outlook_ == MergeOutlook::kCurrent && has_open_load(*view_->catalog, replica.map)) ||
-                            estimate_view_size(candidates.view).size_bytes * 100 <
+                            estimate_view_size(settled).size_bytes * 100 <
                                 estimate_view_size(replica.contents).size_bytes * (100 - kLargeLoadPercent);
   return candidates;
 }

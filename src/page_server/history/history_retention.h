@@ -33,6 +33,7 @@ class HistoryRetention {
 
   // The lowest position that a new lease can keep, apart from those of holds. It never decreases.
   Lsn get_horizon() const { return horizon_; }
+  Lsn get_oldest_lease_lsn() const;
   // Versions that only positions before it see may be collected now. At most get_horizon().
   Lsn get_collection_horizon(MapId map = {}) const { return std::min(horizon_, get_oldest_needed_lsn(map)); }
   // Also true for a hold.
@@ -68,7 +69,6 @@ class HistoryRetention {
     void add_sample(Lsn applied_lsn, TimePoint now);
   };
 
-  Lsn get_oldest_lease_lsn() const;
   Lsn get_oldest_needed_lsn(MapId map) const;
   LsnSet list_held_positions(MapId map) const;
 

@@ -22,13 +22,15 @@ void add_replica_usage(const Replica& replica, std::span<const Lsn> positions, H
   const SizeEstimate size = estimate_view_size(runs);
   if (size.row_count == 0) return;
   const uint64_t superseded_count = estimate_superseded_count(runs, size.row_count);
+  const uint64_t live_bytes = __uint128_t{size.size_bytes} * (size.row_count - superseded_count) / size.row_count;
+  usage.row_count_by_map[replica.map] += size.row_count - superseded_count;
   uint64_t maximum_bytes = 0;
   for (const Lsn lsn : positions) {
     const uint64_t held_count =
         replica.drop_lsn ? size.row_count : std::min(superseded_count, count_later_versions(runs, lsn));
     const uint64_t held_bytes = __uint128_t{size.size_bytes} * held_count / size.row_count;
     usage.bytes_by_hold[lsn] += held_bytes;
-    usage.stored_bytes_by_hold[lsn] += size.size_bytes;
+    usage.live_bytes_by_hold[lsn] += live_bytes;
     maximum_bytes = std::max(maximum_bytes, held_bytes);
   }
   usage.total_bytes += maximum_bytes;

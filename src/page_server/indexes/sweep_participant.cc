@@ -127,6 +127,8 @@ Task<Result<bool>> SweepParticipant::finish_round(FinishSweepRound request) {
   if (!sweep->round_result) sweep->round_result = start_task(write_tombstones(sweep));
   const Future<Status> round_result = *sweep->round_result;
   const std::optional<Status> status = co_await round_result.wait_for(kWaitTimeout);
+  // wait_for() moves the status out, and a repeated request needs it again. begin_round() may have reset the future.
+  if (status && sweep->round_result) sweep->round_result.emplace().set_value(*status);
   if (status) SIDEDB_CO_TRY(*status);
   co_return status.has_value();
 }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "page_server/replicas/replica_placement.h"
+#include "page_server/replicas/retired_replicas.h"
 #include "storage/shard/version_cursor.h"
 
 namespace sidedb {
@@ -64,14 +65,18 @@ Status restore_replica(DataDirectory& directory, const ServerView& view, const D
                        Replica& replica) {
   const Lsn lsn = request.position.lsn;
   replica.state = ReplicaState::kComplete;
-  for (const ReplicaPointer& source : view.find_overlapping_replicas(replica.map, replica.contents.range)) {
+  std::vector<ReplicaPointer> sources;
+  for (const MapId map : {replica.map, get_retired_map(replica.map)}) {
+    std::ranges::copy(view.find_overlapping_replicas(map, replica.contents.range), std::back_inserter(sources));
+  }
+  for (const ReplicaPointer& source : sources) {
     SIDEDB_TRY(add_visible_versions(directory, *source, lsn, replica));
     replica.start_lsn = std::min(replica.start_lsn, source->start_lsn);
     replica.flushed_lsn = std::min(replica.flushed_lsn, std::max(source->flushed_lsn, request.log_start_lsn));
     replica.merged_lsn = std::max(replica.merged_lsn, std::min(source->merged_lsn, lsn));
     replica.deleted_row_count += source->deleted_row_count;
     replica.record_collected_history(source->history_horizon, source->history_gaps);
-    if (source->state == ReplicaState::kDamaged && replica.find_segment(source->damaged_file_name)) {
+    if (source->state != ReplicaState::kComplete && replica.find_segment(source->damaged_file_name)) {
       replica.state = ReplicaState::kDamaged;
       replica.damaged_file_name = source->damaged_file_name;
     }
@@ -87,9 +92,15 @@ std::vector<ReplicaSummary> summarize_replicas(const ServerView& view) {
   for (const ReplicaPointer& replica : view.replicas) {
     LsnSet collected_positions = replica->get_collected_history().get_collected_positions();
     collected_positions.remove_range({compute_last_change_lsn(*view.catalog, *replica), Lsn::get_maximum()});
-    summaries.push_back({replica->map, replica->contents.range, replica->state != ReplicaState::kIncomplete,
-                         replica->flushed_lsn, std::move(collected_positions)});
+    ReplicaSummary summary{
+        get_original_map(replica->map), replica->contents.range,        replica->state != ReplicaState::kIncomplete,
+        replica->flushed_lsn,           std::move(collected_positions), replica->first_missing_publish_lsn};
+    if (is_retired_map(replica->map) && std::exchange(summary.is_complete, false))
+      summary.first_missing_lsn = replica->drop_lsn;
+    summaries.push_back(std::move(summary));
   }
+  std::ranges::sort(summaries, {},
+                    [](const ReplicaSummary& summary) { return std::tie(summary.map, summary.range.begin); });
   return summaries;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "page_server/persistence/checkpointer.h"
 
@@ -28,10 +29,14 @@ class Flusher {
   bool is_blocked_by_full_disk() const;
 
  private:
+  using ShardSet = absl::flat_hash_set<ShardId>;
+
   // Once per flush_interval_ms.
   void select_aged_replicas();
-  // Zero if no flush is due.
-  ShardId pick_replica() const;
+  // One replica, or several with small memtables. Empty if no flush is due.
+  ShardSet pick_replicas() const;
+  // As flush_replica(), with two changes of the view for all shards. A failure does not affect the other shards.
+  Task<Status> flush_replicas(ShardSet shards);
 
   ReplicaStore& store_;
   DataDirectory& directory_;

@@ -15,21 +15,37 @@ Result<SegmentPointer> recover_segment(DataDirectory& directory, const StoredSeg
                                         directory.get_page_cache(), outline->second);
 }
 
-// open_segments holds the segments of earlier replicas, which the children of a split share.
-Result<ReplicaPointer> recover_replica(DataDirectory& directory, const StoredReplica& stored,
-                                       const StoredOutlines& outlines,
-                                       std::map<std::string, Result<SegmentPointer>>& open_segments) {
+// By file name. The children of a split share segments.
+using OpenSegments = std::map<std::string, Result<SegmentPointer>>;
+
+// A small segment has no outline and takes a disk read, so the threads of pool open several at a time.
+Task<OpenSegments> open_segments(DataDirectory& directory, Executor& pool, std::span<const StoredReplica> replicas) {
+  const StoredOutlines outlines = co_await run_blocking(pool, [&] { return read_outline_file(directory); });
+  std::map<std::string, Future<Result<SegmentPointer>>> futures;
+  for (const StoredReplica& replica : replicas) {
+    for (const StoredRun& run : replica.runs) {
+      for (const StoredSegment& file : run.segments) {
+        const auto [entry, is_new] = futures.try_emplace(file.file_name);
+        if (!is_new) continue;
+        pool.post([&, future = entry->second] { future.set_value(recover_segment(directory, file, outlines)); });
+      }
+    }
+  }
+  OpenSegments segments;
+  for (const auto& [file_name, future] : futures) segments.emplace(file_name, co_await future);
+  co_return segments;
+}
+
+Result<ReplicaPointer> recover_replica(const StoredReplica& stored, const OpenSegments& segments) {
   Replica replica = make_replica(stored.metadata, stored.range);
   for (auto stored_run = stored.runs.rbegin(); stored_run != stored.runs.rend(); ++stored_run) {
     SortedRun run{.load_stamp = stored_run->load_stamp, .kind = stored_run->kind};
     for (const StoredSegment& file : stored_run->segments) {
-      if (!open_segments.contains(file.file_name)) {
-        open_segments.emplace(file.file_name, recover_segment(directory, file, outlines));
-      }
-      const Result<SegmentPointer>& segment = open_segments.at(file.file_name);
+      const Result<SegmentPointer>& segment = segments.at(file.file_name);
       if (segment.has_error(ErrorCode::kDataCorrupted) || segment.has_error(ErrorCode::kUndefinedFile)) {
         spdlog::warn("the replica of shard {} is incomplete: {}", replica.shard, segment.get_error());
         replica.state = ReplicaState::kIncomplete;
+        replica.first_missing_publish_lsn = {};
         continue;
       }
       SIDEDB_TRY(segment);
@@ -93,26 +109,25 @@ Result<uint64_t> read_checkpoint_checksum(DataDirectory& directory) {
   return compute_checksum(payload);
 }
 
-Result<RecoveredState> recover_state(DataDirectory& directory) {
-  const Result<std::string> payload = read_checkpoint_payload(directory);
-  if (payload.has_error(ErrorCode::kUndefinedFile)) return RecoveredState{};
+Task<Result<RecoveredState>> recover_state(DataDirectory& directory, Executor& pool) {
+  const Result<std::string> payload = co_await run_blocking(pool, [&] { return read_checkpoint_payload(directory); });
+  if (payload.has_error(ErrorCode::kUndefinedFile)) co_return RecoveredState{};
   if (payload.has_error(ErrorCode::kDataCorrupted)) {
     spdlog::warn("restoring all replicas from the log and from peers: {}", payload.get_error());
-    return RecoveredState{};
+    co_return RecoveredState{};
   }
-  SIDEDB_TRY(payload);
-  SIDEDB_ASSIGN(const ServerCheckpoint checkpoint, deserialize<ServerCheckpoint>(*payload));
-  SIDEDB_TRY(directory.check_owner(checkpoint.server));
+  SIDEDB_CO_TRY(payload);
+  SIDEDB_CO_ASSIGN(const ServerCheckpoint checkpoint, deserialize<ServerCheckpoint>(*payload));
+  SIDEDB_CO_TRY(directory.check_owner(checkpoint.server));
   RecoveredState state{checkpoint.catalog_position, checkpoint.history_horizon};
   state.history_gaps = checkpoint.history_gaps;
   state.cluster_id = checkpoint.cluster_id;
-  SIDEDB_ASSIGN(state.catalog_history, CatalogHistory::restore(checkpoint.catalog_history));
-  std::map<std::string, Result<SegmentPointer>> open_segments;
-  const StoredOutlines outlines = read_outline_file(directory);
+  SIDEDB_CO_ASSIGN(state.catalog_history, CatalogHistory::restore(checkpoint.catalog_history));
+  const OpenSegments segments = co_await open_segments(directory, pool, checkpoint.replicas);
   for (const StoredReplica& stored : checkpoint.replicas) {
-    SIDEDB_ASSIGN(state.replicas.emplace_back(), recover_replica(directory, stored, outlines, open_segments));
+    SIDEDB_CO_ASSIGN(state.replicas.emplace_back(), recover_replica(stored, segments));
   }
-  return state;
+  co_return state;
 }
 
 }  // namespace sidedb

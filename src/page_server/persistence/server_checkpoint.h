@@ -44,8 +44,8 @@ ServerCheckpoint make_checkpoint(ReplicaStore& store);
 Result<uint64_t> write_checkpoint(DataDirectory& directory, const ServerCheckpoint& checkpoint);
 // Blocks.
 Result<uint64_t> read_checkpoint_checksum(DataDirectory& directory);
-// Blocks. A missing or corrupt checkpoint yields the state of an empty server, and a missing or corrupt segment file
+// A missing or corrupt checkpoint yields the state of an empty server, and a missing or corrupt segment file
 // an incomplete replica.
-Result<RecoveredState> recover_state(DataDirectory& directory);
+Task<Result<RecoveredState>> recover_state(DataDirectory& directory, Executor& pool);
 
 }  // namespace sidedb

@@ -62,7 +62,7 @@ Task<Result<std::vector<RowReadResult>>> RowService::read_rows(ReadRows request)
   size_t response_bytes = 0;
   const Future<> all_finished;
   const auto answer_read = [&](size_t index) -> Task<> {
-    Result<RowReadResult> result = Error{ErrorCode::kInsufficientResources};
+    Result<RowReadResult> result = RowReadResult{};
     if (response_bytes < kTargetResponseBytes) {
       result = co_await read_version(snapshot, request.reads[index], /*is_batched=*/read_count > 1);
     }
@@ -123,12 +123,13 @@ Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
   const Direction direction = request.direction == Direction::kForward ? Direction::kForward : Direction::kBackward;
   const bool is_short = limits.row_count <= kShortRangeLimits.row_count;
   if (is_short) limits = {limits.row_count, kShortRangeLimits.size_bytes, kShortRangeLimits.examined_key_count};
+  limits.columns = request.columns;
   const auto read_rows = [&](PageLoader load_page) {
     return sidedb::read_range(*contents, request.range, lsn, direction, limits, load_page);
   };
-  Result<RangeRows> rows = Error{ErrorCode::kProgramLimitExceeded};
+  Result<RangeRows> rows = RangeRows{};
   if (is_short) rows = co_await page_fetcher_.run_read(read_rows);
-  if (rows.has_error(ErrorCode::kProgramLimitExceeded)) rows = co_await run_long_read(read_rows);
+  if (!is_short || rows.has_error(ErrorCode::kProgramLimitExceeded)) rows = co_await run_long_read(read_rows);
   if (!rows) co_return store_.report_read_error(rows.get_error());
   co_return RangeReadResult{std::move(rows->rows), std::move(rows->remaining), std::move(rows->tombstone_marks)};
 }

@@ -34,7 +34,14 @@ Result<ScanService::BatchSource> ScanService::choose_batch_source(const ScanRang
   const ReadSnapshot snapshot(store_);
   SIDEDB_ASSIGN(const ShardView* contents,
                 snapshot.get_contents(scan.map, request.range.begin, request.lsn, request.lsn));
-  return BatchSource{*contents, find_batch_extent(*contents, request)};
+  BatchSource source{*contents, {}, request.lsn};
+  if (request.previewed_load) {
+    SIDEDB_ASSIGN(source.contents, add_previewed_runs(*contents, snapshot.get_catalog(), prepared_loads_,
+                                                      request.previewed_load, scan.map, request.lsn));
+    source.lsn = request.lsn = get_preview_lsn(request.lsn);
+  }
+  source.extent = find_batch_extent(source.contents, request);
+  return source;
 }
 
 Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
@@ -44,14 +51,16 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
   SIDEDB_CO_ASSIGN(BatchSource source, choose_batch_source(scan));
   const std::vector<PrefetchedColumn> recent_columns =
       history_.record_request(scan.map, request.columns, get_monotonic_time());
-  Semaphore::Permit disk_slot;
+  DiskSlotQueue::Slot disk_slot;
   if (source.extent.read_bytes > 0) {
-    source = {};  // compaction may replace its files during the wait
-    disk_slot = co_await disk_slots_.acquire();
+    // Compaction may replace the source's files during the wait.
+    const uint64_t read_bytes = std::exchange(source, {}).extent.read_bytes;
+    disk_slot = co_await disk_slots_.acquire_slot(read_bytes);
     SIDEDB_CO_ASSIGN(source, choose_batch_source(scan));
     if (source.extent.read_bytes == 0) disk_slot.reset();  // another batch has read the columns
   }
   const KeyRange requested_range = std::exchange(request.range, source.extent.range);
+  request.lsn = source.lsn;
   const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
   Result<ScanResponse> response =
       co_await run_blocking(pool_, [&] { return sidedb::scan_range(source.contents, request, recent_columns); });
@@ -103,10 +112,17 @@ Task<Result<typename Request::Response>> ScanService::serve_export(Request reque
   SIDEDB_CO_ASSIGN(const ShardView* contents,
                    is_forward ? snapshot.get_contents(request.map, request.range.begin, request.lsn, request.lsn)
                               : snapshot.get_contents_before(request.map, request.range.end, request.lsn, request.lsn));
+  ShardView previewed_contents;
   if constexpr (std::same_as<Request, ExportRows>) {
     for (uint64_t distance = 0; request.reverted_lsn && distance < 2; ++distance)
       SIDEDB_CO_TRY(snapshot.get_contents(request.map, request.range.begin, Lsn(request.reverted_lsn.value - distance),
                                           request.lsn));
+    if (request.previewed_load) {
+      SIDEDB_CO_ASSIGN(previewed_contents, add_previewed_runs(*contents, snapshot.get_catalog(), prepared_loads_,
+                                                              request.previewed_load, request.map, request.lsn));
+      contents = &previewed_contents;
+      request.lsn = get_preview_lsn(request.lsn);
+    }
   }
   auto response = co_await run_blocking(pool_, [&] { return answer_request(*contents, request); });
   if (!response) co_return store_.report_read_error(response.get_error());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "page_server/loads/prepared_loads.h"
+#include "page_server/reads/disk_slot_queue.h"
 #include "page_server/reads/read_snapshot.h"
 #include "page_server/reads/scan_history.h"
 #include "protocol/load_preview_messages.h"
@@ -36,6 +37,7 @@ class ScanService {
   struct BatchSource {
     ShardView contents;
     BatchExtent extent;
+    Lsn lsn;  // at which contents is read
   };
 
   // Waits until lsn is applied. Refuses the request if too many are queued.
@@ -47,8 +49,8 @@ class ScanService {
   Executor& pool_;
   // One foreground thread: probes use the page cache, whose locks an idle-priority thread must not hold.
   Executor& probe_pool_;
-  Semaphore pool_slots_;  // keeps the pool's queue short, so that uploads get their share
-  Semaphore disk_slots_;  // leaves a thread to the batches that need no disk read
+  Semaphore pool_slots_;      // keeps the pool's queue short, so that uploads get their share
+  DiskSlotQueue disk_slots_;  // leaves a thread to the batches that need no disk read
   ScanHistory history_;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };

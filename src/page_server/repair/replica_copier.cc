@@ -1,6 +1,7 @@
 #include "page_server/repair/replica_copier.h"
 
 #include "page_server/history/history_restorer.h"
+#include "page_server/replicas/retired_replicas.h"
 #include "runtime/retry.h"
 
 #include <spdlog/spdlog.h>
@@ -95,7 +96,7 @@ Task<Status> ReplicaCopier::copy_dropped_replicas(CopyDroppedReplicas request) {
 }
 
 bool ReplicaCopier::needs_copy(const Replica& replica) const {
-  return replica.state != ReplicaState::kComplete && !replica.is_abandoned &&
+  return replica.state != ReplicaState::kComplete && !replica.is_abandoned && !is_retired_map(replica.map) &&
          (!replica.drop_lsn || store_.get_retention().has_lease_before(replica.drop_lsn));
 }
 
@@ -103,13 +104,20 @@ Task<> ReplicaCopier::restore_replica(ShardId shard) {
   FetchedSegments fetched{get_environment().draw_random()};
   Backoff backoff({kMinimumRetryDelay, kMaximumRetryDelay});
   for (uint64_t attempt = 1; const ReplicaPointer replica = find_incomplete_replica(shard); ++attempt) {
-    const std::vector<const NodeConfig*> peers = list_peers(*replica);
+    std::vector<const NodeConfig*> peers = list_peers(*replica);
+    if (!peers.empty())
+      std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>((shard.value + attempt) % peers.size()));
+    // A lost machine is still a replica of the shards that are being repaired, and would cost each of them a timeout.
+    if (attempt == 1) {
+      std::ranges::stable_partition(peers,
+                                    [&](const NodeConfig* peer) { return !unreachable_peers_.contains(peer->name); });
+    }
     Status status = make_error(ErrorCode::kUnavailable, "no other page server has the shard");
     // Most peers lack the shard of a dropped map, and some may lack history, so an attempt asks them all.
     const size_t peer_count =
         replica->drop_lsn || replica->history_of_new_runs ? peers.size() : std::min<size_t>(peers.size(), 1);
     for (size_t i = 0; i < peer_count && !status; ++i) {
-      status = co_await copy_replica(*replica, *peers[(shard.value + attempt + i) % peers.size()], fetched);
+      status = co_await copy_replica(*replica, *peers[i], fetched);
     }
     if (status) break;
     if (status.has_error(ErrorCode::kDiskFull)) release_old_files(shard);
@@ -140,6 +148,7 @@ void ReplicaCopier::release_old_files(ShardId shard) {
   }
   Replica emptied = *replica;
   emptied.contents.runs.clear();
+  emptied.first_missing_publish_lsn = {};
   store_.replace_replica(std::move(emptied));
 }
 
@@ -235,6 +244,11 @@ Task<Result<ReplicaExport>> ReplicaCopier::fetch_export(const Replica& initial, 
   const Duration timeout = ranges.empty() ? kRequestTimeout : kRangeExportTimeout;
   const ExportReplica request{initial.shard, store_.get_catalog_position(), initial.flushed_lsn, std::move(ranges)};
   Result<ReplicaExport> response = co_await channel.call(request, timeout);
+  if (response.has_error(ErrorCode::kTimeout) || response.has_error(ErrorCode::kUnavailable)) {
+    unreachable_peers_.insert(peer.name);
+  } else {
+    unreachable_peers_.erase(peer.name);
+  }
   if (!response) exported_shards_.erase(initial.shard);
   SIDEDB_CO_ASSIGN(const ReplicaExport source, std::move(response));
   if (request.ranges.empty()) exported_shards_.insert(initial.shard);
@@ -339,6 +353,7 @@ void ReplicaCopier::install_runs(Replica replica, const ReplicaExport& source, c
     replica.contents.runs.push_back(std::move(run));
   }
   replica.state = ReplicaState::kComplete;
+  replica.first_missing_publish_lsn = {};
   replica.damaged_file_name.clear();
   replica.history_of_new_runs.reset();
   replica.record_peer_history({.history = source.history_horizon, .gaps = source.history_gaps});

@@ -29,6 +29,8 @@ class ReplicaCopier {
   Task<Status> copy_dropped_replicas(CopyDroppedReplicas request);
   // True from a copy that failed for lack of disk space until that space is free, or its map is dropped.
   bool is_disk_full() const { return missing_disk_bytes_ > 0; }
+  // True if a complete peer has exported the shard in the last attempt of its current copy.
+  bool has_source(ShardId shard) const { return exported_shards_.contains(shard); }
   // The repairs that took only the corrupt key ranges from a peer.
   uint64_t get_range_repair_count() const { return range_repair_count_; }
 
@@ -87,7 +89,8 @@ class ReplicaCopier {
   RpcChannelPool channels_;
   Notifier view_notifier_;
   std::set<ShardId> active_shards_;
-  std::set<ShardId> exported_shards_;  // those of them that a complete peer exported in their last attempt
+  std::set<ShardId> exported_shards_;     // those of them that a complete peer exported in their last attempt
+  std::set<NodeName> unreachable_peers_;  // at the last request for an export
   std::map<std::string, std::shared_ptr<SharedCopy>> shared_copies_;  // by the file name on the peer
   uint64_t missing_disk_bytes_ = 0;  // the size of the last copy that did not fit; zero once it would
   MapId failed_copy_map_;            // of that copy, unless it had been dropped before

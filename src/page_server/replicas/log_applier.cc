@@ -5,6 +5,7 @@
 #include "catalog/log_record.h"
 #include "page_server/replicas/replica_abandonment.h"
 #include "page_server/replicas/replica_placement.h"
+#include "page_server/replicas/retired_replicas.h"
 #include "runtime/retry.h"
 
 namespace sidedb {
@@ -94,6 +95,7 @@ void LogApplier::apply_catalog_changes(Lsn record_lsn, std::string serialized_ch
   const std::vector<CatalogChange> changes = *parse_catalog_changes(serialized_changes);
   if (concerns_only_other_servers(server, *view, changes)) return store_.replace_replicas(view->replicas);
   std::vector<ReplicaPointer> replicas = reconcile_replicas(server, *view, transition);
+  update_retired_replicas(replicas, *view, transition, /*is_replaying=*/!checkpointer_.is_caught_up());
   for (const CatalogChange& change : changes) {
     if (std::holds_alternative<RestoreCatalog>(change)) labels_.record_publish(*view->catalog, changes, record_lsn);
     if (const auto* publish = std::get_if<PublishLoad>(&change)) {

@@ -34,6 +34,8 @@ struct ReplicaMetadata {
   // flushed_lsn before `log accept-data-loss` lowered it, which still holds if the log of that term returns.
   Term rewound_term;
   Lsn rewound_lsn;
+  // Set while an incomplete replica still has the rows of every position before this load, which it could not adopt.
+  Lsn first_missing_publish_lsn;
 
   bool has_history_at(Lsn lsn) const { return lsn >= history_horizon && !history_gaps.contains(lsn); }
   RetentionHorizons get_collected_history() const { return {.history = history_horizon, .gaps = history_gaps}; }

@@ -30,6 +30,7 @@ void abandon_replicas(ReplicaStore& store, Lsn catalog_lsn, absl::FunctionRef<bo
     spdlog::warn("the disk is full; discarding shard {}, which the log removes by LSN {}", replica->shard, catalog_lsn);
     Replica abandoned = make_replica(*replica, replica->contents.range);
     abandoned.state = ReplicaState::kIncomplete;
+    abandoned.first_missing_publish_lsn = {};
     abandoned.is_abandoned = true;
     replica = std::make_shared<Replica>(std::move(abandoned));
   }

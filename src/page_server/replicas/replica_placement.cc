@@ -104,6 +104,7 @@ std::vector<ReplicaPointer> skip_mutations(const ServerView& view, Lsn applied_l
       replica = make_replica(*previous, previous->contents.range);
       replica.contents.runs = previous->contents.runs;
       replica.state = ReplicaState::kIncomplete;
+      replica.first_missing_publish_lsn = {};
       replica.start_lsn = lsn;
     }
     if (!replica.has_unflushed_mutations()) replica.flushed_lsn = std::max(replica.flushed_lsn, lsn);
@@ -139,6 +140,7 @@ void adopt_load(std::vector<ReplicaPointer>& replicas, const Result<PreparedLoad
       }
     } else {
       spdlog::info("the replica of shard {} is incomplete: {}", replica->shard, run.get_error());
+      if (updated->state != ReplicaState::kIncomplete) updated->first_missing_publish_lsn = transition.record_lsn;
       updated->state = ReplicaState::kIncomplete;
       updated->history_of_new_runs.reset();
       updated->missing_publish_lsn = transition.record_lsn;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/error_reason.h"
+#include "page_server/replicas/retired_replicas.h"
 
 #include "storage/encoding/shared_symbols.h"
 
@@ -95,7 +96,7 @@ std::vector<DroppedReplica> MetadataService::describe_dropped_replicas() const {
   std::vector<DroppedReplica> replicas;
   const ServerViewPointer view = store_.get_view();
   for (const ReplicaPointer& replica : view->replicas) {
-    if (!replica->drop_lsn) continue;
+    if (!replica->drop_lsn || is_retired_map(replica->map)) continue;
     replicas.push_back({replica->map, replica->shard, replica->contents.range, replica->is_index, replica->drop_lsn,
                         replica->dropped_replica_count,
                         store_.get_retention().may_have_lease_before(replica->drop_lsn, get_monotonic_time()),

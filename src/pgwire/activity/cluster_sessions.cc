@@ -31,13 +31,13 @@ auto call_endpoint_nodes(std::span<const NodeConfig* const> nodes, const Request
 
 }  // namespace
 
-Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, RoleId role) {
-  const auto responses = co_await call_endpoint_nodes(list_endpoint_nodes(cluster), CountSessions{role}, kCountTimeout);
+Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, CountSessions request) {
+  const auto responses = co_await call_endpoint_nodes(list_endpoint_nodes(cluster), request, kCountTimeout);
   SessionCounts counts;
   for (const Result<SessionCounts>& response : responses) {
     if (!response) continue;
     counts.role_count += response->role_count;
-    counts.total_count += response->total_count;
+    counts.database_count += response->database_count;
   }
   co_return counts;
 }

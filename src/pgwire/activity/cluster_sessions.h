@@ -15,7 +15,7 @@ struct ClusterSessions {
 Task<ClusterSessions> list_cluster_sessions(const ClusterConfig& cluster);
 
 // Over the nodes that respond promptly.
-Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, RoleId role);
+Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, CountSessions request);
 
 // Returns false if the session has ended.
 Task<Result<bool>> signal_session(const ClusterConfig& cluster, const SessionActivity& session, bool terminates);

@@ -9,16 +9,18 @@ constexpr uint64_t kGuaranteedBacklogBytes = uint64_t{256} << 10;
 
 }  // namespace
 
-void NotificationHub::add_listener(const std::string& channel, NotificationListenerPointer listener) {
+void NotificationHub::add_listener(ObjectId database, const std::string& channel,
+                                   NotificationListenerPointer listener) {
   const std::scoped_lock lock(mutex_);
-  listeners_[channel].push_back(std::move(listener));
+  listeners_[{database, channel}].push_back(std::move(listener));
 }
 
-void NotificationHub::remove_listener(const std::string& channel, const NotificationListenerPointer& listener) {
+void NotificationHub::remove_listener(ObjectId database, const std::string& channel,
+                                      const NotificationListenerPointer& listener) {
   const std::scoped_lock lock(mutex_);
-  std::vector<NotificationListenerPointer>& listeners = listeners_.at(channel);
+  std::vector<NotificationListenerPointer>& listeners = listeners_.at({database, channel});
   std::erase(listeners, listener);
-  if (listeners.empty()) listeners_.erase(channel);
+  if (listeners.empty()) listeners_.erase({database, channel});
 }
 
 void NotificationHub::append_to_backlog(const NotificationListenerPointer& listener,
@@ -38,10 +40,10 @@ void NotificationHub::append_to_backlog(const NotificationListenerPointer& liste
   total_backlog_bytes_ += size_bytes;
 }
 
-void NotificationHub::publish_notifications(std::span<const NotificationPointer> notifications) {
+void NotificationHub::publish_notifications(ObjectId database, std::span<const NotificationPointer> notifications) {
   const std::scoped_lock lock(mutex_);
   for (const NotificationPointer& notification : notifications) {
-    const auto listeners = listeners_.find(notification->channel);
+    const auto listeners = listeners_.find({database, notification->channel});
     if (listeners == listeners_.end()) continue;
     for (const NotificationListenerPointer& listener : listeners->second) append_to_backlog(listener, notification);
   }

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "common/ids.h"
 #include "runtime/environment.h"
 #include "sql/notifications.h"
 
@@ -34,16 +35,17 @@ class NotificationHub {
   static constexpr uint64_t kMaximumBacklogBytes = uint64_t{64} << 20;
 
   // listener is not on channel yet.
-  void add_listener(const std::string& channel, NotificationListenerPointer listener);
-  void remove_listener(const std::string& channel, const NotificationListenerPointer& listener);
-  void publish_notifications(std::span<const NotificationPointer> notifications);
+  void add_listener(ObjectId database, const std::string& channel, NotificationListenerPointer listener);
+  void remove_listener(ObjectId database, const std::string& channel, const NotificationListenerPointer& listener);
+  void publish_notifications(ObjectId database, std::span<const NotificationPointer> notifications);
   std::vector<NotificationPointer> take_backlog(NotificationListener& listener);
 
  private:
   void append_to_backlog(const NotificationListenerPointer& listener, const NotificationPointer& notification);
 
   std::mutex mutex_;
-  absl::flat_hash_map<std::string, std::vector<NotificationListenerPointer>> listeners_;  // by channel
+  // By database and channel.
+  absl::flat_hash_map<std::pair<ObjectId, std::string>, std::vector<NotificationListenerPointer>> listeners_;
   uint64_t total_backlog_bytes_ = 0;
 };
 

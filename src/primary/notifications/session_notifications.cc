@@ -49,9 +49,9 @@ Status SessionNotifications::unlisten(std::string channel) {
 }
 
 void SessionNotifications::leave_channels(const std::string& channel) {
-  if (channels_.erase(channel) > 0) hub_.remove_listener(channel, listener_);
+  if (channels_.erase(channel) > 0) hub_.remove_listener(database_, channel, listener_);
   if (!channel.empty()) return;
-  for (const std::string& each : std::exchange(channels_, {})) hub_.remove_listener(each, listener_);
+  for (const std::string& each : std::exchange(channels_, {})) hub_.remove_listener(database_, each, listener_);
 }
 
 void SessionNotifications::undo_actions(size_t kept_count) {
@@ -73,9 +73,10 @@ void SessionNotifications::commit_actions() {
     const std::string& channel = notification->channel;
     if (kind == ActionKind::kNotify) notifications.push_back(notification);
     if (kind == ActionKind::kUnlisten) leave_channels(channel);
-    if (kind == ActionKind::kListen && channels_.insert(channel).second) hub_.add_listener(channel, listener_);
+    if (kind == ActionKind::kListen && channels_.insert(channel).second)
+      hub_.add_listener(database_, channel, listener_);
   }
-  if (!notifications.empty()) hub_.publish_notifications(notifications);
+  if (!notifications.empty()) hub_.publish_notifications(database_, notifications);
 }
 
 void SessionNotifications::take_notifications(const std::function<void(const Notification&)>& consume) {

@@ -13,7 +13,8 @@ namespace sidedb {
 // Belongs to the event loop of session. Its constructor's arguments outlive it.
 class SessionNotifications final : public NotificationAccess {
  public:
-  SessionNotifications(NotificationHub& hub, EngineSession& session) : hub_(hub), session_(session) {}
+  SessionNotifications(NotificationHub& hub, EngineSession& session)
+      : hub_(hub), session_(session), database_(session.get_catalog()->database) {}
   SessionNotifications(const SessionNotifications&) = delete;
   SessionNotifications& operator=(const SessionNotifications&) = delete;
   ~SessionNotifications();
@@ -44,6 +45,7 @@ class SessionNotifications final : public NotificationAccess {
 
   NotificationHub& hub_;
   EngineSession& session_;
+  const ObjectId database_;
   NotificationListenerPointer listener_;  // null before the first LISTEN
   std::set<std::string> channels_;
   std::vector<Action> actions_;

@@ -19,6 +19,7 @@ void MapState::apply_publish(const OpenLoad& load, Lsn publish_lsn) {
     publishes_.back().key_filters = staged_publish_->get_footprint().get_key_filters();
     publishes_.back().corrected_rows = staged_publish_->get_footprint().get_corrected_rows();
   }
+  row_miss_count_ = 0;
   publish_lsn_.store(publish_lsn, std::memory_order_release);
 }
 

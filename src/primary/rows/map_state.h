@@ -67,6 +67,11 @@ class MapState : public std::enable_shared_from_this<MapState> {
   // Returns true for one caller at a time, which then calls end_greatest_key_read().
   bool try_begin_greatest_key_read() { return !is_reading_greatest_key_.exchange(true); }
   void end_greatest_key_read() { is_reading_greatest_key_ = false; }
+  // For TablePreloader. Returns the number of misses since the last publish, this one included.
+  uint64_t count_row_miss() { return row_miss_count_.fetch_add(1, std::memory_order_relaxed) + 1; }
+  // Returns true for one caller at a time, which then calls end_preload().
+  bool try_begin_preload() { return !is_preloading_.exchange(true); }
+  void end_preload() { is_preloading_ = false; }
 
   // The cache epoch: whatever was learned about the map before this position is suspect.
   Lsn get_publish_lsn() const { return publish_lsn_.load(std::memory_order_acquire); }
@@ -97,10 +102,13 @@ class MapState : public std::enable_shared_from_this<MapState> {
   std::atomic<Lsn> last_row_read_lsn_;
   std::atomic<bool> has_staged_publish_ = false;
   std::atomic<bool> is_reading_greatest_key_ = false;
+  std::atomic<bool> is_preloading_ = false;
   std::atomic<bool> is_dropped_ = false;
   std::atomic<bool> is_abandoned_ = false;
   std::atomic<bool> is_being_dropped_ = false;
   RecentVersions recent_versions_;
+
+  std::atomic<uint64_t> row_miss_count_ = 0;  // not beside the members that every read loads
 
   mutable SpinningMutex mutex_;
   std::vector<AppliedPublish> publishes_;  // oldest first

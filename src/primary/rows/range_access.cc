@@ -30,6 +30,7 @@ struct RangeAccess::PendingRange {
   const KeyRange& range;
   Direction direction;
   size_t row_limit;
+  ColumnsInUse columns;
   KeyRange covered = range;
   std::optional<KeyRange> unknown_keys;  // the part of covered that is not known to be empty
   bool follows_empty_range = false;
@@ -168,12 +169,16 @@ std::optional<Task<Result<RangeReadResult>>> RangeAccess::begin_read(Transaction
       read.set_stored_rows(*std::move(rows));
       return std::nullopt;
     }
-    if (!read.has_own_writes) read.cached_ranges = &cached_ranges;
+    if (!read.has_own_writes && !(read.columns && cached_ranges.try_skip_whole_rows()))
+      read.cached_ranges = &cached_ranges;
   }
+  ReadRange request{map.get_id(), *read.unknown_keys, {snapshot, base_lsn}, read.direction, stored_limit};
+  // The cache needs whole rows.
+  if (read.columns && read.cached_ranges == nullptr)
+    request.columns.emplace(read.columns->begin(), read.columns->end());
   transaction.has_read_pages = true;
   metrics_.range_page_reads.add();
-  return page_client_.read_range(
-      {map.get_id(), *read.unknown_keys, {snapshot, base_lsn}, read.direction, stored_limit});
+  return page_client_.read_range(std::move(request));
 }
 
 RowBatch RangeAccess::finish_read(TransactionState& transaction, MapState& map, PendingRange& read, Lsn snapshot) {
@@ -207,10 +212,11 @@ Task<> RangeAccess::read_following_keys(MapStatePointer map, KeyRange range, Lsn
 }
 
 Task<Result<RowBatch>> RangeAccess::read_range(TransactionState& transaction, MapState& map, KeyRange range,
-                                               Direction direction, size_t row_limit, Lsn snapshot) {
+                                               Direction direction, size_t row_limit, Lsn snapshot,
+                                               ColumnsInUse columns) {
   if (range.is_empty()) co_return RowBatch{};
   if (row_limit == 0) co_return RowBatch{{}, std::move(range)};
-  PendingRange read{range, direction, row_limit};
+  PendingRange read{range, direction, row_limit, columns};
   if (auto page_read = begin_read(transaction, map, read, snapshot)) {
     const TracedWait wait(transaction.owner->get_trace(), DelayCause::kMiss);
     SIDEDB_CO_ASSIGN(RangeReadResult stored, co_await await_interruptibly(transaction.owner, *std::move(page_read)));

@@ -8,15 +8,18 @@
 
 namespace sidedb {
 
+// The columns that the caller of a read uses; nullopt means all.
+using ColumnsInUse = std::optional<std::span<const ColumnId>>;
+
 // Belongs to one event loop and lives as long as its node.
 class RangeAccess {
  public:
   RangeAccess(PageClient& page_client, RangeCache& cache, LoopMetrics& metrics)
       : page_client_(page_client), cache_(cache), metrics_(metrics) {}
 
-  // As EngineSession::read_range(). It advances transaction.observed_lsn.
+  // As EngineSession::read_range(), or with columns as read_range_columns(). It advances transaction.observed_lsn.
   Task<Result<RowBatch>> read_range(TransactionState& transaction, MapState& map, KeyRange range, Direction direction,
-                                    size_t row_limit, Lsn snapshot);
+                                    size_t row_limit, Lsn snapshot, ColumnsInUse columns = {});
   // The same for several ranges, none of them empty, whose page reads run concurrently. row_limit is positive.
   Task<Result<std::vector<RowBatch>>> read_ranges(TransactionState& transaction, MapState& map,
                                                   std::span<const KeyRange> ranges, Direction direction,

@@ -12,6 +12,8 @@ constexpr uint64_t kMaximumBlockBytes = uint64_t{256} << 10;
 constexpr uint64_t kBlockOverheadBytes = 256;
 constexpr size_t kMaximumBlocksPerRead = 32;
 constexpr size_t kBlocksPerStep = 16;
+// Finite, because other ranges of the map may have small rows.
+constexpr int kSkipsAfterWideRows = 256;
 // An eviction ends once this fraction of the capacity is free.
 constexpr uint64_t kFreeSpaceDivisor = 16;
 // Between two steps, because the log writer may be waiting for the same core.
@@ -145,6 +147,7 @@ void CachedRanges::add_range(const KeyRange& range, Direction direction, std::sp
     return rows[direction == Direction::kForward ? index : rows.size() - 1 - index];
   };
   size_t first = 0;
+  bool has_wide_rows = false;
   do {
     const size_t last = std::min(first + kNewBlockRows, rows.size());
     std::vector<KeyedRow> block_rows;
@@ -152,10 +155,17 @@ void CachedRanges::add_range(const KeyRange& range, Direction direction, std::sp
     for (size_t i = first; i < last; ++i) block_rows.push_back(get_row(i));
     KeyRange keys{first == 0 ? range.begin : get_row(first).key, last == rows.size() ? range.end : get_row(last).key};
     auto block = std::make_shared<Block>(total_bytes_, std::move(keys), std::move(block_rows), snapshot);
-    if (!block->is_oversized()) insert_block(std::move(block), snapshot);
+    if (block->is_oversized()) {
+      has_wide_rows = true;
+    } else {
+      insert_block(std::move(block), snapshot);
+    }
     first = last;
   } while (first < rows.size());
+  if (!rows.empty()) whole_row_skip_count_ = has_wide_rows ? kSkipsAfterWideRows : 0;
 }
+
+bool CachedRanges::try_skip_whole_rows() { return whole_row_skip_count_ > 0 && whole_row_skip_count_.fetch_sub(1) > 0; }
 
 // It replaces the blocks that it contains, and leaves the keys of the others to them.
 void CachedRanges::insert_block(std::shared_ptr<Block> block, Lsn snapshot) {

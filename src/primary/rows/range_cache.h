@@ -25,6 +25,9 @@ class CachedRanges {
   std::optional<RowBatch> read_range(const KeyRange& range, Direction direction, size_t row_limit, Lsn snapshot);
   // rows, in direction, are all that range has at snapshot. Ignored if a later version has been applied.
   void add_range(const KeyRange& range, Direction direction, std::span<const KeyedRow> rows, Lsn snapshot);
+  // For a miss that needs only some columns. Returns true, a limited number of times, if the rows of the last
+  // add_range() were too large to be stored, so that reading whole rows would probably be useless too.
+  bool try_skip_whole_rows();
   // If a cached range shows that key has no row at snapshot: an upper bound of the LSN of its deletion.
   std::optional<Lsn> find_absence(std::string_view key, Lsn snapshot);
   // For a key that a page server has not had. Whether reading the keys after it will probably spare further requests,
@@ -65,6 +68,7 @@ class CachedRanges {
   Lsn publish_lsn_;
   // Gap reads spend it. A found absence earns one read, and an absent key that was fetched a fraction of one.
   std::atomic<int64_t> gap_read_credit_ = kInitialGapReadCredit;
+  std::atomic<int> whole_row_skip_count_ = 0;  // the remaining ones
 };
 
 // The memory budget of all CachedRanges. Thread-safe.

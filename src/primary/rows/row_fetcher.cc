@@ -84,8 +84,13 @@ Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry, bool
   --pending_fetch_count_;
   // A load that cannot be read fails its publish, never a transaction: the waiters fetch again without it.
   if (!response && probes_load) publish->cancel(response.get_error());
-  if (response && !is_staged_only && !lookup.version && response->version.kind == VersionKind::kTombstone)
-    ranges_.prefetch_following_keys(*map, key, sequencer_.get_visible_lsn());
+  if (response && !is_staged_only && !lookup.version) {
+    if (response->version.kind == VersionKind::kTombstone) {
+      ranges_.prefetch_following_keys(*map, key, sequencer_.get_visible_lsn());
+    } else {
+      preloader_.record_miss(*map);
+    }
+  }
 
   const RowCache::EntryGuard entry = cache_.access_entry(*pinned_entry);
   const std::shared_ptr<RowFetch> fetch = std::move(entry->fetch);

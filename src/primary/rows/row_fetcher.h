@@ -4,6 +4,7 @@
 #include "page_client/page_client.h"
 #include "primary/rows/range_access.h"
 #include "primary/rows/row_cache.h"
+#include "primary/rows/table_preloader.h"
 #include "primary/sequencer.h"
 
 namespace sidedb {
@@ -11,8 +12,9 @@ namespace sidedb {
 // Belongs to one event loop and lives as long as its node.
 class RowFetcher {
  public:
-  RowFetcher(Sequencer& sequencer, RowCache& cache, RangeAccess& ranges, PageClient& page_client)
-      : sequencer_(sequencer), cache_(cache), ranges_(ranges), page_client_(page_client) {}
+  RowFetcher(Sequencer& sequencer, RowCache& cache, RangeAccess& ranges, TablePreloader& preloader,
+             PageClient& page_client)
+      : sequencer_(sequencer), cache_(cache), ranges_(ranges), preloader_(preloader), page_client_(page_client) {}
 
   // The next three are called with the entry's guard.
 
@@ -39,6 +41,7 @@ class RowFetcher {
   Sequencer& sequencer_;
   RowCache& cache_;
   RangeAccess& ranges_;
+  TablePreloader& preloader_;
   PageClient& page_client_;
   size_t pending_fetch_count_ = 0;
 };

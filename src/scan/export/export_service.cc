@@ -5,6 +5,7 @@
 #include "scan/export/table_export.h"
 #include "scan/offload/message_buffer.h"
 #include "scan/offload/offloaded_statement.h"
+#include "sql/system/user_object_names.h"
 #include "types/binary_format.h"
 
 namespace sidedb {
@@ -36,9 +37,13 @@ class PartOutput {
     co_return memory_.set_bytes(account_, writer_->get_memory_bytes());
   }
 
-  Task<Result<ExportedFiles>> finish_part() {
+  // catalog has the names of the columns' types.
+  Task<Result<ExportedFiles>> finish_part(const Catalog& catalog) {
     SIDEDB_CO_TRY(check_is_connected());
-    co_return co_await run_blocking(pool_, [&] { return writer_->finish_part(); });
+    SIDEDB_CO_ASSIGN(ExportedFiles files, co_await run_blocking(pool_, [&] { return writer_->finish_part(); }));
+    for (ExportedColumn& column : files.columns)
+      column.type_name = print_user_object_names(catalog, get_default_search_path(), std::move(column.type_name));
+    co_return files;
   }
 
  private:
@@ -116,7 +121,7 @@ class ExportService {
       SIDEDB_CO_TRY(
           co_await output.write_rows([&](PartWriter& writer) { return decoder.write_rows(batch.rows, writer); }));
     }
-    co_return co_await output.finish_part();
+    co_return co_await output.finish_part(snapshot->get_catalog());
   }
 
   Task<Result<ExportedFiles>> write_query_result(const WriteExportPart& request, DisconnectCheck is_disconnected) {
@@ -135,7 +140,7 @@ class ExportService {
     ExportedResult result({statement.get_columns(), formats}, control, output);
     SIDEDB_CO_TRY(co_await statement.execute_query(result));
     SIDEDB_CO_TRY(co_await result.flush());
-    co_return co_await output.finish_part();
+    co_return co_await output.finish_part(statement.get_catalog());
   }
 
   const ScanServices services_;

@@ -9,7 +9,8 @@ namespace {
 constexpr std::string_view kDeletedColumnName = "_deleted";
 
 // DDL can change the value of every row without writing one.
-Status check_definition_is_continued(const Table& table, const Catalog& earlier_catalog, Lsn since_lsn) {
+Status check_definition_is_continued(const Table& table, const QualifiedName& name, const Catalog& earlier_catalog,
+                                     Lsn since_lsn) {
   const auto make_refusal = [&](std::string_view change) {
     return Error{
         ErrorCode::kObjectNotInPrerequisiteState,
@@ -18,6 +19,8 @@ Status check_definition_is_continued(const Table& table, const Catalog& earlier_
   };
   const std::shared_ptr<const Table> earlier_table = earlier_catalog.find_table(table.id);
   if (!earlier_table) return make_refusal("was created, truncated or rewritten");
+  if (const CatalogRelation earlier = find_relation(earlier_catalog, name); earlier && earlier.table != earlier_table)
+    return make_refusal("took the name of another table");
   for (const Column& column : table.columns) {
     const Column* const namesake = earlier_table->find_column(column.name);
     const bool is_new = std::ranges::count(earlier_table->columns, column.id, &Column::id) == 0;
@@ -40,7 +43,7 @@ Task<Result<std::vector<ExportPart>>> plan_table_export(SnapshotSource& snapshot
                          source.table_name);
   if (source.since_lsn) {
     SIDEDB_CO_ASSIGN(const SnapshotPointer earlier, co_await snapshots.pin_snapshot(source.since_lsn, false));
-    SIDEDB_CO_TRY(check_definition_is_continued(*table, earlier->get_catalog(), source.since_lsn));
+    SIDEDB_CO_TRY(check_definition_is_continued(*table, name, earlier->get_catalog(), source.since_lsn));
   }
   const ScanUnitsPointer units = co_await snapshots.get_scan_units(*snapshot, source.table, request.workers);
   std::vector<ExportPart> parts;

@@ -47,7 +47,8 @@ ObjectAccess define_new_object_access(const AccessControl& access, const Default
 
 // As DdlContext::change_access(), but the commit fails if the current user may no longer make the change by then.
 Status change_access_as_current_user(const DdlContext& context, AccessEdit edit, SchemaLockUse lock_use);
-// Those that roles have defined or get.
-ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles);
+// Those that roles have defined or get, in database or else in all.
+ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles,
+                                       std::optional<ObjectId> database = std::nullopt);
 
 }  // namespace sidedb

@@ -1,9 +1,9 @@
 // GRANT and REVOKE of privileges, and ALTER DEFAULT PRIVILEGES. There are no grant options, so only owners grant.
 #include <absl/strings/ascii.h>
 
+#include "catalog/databases.h"
 #include "catalog/user_object_lookup.h"
 #include "sql/access/access_statements.h"
-#include "sql/ddl/database_statements.h"
 #include "sql/ddl/user_object_statements.h"
 #include "sql/system/system_relation.h"
 
@@ -15,7 +15,9 @@ Result<ObjectKind> read_object_kind(const PgQuery__GrantStmt& statement) {
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return ObjectKind::kSequence;
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) return ObjectKind::kSchema;
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE) return ObjectKind::kDatabase;
-  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) return ObjectKind::kType;
+  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
+      statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN)
+    return ObjectKind::kType;
   if (is_user_object_type(statement.objtype)) return ObjectKind::kFunction;
   return make_unsupported_error("a privilege on a " + format_object_type(statement.objtype));
 }
@@ -138,8 +140,8 @@ Result<std::vector<NamedObject>> list_objects(const DdlContext& context, const P
       SIDEDB_ASSIGN(const UserObjectPointer object, resolve_user_object(context, statement.objtype, *node));
       objects.push_back(describe_object(*object));
     } else if (kind == ObjectKind::kDatabase) {
-      SIDEDB_TRY(check_is_default_database(context, get_string(*node)));
-      objects.push_back({kind, kDatabaseObject, std::string(get_string(*node))});
+      SIDEDB_ASSIGN(const ObjectId database, resolve_database(*context.get_catalog()->access, get_string(*node)));
+      objects.push_back(describe_database(database, get_string(*node)));
     } else {
       SIDEDB_ASSIGN(objects.emplace_back(), kind == ObjectKind::kSchema
                                                 ? resolve_schema(context, *node)
@@ -191,7 +193,8 @@ Result<std::vector<DefaultPrivilegeKey>> list_default_keys(const DdlContext& con
     if (!current_roles.has_privileges_of(creator)) {
       return Error{ErrorCode::kInsufficientPrivilege, "permission denied to change default privileges"};
     }
-    for (const std::optional<ObjectId>& schema : schemas) keys.push_back({creator, kind, schema});
+    for (const std::optional<ObjectId>& schema : schemas)
+      keys.push_back({creator, kind, schema, context.get_catalog()->database});
   }
   return keys;
 }
@@ -257,9 +260,6 @@ Task<Status> change_default_privileges(DdlContext& context, const PgQuery__Alter
   SIDEDB_CO_ASSIGN(const auto keys, list_default_keys(context, SIDEDB_NODE_LIST(statement, options), kind));
   SIDEDB_CO_ASSIGN(const GrantEdit edit, editor.make_edit(kind));
   for (const DefaultPrivilegeKey& key : keys) {
-    if (!key.schema)
-      SIDEDB_CO_TRY(
-          check_is_default_database(context, context.get_session().connection.get_startup_request().database));
     if ((kind == ObjectKind::kType || kind == ObjectKind::kFunction) && !key.schema && !edit.is_grant &&
         std::ranges::count(edit.grantees, kPublicRole) > 0)
       co_return make_unsupported_error("revoking a default privilege on types or functions from PUBLIC");

@@ -3,15 +3,15 @@
 #include <absl/strings/numbers.h>
 
 #include "catalog/access_change.h"
+#include "catalog/databases.h"
 #include "common/serialization.h"
 #include "sql/access/access_statements.h"
-#include "sql/ddl/database_statements.h"
 #include "sql/session/setting_statements.h"
 
 namespace sidedb {
 namespace {
 
-// For each of the two lists of a role. Every node holds them in memory.
+// For each list of a role. Every node holds them in memory.
 constexpr size_t kMaximumDefaultBytes = 8192;
 
 // Only a superuser may change the options of another role, or a connection limit. edit does not refer to the statement.
@@ -52,25 +52,43 @@ Result<DefaultsEdit> read_defaults_edit(const DdlContext& context, const PgQuery
   });
 }
 
-Status change_defaults(const DdlContext& context, RoleId id, SettingValues LoginOptions::* list,
+// database is nullopt for the defaults in all databases.
+Status change_defaults(const DdlContext& context, RoleId id, std::optional<ObjectId> database,
                        const PgQuery__VariableSetStmt& statement) {
   SIDEDB_ASSIGN(DefaultsEdit edit, read_defaults_edit(context, statement));
-  SettingValues values = get_login_options(*context.get_catalog()->access, id).*list;
+  const LoginOptions& previous = get_login_options(*context.get_catalog()->access, id);
+  SettingValues values = database ? get_database_settings(previous, *database) : previous.settings;
   const size_t previous_bytes = serialize(values).size();
   edit(values);
   if (serialize(values).size() > std::max(kMaximumDefaultBytes, previous_bytes)) {
     return make_error(ErrorCode::kProgramLimitExceeded,
                       "the parameter defaults of a role or database have at most {} bytes", kMaximumDefaultBytes);
   }
-  return edit_login_options(context, id,
-                            [list, edit = std::move(edit)](LoginOptions& options) { edit(options.*list); });
+  return edit_login_options(context, id, [database, edit = std::move(edit)](LoginOptions& options) {
+    if (!database) return edit(options.settings);
+    SettingValues newest = get_database_settings(options, *database);
+    edit(newest);
+    set_database_settings(options, *database, std::move(newest));
+  });
 }
 
 // The administrator owns every database.
-Status check_owns_database(const DdlContext& context, std::string_view name) {
-  SIDEDB_TRY(check_is_default_database(context, name));
-  if (get_authorization(context.get_session()).get_current_roles().is_superuser) return Ok{};
+Result<ObjectId> resolve_owned_database(const DdlContext& context, std::string_view name) {
+  SIDEDB_ASSIGN(const ObjectId database, resolve_database(*context.get_catalog()->access, name));
+  if (get_authorization(context.get_session()).get_current_roles().is_superuser) return database;
   return make_error(ErrorCode::kInsufficientPrivilege, "must be owner of database {}", name);
+}
+
+Status set_database_connection_limit(const DdlContext& context, ObjectId database, int32_t limit) {
+  if (!database) return set_connection_limit(context, kPublicRole, limit);
+  const auto edit = [database, limit](const AccessControl& access) {
+    ChangeAccess change;
+    for (const auto& [name, entry] : access.databases) {
+      if (entry.id == database && !entry.is_dropped) change.databases[name] = {database, false, limit};
+    }
+    return change;
+  };
+  return change_access_as_current_user(context, edit, SchemaLockUse::kNone);
 }
 
 }  // namespace
@@ -97,20 +115,22 @@ Task<Status> alter_role_defaults(DdlContext& context, const PgQuery__AlterRoleSe
     co_return Error{ErrorCode::kInsufficientPrivilege, "permission denied to alter role",
                     "Only superusers change the defaults of other roles."};
   }
-  SIDEDB_CO_TRY(check_is_default_database(context, statement.database));
-  const auto list = *statement.database == '\0' ? &LoginOptions::settings : &LoginOptions::database_settings;
-  co_return change_defaults(context, id, list, *statement.setstmt);
+  std::optional<ObjectId> database;
+  if (*statement.database != '\0') {
+    SIDEDB_CO_ASSIGN(database, resolve_database(*context.get_catalog()->access, statement.database));
+  }
+  co_return change_defaults(context, id, database, *statement.setstmt);
 }
 
 Task<Status> alter_database_defaults(DdlContext& context, const PgQuery__AlterDatabaseSetStmt& statement) {
   SIDEDB_CO_TRY(co_await context.begin_access_change(SchemaLockUse::kNone));
-  SIDEDB_CO_TRY(check_owns_database(context, statement.dbname));
-  co_return change_defaults(context, kPublicRole, &LoginOptions::database_settings, *statement.setstmt);
+  SIDEDB_CO_ASSIGN(const ObjectId database, resolve_owned_database(context, statement.dbname));
+  co_return change_defaults(context, kPublicRole, database, *statement.setstmt);
 }
 
 Task<Status> alter_database(DdlContext& context, const PgQuery__AlterDatabaseStmt& statement) {
   SIDEDB_CO_TRY(co_await context.begin_access_change(SchemaLockUse::kNone));
-  SIDEDB_CO_TRY(check_owns_database(context, statement.dbname));
+  SIDEDB_CO_ASSIGN(const ObjectId database, resolve_owned_database(context, statement.dbname));
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, options)) {
     const PgQuery__DefElem& option = *node->def_elem;
     if (std::string_view(option.defname) != "connection_limit") {
@@ -119,7 +139,7 @@ Task<Status> alter_database(DdlContext& context, const PgQuery__AlterDatabaseStm
     if (option.arg == nullptr) continue;  // DEFAULT, which PostgreSQL ignores
     SIDEDB_CO_ASSIGN(const std::string text, get_constant_text(*option.arg));
     SIDEDB_CO_ASSIGN(const int32_t limit, parse_connection_limit(text));
-    SIDEDB_CO_TRY(set_connection_limit(context, kPublicRole, limit));
+    SIDEDB_CO_TRY(set_database_connection_limit(context, database, limit));
   }
   co_return Ok{};
 }

@@ -1,6 +1,7 @@
 // The owners of new objects, OWNER TO, REASSIGN OWNED and DROP OWNED.
 #include "catalog/access_change.h"
 #include "sql/access/access_statements.h"
+#include "sql/ddl/database_statements.h"
 #include "sql/ddl/sequence_definition.h"
 
 namespace sidedb {
@@ -63,17 +64,19 @@ Status change_access_as_current_user(const DdlContext& context, AccessEdit edit,
     ChangeAccess change = edit(access);
     const auto is_owner = [&](const auto& entry) { return roles.has_privileges_of(entry.second.owner); };
     const auto is_creator = [&](const auto& entry) { return roles.has_privileges_of(entry.first.creator); };
-    if ((roles.is_superuser || change.roles.empty()) && std::ranges::all_of(change.objects, is_owner) &&
-        std::ranges::all_of(change.default_privileges, is_creator))
+    if ((roles.is_superuser || (change.roles.empty() && change.databases.empty())) &&
+        std::ranges::all_of(change.objects, is_owner) && std::ranges::all_of(change.default_privileges, is_creator))
       return change;
     return make_denied_change();
   };
   return context.change_access(checked_edit, lock_use);
 }
 
-ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles) {
+ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles,
+                                       std::optional<ObjectId> database) {
   ChangeAccess change;
   for (auto [key, grants] : access.default_privileges) {
+    if (database && key.database != *database) continue;
     if (std::ranges::count(roles, key.creator) > 0) {
       change.default_privileges[key] = {};
     } else if (remove_grants(grants, roles)) {
@@ -85,7 +88,7 @@ ChangeAccess remove_default_privileges(const AccessControl& access, std::span<co
 
 ObjectAccess define_new_object_access(const AccessControl& access, const DefaultPrivilegeKey& key) {
   ObjectAccess object{key.creator};
-  for (const DefaultPrivilegeKey& matching_key : {key, {key.creator, key.kind}}) {
+  for (const DefaultPrivilegeKey& matching_key : {key, {key.creator, key.kind, std::nullopt, key.database}}) {
     const auto defaults = access.default_privileges.find(matching_key);
     if (defaults == access.default_privileges.end()) continue;
     object.grants = get_grants(object, key.kind);
@@ -99,8 +102,8 @@ std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, c
   const auto define_access = [&](ObjectId id, ObjectKind kind,
                                  std::string_view schema_name) -> std::optional<ChangeAccess> {
     if (id.value <= catalog.last_object_id) return std::nullopt;
-    ObjectAccess object =
-        define_new_object_access(*catalog.access, {creator, kind, catalog.find_schema(schema_name)->id});
+    ObjectAccess object = define_new_object_access(
+        *catalog.access, {creator, kind, catalog.find_schema(schema_name)->id, catalog.database});
     if (object.owner == kAdministratorRole && !object.grants) return std::nullopt;
     return ChangeAccess{.objects = {{id, std::move(object)}}};
   };
@@ -119,10 +122,7 @@ std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, c
 }
 
 Status check_may_create_schema(const DdlContext& context, RoleId owner) {
-  const SessionState& session = context.get_session();
-  const PrivilegeRequirement requirement{
-      {ObjectKind::kDatabase, kDatabaseObject, session.connection.get_startup_request().database}, kCreatePrivilege};
-  SIDEDB_TRY(get_authorization(session).check_requirements({&requirement, 1}));
+  SIDEDB_TRY(check_database_privilege(context, kCreatePrivilege));
   return check_may_act_as(context, owner);
 }
 
@@ -213,10 +213,11 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
       objects.push_back(id);
     }
   }
-  for (const auto& [key, grants] : remove_default_privileges(*access, roles).default_privileges)
+  const ObjectId database = context.get_catalog()->database;
+  for (const auto& [key, grants] : remove_default_privileges(*access, roles, database).default_privileges)
     SIDEDB_CO_TRY(check_may_revoke(key.creator));
-  const auto revoke_all = [roles, objects](const AccessControl& newest) {
-    ChangeAccess change = remove_default_privileges(newest, roles);
+  const auto revoke_all = [roles, objects, database](const AccessControl& newest) {
+    ChangeAccess change = remove_default_privileges(newest, roles, database);
     change.revoked_roles = roles;
     for (const ObjectId id : objects) {
       ObjectAccess object = get_object_access(newest, id);

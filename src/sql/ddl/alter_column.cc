@@ -97,6 +97,8 @@ class ColumnEditor {
 
   Status add_identity(const PgQuery__Constraint& identity) const {
     SIDEDB_TRY(check_sequence_type(column_.type.id));
+    if (column_.type.is_domain())
+      return make_column_error(ErrorCode::kInvalidParameterValue, "has a domain as its type");
     constexpr ErrorCode kCode = ErrorCode::kObjectNotInPrerequisiteState;
     if (!column_.is_not_null) return make_column_error(kCode, "must be declared NOT NULL before identity can be added");
     if (is_identity()) return make_column_error(kCode, "is already an identity column");
@@ -150,6 +152,10 @@ class ColumnEditor {
 Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command,
                         std::vector<ConstraintDeclaration>& constraints) {
   SIDEDB_CO_ASSIGN(ColumnDeclaration declaration, read_column_declaration(context, *command.def->column_def));
+  if (declaration.default_expression != nullptr) {
+    SIDEDB_CO_ASSIGN(declaration.column.default_value,
+                     build_column_default(context, declaration.column, *declaration.default_expression));
+  }
   Table definition = *context.get_table(table);
   const bool is_skipped = command.missing_ok != 0 && definition.find_column(declaration.column.name) != nullptr;
   const Result<ColumnId> column = append_column(definition, std::move(declaration.column));
@@ -160,7 +166,13 @@ Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__Alte
   if (declaration.has_sequence) SIDEDB_CO_TRY(add_column_sequence(context, table, *column, declaration.identity));
   SIDEDB_CO_TRY(resolve_default_objects(context, table, *column));
   std::ranges::move(declaration.constraints, std::back_inserter(constraints));
-  co_return co_await fill_column(context, table, *column);
+  SIDEDB_CO_TRY(co_await fill_column(context, table, *column));
+  for (const std::shared_ptr<const Table> filled = context.get_table(table);
+       const CheckConstraint& check : filled->checks) {
+    if (check.is_from_domain && check.columns.front() == *column)
+      SIDEDB_CO_TRY(co_await validate_check(context, table, check));
+  }
+  co_return Ok{};
 }
 
 Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {

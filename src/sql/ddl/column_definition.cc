@@ -62,8 +62,7 @@ Status apply_constraint_attribute(PgQuery__ConstrType attribute, const PgQuery__
   return Ok{};
 }
 
-Status read_column_constraints(const DdlContext& context, const PgQuery__ColumnDef& definition,
-                               ColumnDeclaration& declaration) {
+Status read_column_constraints(const PgQuery__ColumnDef& definition, ColumnDeclaration& declaration) {
   Column& column = declaration.column;
   bool is_declared_nullable = false;
   size_t default_count = declaration.has_sequence ? 1 : 0;
@@ -81,9 +80,11 @@ Status read_column_constraints(const DdlContext& context, const PgQuery__ColumnD
       column.is_not_null = true;
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT) {
       ++default_count;
-      SIDEDB_ASSIGN(column.default_value, build_column_default(context, column, *constraint.raw_expr));
+      declaration.default_expression = constraint.raw_expr;
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY) {
       ++default_count;
+      if (column.type.is_domain())
+        return Error{ErrorCode::kInvalidParameterValue, "identity column type must be smallint, integer, or bigint"};
       declaration.has_sequence = column.is_not_null = true;
       declaration.identity = &constraint;
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
@@ -111,7 +112,7 @@ Result<ColumnDeclaration> read_column_declaration(const DdlContext& context, con
   } else {
     SIDEDB_TRY(set_column_type(context, declaration.column, definition));
   }
-  SIDEDB_TRY(read_column_constraints(context, definition, declaration));
+  SIDEDB_TRY(read_column_constraints(definition, declaration));
   return declaration;
 }
 
@@ -188,7 +189,7 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
 Status resolve_default_objects(const DdlContext& context, ObjectId table, ColumnId column) {
   const std::shared_ptr<const Table> definition = context.get_table(table);
   const ColumnDefault& default_value = definition->get_column(column).default_value;
-  if (default_value.kind != DefaultKind::kExpression) return Ok{};
+  if (default_value.kind != DefaultKind::kExpression || default_value.is_from_domain) return Ok{};
   SIDEDB_ASSIGN(const std::string text,
                 replace_names_by_oids(context.get_session(), *definition, default_value.expression));
   if (text == default_value.expression) return Ok{};

@@ -7,11 +7,12 @@ namespace sidedb {
 
 // It points into the parse tree.
 struct ColumnDeclaration {
-  Column column;  // without an id, and without the default if it has a sequence
+  Column column;  // without an id and a default
   bool has_sequence = false;
   const PgQuery__Constraint* identity = nullptr;  // null for a serial column
   std::vector<ConstraintDeclaration> constraints;
   const ParseNode* generation_expression = nullptr;
+  const ParseNode* default_expression = nullptr;
 };
 
 Result<ColumnDeclaration> read_column_declaration(const DdlContext& context, const PgQuery__ColumnDef& definition);

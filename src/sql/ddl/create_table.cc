@@ -55,6 +55,7 @@ class TableCreator {
     SIDEDB_ASSIGN(ColumnDeclaration declaration, read_column_declaration(context_, *element.column_def));
     SIDEDB_ASSIGN(const ColumnId column, append_column(table_, std::move(declaration.column)));
     if (declaration.has_sequence) sequence_columns_.emplace_back(column, declaration.identity);
+    if (declaration.default_expression != nullptr) defaults_.emplace_back(column, declaration.default_expression);
     if (declaration.generation_expression != nullptr)
       generated_columns_.emplace_back(column, declaration.generation_expression);
     std::ranges::move(declaration.constraints, std::back_inserter(constraints_));
@@ -78,6 +79,7 @@ class TableCreator {
     SIDEDB_CO_TRY(context_.change_catalog(PutTable{table_}));
     for (const auto& [column, identity] : sequence_columns_)
       SIDEDB_CO_TRY(add_column_sequence(context_, id_, column, identity));
+    if (!defaults_.empty()) SIDEDB_CO_TRY(add_defaults());
     for (const Column& column : table_.columns) SIDEDB_CO_TRY(resolve_default_objects(context_, id_, column.id));
     for (const ConstraintDeclaration& constraint : constraints_) {
       if (!constraint.is_primary_key()) SIDEDB_CO_TRY(co_await add_constraint(context_, id_, constraint));
@@ -91,6 +93,16 @@ class TableCreator {
   }
 
  private:
+  // They follow the sequences of serial columns, which they may name.
+  Status add_defaults() {
+    Table table = *context_.get_table(id_);
+    for (const auto& [id, expression] : defaults_) {
+      Column& column = table.columns[table.get_column_index(id)];
+      SIDEDB_ASSIGN(column.default_value, build_column_default(context_, column, *expression));
+    }
+    return context_.change_catalog(PutTable{std::move(table)});
+  }
+
   Status add_like_columns(const PgQuery__TableLikeClause& clause) {
     SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(*clause.relation));
     SIDEDB_ASSIGN(const CatalogRelation relation,
@@ -143,6 +155,7 @@ class TableCreator {
 
   Status copy_checks(const LikeClause& like) {
     for (CheckConstraint check : like.source->checks) {
+      if (check.is_from_domain) continue;
       for (ColumnId& column : check.columns) column = map_column(like, column);
       if (!like.includes(kComments)) check.comment.clear();
       check.is_validated = true;
@@ -172,6 +185,7 @@ class TableCreator {
   const ObjectId id_;
   std::vector<std::pair<ColumnId, const PgQuery__Constraint*>> sequence_columns_;
   std::vector<std::pair<ColumnId, const ParseNode*>> generated_columns_;
+  std::vector<std::pair<ColumnId, const ParseNode*>> defaults_;
   std::vector<ConstraintDeclaration> constraints_;
   std::vector<LikeClause> like_clauses_;
 };

@@ -127,10 +127,11 @@ Task<Status> drop_database(DdlContext& context, const PgQuery__DropdbStmt& state
   co_return co_await context.commit_statement();
 }
 
-Status check_is_default_database(const DdlContext& context, std::string_view name) {
-  SIDEDB_TRY(check_database_exists(*context.get_catalog()->access, name));
-  if (!find_database_id(*context.get_catalog()->access, name)) return Ok{};
-  return make_unsupported_error(fmt::format("a privilege or default of its own for database \"{}\"", name));
+Status check_database_privilege(const DdlContext& context, PrivilegeSet privilege) {
+  const SessionState& session = context.get_session();
+  const PrivilegeRequirement requirement{
+      describe_database(context.get_catalog()->database, session.connection.get_startup_request().database), privilege};
+  return get_authorization(session).check_requirements({&requirement, 1});
 }
 
 }  // namespace sidedb

@@ -8,8 +8,7 @@ namespace sidedb {
 Task<Status> create_database(DdlContext& context, const PgQuery__CreatedbStmt& statement);
 Task<Status> drop_database(DdlContext& context, const PgQuery__DropdbStmt& statement);
 
-// For a statement that changes the privileges or defaults of a database, which all databases share: name must be one of
-// the default database.
-Status check_is_default_database(const DdlContext& context, std::string_view name);
+// Checks that the current user has privilege on the session's database.
+Status check_database_privilege(const DdlContext& context, PrivilegeSet privilege);
 
 }  // namespace sidedb

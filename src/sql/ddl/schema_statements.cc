@@ -79,8 +79,8 @@ Task<Status> create_schema(DdlContext& context, const PgQuery__CreateSchemaStmt&
   }
   const ObjectId id(context.get_next_id());
   SIDEDB_CO_TRY(context.change_catalog(PutSchema{{id, std::move(name)}}));
-  co_return context.change_catalog(
-      ChangeAccess{.objects = {{id, define_new_object_access(*access, {owner, ObjectKind::kSchema})}}});
+  const DefaultPrivilegeKey key{owner, ObjectKind::kSchema, std::nullopt, context.get_catalog()->database};
+  co_return context.change_catalog(ChangeAccess{.objects = {{id, define_new_object_access(*access, key)}}});
 }
 
 Task<Status> drop_schemas(DdlContext& context, const PgQuery__DropStmt& statement) {

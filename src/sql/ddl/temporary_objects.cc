@@ -5,6 +5,7 @@
 #include "sql/access/access_checks.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/ddl/column_definition.h"
+#include "sql/ddl/database_statements.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/table_building.h"
 #include "sql/ddl/user_object_usage.h"
@@ -110,9 +111,7 @@ Task<Status> run_commit_actions(SessionState& session) {
 
 Result<std::string> prepare_temporary_schema(const DdlContext& context) {
   SessionState& session = context.get_session();
-  const PrivilegeRequirement requirement{
-      {ObjectKind::kDatabase, kDatabaseObject, session.connection.get_startup_request().database}, kTemporaryPrivilege};
-  SIDEDB_TRY(get_authorization(session).check_requirements({&requirement, 1}));
+  SIDEDB_TRY(check_database_privilege(context, kTemporaryPrivilege));
   SessionSettings& settings = session.connection.get_settings();
   // The name outlives a rollback, so it cannot be derived from an ObjectId.
   if (settings.get_temporary_schema().empty())

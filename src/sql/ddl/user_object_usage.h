@@ -15,7 +15,10 @@ std::set<uint32_t> list_used_objects(const Table& table);  // by any of its part
 std::set<uint32_t> list_used_objects(const View& view);
 std::set<uint32_t> list_used_objects(const UserObject& object);
 
-// Sets Table::environment, also for new_index, which table is about to get.
+// The tables whose environment has type.
+std::vector<ObjectId> list_using_tables(const Catalog& catalog, const UserObject& type);
+
+// Sets Table::environment, also for new_index, which table is about to get, and what the columns inherit from domains.
 void update_environment(const Catalog& catalog, Table& table, const Index& new_index = {});
 
 }  // namespace sidedb

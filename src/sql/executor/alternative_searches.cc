@@ -9,6 +9,8 @@ namespace sidedb {
 namespace {
 
 constexpr uint64_t kMaximumEntriesPerRead = 4096;
+// Most ranges are short, and the primary's range cache serves no read with a much greater limit.
+constexpr uint64_t kFirstEntriesPerRange = 256;
 constexpr size_t kCandidateBatchRows = 256;
 
 }  // namespace
@@ -57,8 +59,10 @@ Task<Status> AlternativeSearches::read_entries(Progress& progress, uint64_t entr
     const auto end = unread_ranges.begin() + std::min({unread_ranges.size(), kMaximumPrefetchedRanges, read_limit});
     const std::vector<KeyRange> ranges(std::make_move_iterator(unread_ranges.begin()), std::make_move_iterator(end));
     unread_ranges.erase(unread_ranges.begin(), end);
-    SIDEDB_CO_ASSIGN(std::vector<RowBatch> batches, co_await context_.get_engine().read_ranges(
-                                                        map, ranges, Direction::kForward, read_limit / ranges.size()));
+    const uint64_t row_limit =
+        std::min(read_limit / ranges.size(), std::max(kFirstEntriesPerRange, 2 * progress.entry_count));
+    SIDEDB_CO_ASSIGN(std::vector<RowBatch> batches,
+                     co_await context_.get_engine().read_ranges(map, ranges, Direction::kForward, row_limit));
     for (size_t i = 0; i < ranges.size(); ++i) {
       RowBatch& batch = batches[i];
       if (context_.original_rows != nullptr)

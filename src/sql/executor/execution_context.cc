@@ -52,7 +52,9 @@ Status ExecutionContext::count_examined_rows(uint64_t row_count) {
 
 uint64_t ExecutionContext::get_row_budget() const {
   const uint64_t session_budget = session->connection.get_settings().get_row_budget();
-  return session_budget != 0 ? session_budget : uint64_t{session->settings.statement_row_budget};
+  const uint64_t node_budget = session->settings.statement_row_budget;
+  // A scan worker has no budget, although it gets the parameters of an offloaded statement's session.
+  return session_budget != 0 && node_budget != UINT64_MAX ? session_budget : node_budget;
 }
 
 Status ExecutionContext::check_row_budget(uint64_t row_count) const {

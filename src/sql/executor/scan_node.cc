@@ -209,9 +209,23 @@ class RangeScanNode : public PrefetchableScan {
   }
 
   Task<Result<RowBatch>> read_batch(ExecutionContext& context, KeyRange range, uint64_t row_limit) const {
-    if (context.node_states.empty())
-      return context.get_engine().read_range(map_, std::move(range), search_.direction, row_limit);
+    if (context.node_states.empty()) return read_engine_batch(context, std::move(range), row_limit);
     return read_batch_with_state(context, std::move(range), row_limit);
+  }
+
+  Task<Result<RowBatch>> read_engine_batch(ExecutionContext& context, KeyRange range, uint64_t row_limit) const {
+    // A statement compares or rewrites the whole of a row that it locks.
+    if (search_.index_position || reference_.are_rows_locked() ||
+        reference_.column_slots.size() == table_.columns.size())
+      return context.get_engine().read_range(map_, std::move(range), search_.direction, row_limit);
+    return read_used_columns(context, std::move(range), row_limit);
+  }
+
+  Task<Result<RowBatch>> read_used_columns(ExecutionContext& context, KeyRange range, uint64_t row_limit) const {
+    absl::InlinedVector<ColumnId, 16> columns;
+    for (const ColumnSlot& slot : reference_.column_slots) columns.push_back(table_.columns[slot.column_index].id);
+    co_return co_await context.get_engine().read_range_columns(map_, std::move(range), search_.direction, row_limit,
+                                                               columns);
   }
 
   // Uses the candidate rows, the prefetched batches and the original rows.
@@ -224,7 +238,7 @@ class RangeScanNode : public PrefetchableScan {
     if (prefetched != prefetched_batches.end()) {
       batch = prefetched->second;
     } else {
-      SIDEDB_CO_ASSIGN(batch, co_await context.get_engine().read_range(map_, range, search_.direction, row_limit));
+      SIDEDB_CO_ASSIGN(batch, co_await read_engine_batch(context, range, row_limit));
     }
     if (context.original_rows != nullptr) context.original_rows->restore_batch(map_, range, search_.direction, batch);
     co_return batch;

@@ -14,7 +14,7 @@ AdvisoryLock get_requested_lock(const FunctionCall& call) {
   const bool is_pair = call.arguments.size() == 2;
   const int64_t value =
       is_pair ? call.get_integer(0) << 32 | static_cast<uint32_t>(call.get_integer(1)) : call.get_integer(0);
-  return {{value, is_pair}, has_name_part(call, "_shared")};
+  return {{value, is_pair, call.context.get_engine().get_catalog()->database.value}, has_name_part(call, "_shared")};
 }
 
 Task<Result<Value>> acquire_lock(FunctionCall call) {

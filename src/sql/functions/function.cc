@@ -1,7 +1,9 @@
 #include "sql/functions/function.h"
+#include "sql/functions/domain_functions.h"
 #include "sql/functions/enum_functions.h"
 #include "sql/functions/extensions.h"
 #include "sql/functions/record_functions.h"
+#include "sql/session/snapshot_sharing.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/session_activity.h"
 #include "types/input_error.h"
@@ -17,8 +19,8 @@ void register_scalar_functions(FunctionRegistry& registry) {
   register_datetime_functions(registry);
   register_datetime_field_functions(registry);
   register_encoding_functions(registry);
+  register_domain_functions(registry);
   register_enum_functions(registry);
-  register_extension_functions(registry);
   register_formatting_functions(registry);
   register_json_functions(registry);
   register_jsonb_modification_functions(registry);
@@ -29,12 +31,14 @@ void register_scalar_functions(FunctionRegistry& registry) {
   register_record_functions(registry);
   register_regular_expression_functions(registry);
   register_string_functions(registry);
+  register_extension_functions(registry);  // last, because the first overload of a name tells its kind
 }
 
 const FunctionRegistry& FunctionRegistry::get_instance() {
   static const FunctionRegistry instance = [] {
     FunctionRegistry registry;
     register_activity_functions(registry);
+    register_snapshot_functions(registry);
     register_advisory_lock_functions(registry);
     register_notification_functions(registry);
     register_aggregate_functions(registry);

@@ -72,7 +72,7 @@ Result<Value> make_group_array(const MatchGroups& groups) {
 
 template <bool kIgnoresCase, bool kIsNegated>
 Result<Value> test_match(const FunctionCall& call) {
-  SIDEDB_ASSIGN(const auto* expression, compile_call_pattern(call, kIgnoresCase ? "i" : get_flags(call)));
+  SIDEDB_ASSIGN(auto* expression, compile_call_pattern(call, kIgnoresCase ? "i" : get_flags(call)));
   SIDEDB_ASSIGN(const bool is_match, expression->has_match(call.get_string(0)));
   return Value::make_boolean(is_match != kIsNegated);
 }

@@ -1,5 +1,6 @@
 #include "sql/offload/large_write.h"
 
+#include "sql/offload/locked_table_write.h"
 #include "sql/offload/query_offloader.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
@@ -34,7 +35,15 @@ struct LoadColumns {
 
   bool has_column(const Column& column) const { return std::ranges::count(names, column.name) > 0; }
 
+  // Whether SET names the column, or an input of it.
+  bool is_assigned(const Table& table, ColumnId id) const {
+    const Column& column = table.get_column(id);
+    return std::ranges::count(std::span(names).first(assigned_count), column.name) > 0 ||
+           std::ranges::any_of(column.generation_columns, [&](ColumnId input) { return is_assigned(table, input); });
+  }
+
   LoadMode mode = LoadMode::kUpsert;
+  size_t assigned_count = 0;  // the first so many columns are those of SET
   std::vector<std::string> select_list;
   std::vector<std::string> names;
   std::vector<TypeId> types;
@@ -54,7 +63,7 @@ Result<LoadColumns> list_inserted_columns(const PgQuery__InsertStmt& statement, 
 
 Result<LoadColumns> list_updated_columns(const PgQuery__UpdateStmt& statement, const TableReference& target) {
   const Table& table = *target.table;
-  LoadColumns columns{.mode = LoadMode::kUpdate};
+  LoadColumns columns{.mode = LoadMode::kUpdate, .assigned_count = statement.n_target_list};
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, target_list)) {
     const PgQuery__ResTarget& assignment = *node->res_target;
     if (assignment.n_indirection > 0 || assignment.val->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF ||
@@ -101,15 +110,18 @@ Result<LoadColumns> list_load_columns(const ParseNode& statement, const TableRef
   return columns;
 }
 
-// A load checks foreign keys, but changes no referencing row.
+// A load changes no referencing row, and checks foreign keys only against its result. That cannot enforce ON UPDATE
+// RESTRICT, because another row may take over a referenced value.
 Status check_has_no_referential_action(const Catalog& catalog, const Table& table, const LoadColumns& columns) {
   if (columns.mode == LoadMode::kUpsert) return Ok{};
   for (const ObjectId child : table.referencing_tables) {
     for (const ForeignKey& key : catalog.find_table(child)->foreign_keys) {
       const ReferentialAction action = columns.mode == LoadMode::kDelete ? key.on_delete : key.on_update;
       const bool keeps_values = columns.mode == LoadMode::kUpdate && !key.referenced_index;
-      if (key.referenced_table == table.get_object_id() && !keeps_values && action != ReferentialAction::kNoAction &&
-          action != ReferentialAction::kRestrict)
+      if (key.referenced_table != table.get_object_id() || keeps_values || action == ReferentialAction::kNoAction)
+        continue;
+      if (action != ReferentialAction::kRestrict ||
+          std::ranges::any_of(key.referenced_columns, [&](ColumnId id) { return columns.is_assigned(table, id); }))
         return make_offload_refusal(fmt::format("a large write cannot run the action of foreign key \"{}\"", key.name));
     }
   }
@@ -120,14 +132,21 @@ Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan
   QueryOffloader offloader(plan, context);
   SIDEDB_CO_TRY(offloader.check_is_possible(plan.command_tag));
   if (plan.returns_rows) co_return make_offload_refusal("a large write cannot have RETURNING");
-  SIDEDB_CO_TRY(offloader.get_service().check_may_prepare_load());
   const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
+  const bool is_rewrite = statement.node_case != PG_QUERY__NODE__NODE_INSERT_STMT &&
+                          offloader.get_service().is_locked_by_ddl(target.table->id);
+  if (!is_rewrite) SIDEDB_CO_TRY(offloader.get_service().check_may_prepare_load());
   // The load would wait for the index, and the index for this transaction.
   if (!target.table->pending_indexes.empty()) co_return make_offload_refusal("an index of its table is being built");
   SIDEDB_CO_ASSIGN(LoadColumns columns, list_load_columns(statement, target));
   SIDEDB_CO_TRY(check_has_no_referential_action(*context.get_engine().get_catalog(), *target.table, columns));
   SIDEDB_CO_TRY(offloader.check_can_load(columns.names.size()));
   PrepareQueryLoad request{.table = *target.table, .column_names = std::move(columns.names), .mode = columns.mode};
+  if (is_rewrite) {
+    LockedTableWrite write{std::move(request), columns.assigned_count, std::move(columns.select_list),
+                           std::move(columns.types)};
+    co_return co_await write_locked_table(*context.session, offloader, *target.table, std::move(write));
+  }
   OffloadService& service = offloader.get_service();
   const IsolationLevel level = context.session->transaction.isolation_level;
   if (columns.mode != LoadMode::kUpsert &&

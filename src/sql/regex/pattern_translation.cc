@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "sql/parser/parse_nodes.h"
+#include "sql/regex/tagged_text.h"
 #include "types/text_cursor.h"
 #include "types/utf8.h"
 
@@ -126,7 +127,8 @@ PatternNode apply_quantifier(PatternNode atom, const Quantifier& quantifier) {
 // Each method consumes a prefix of the pattern.
 class PatternTranslator {
  public:
-  PatternTranslator(std::string_view pattern, Alphabet alphabet) : pattern_(pattern), alphabet_(alphabet) {}
+  PatternTranslator(std::string_view pattern, Alphabet alphabet, bool writes_tags)
+      : pattern_(pattern), alphabet_(alphabet), writes_tags_(writes_tags) {}
 
   Result<TranslatedPattern> translate_all(std::string_view flags) {
     if (!apply_flags(flags))
@@ -226,12 +228,16 @@ class PatternTranslator {
   }
 
   Result<PatternNode> read_quantified_atom(size_t depth) {
-    result_.has_ascii_word_boundary |= alphabet_.rules == CharacterRules::kUnicode && pattern_.starts_with("\\y");
+    if (alphabet_.rules == CharacterRules::kUnicode && pattern_.starts_with("\\y")) {
+      result_.depends_on_alphabet = true;
+      result_.needs_tagged_text = alphabet_.maximum_code_point > kMaximumAsciiCodePoint;
+    }
     if (const auto assertion = consume_replacement(kAssertions))
       return PatternNode{.text = anchors_lines_ ? fmt::format("(?m:{})", *assertion) : std::string(*assertion)};
     if (is_at_quantifier()) return make_pattern_error("quantifier operand invalid");
     const bool is_group = consume_prefix("(");
     SIDEDB_ASSIGN(PatternNode atom, is_group ? read_group(depth) : read_character_set());
+    if (writes_tags_ && !is_group) atom.text = TaggedText::format_character_pattern(atom.text);
     if (!is_at_quantifier()) return atom;
     SIDEDB_ASSIGN(const Quantifier quantifier, read_quantifier());
     result_.has_same_matches &= !is_group;
@@ -361,6 +367,7 @@ class PatternTranslator {
 
   std::string_view pattern_;
   const Alphabet alphabet_;
+  const bool writes_tags_;
   size_t written_bytes_ = 0;
   bool ignores_case_ = false;
   bool is_literal_ = false;
@@ -399,7 +406,9 @@ Result<TranslatedPattern> translate_pattern(std::string_view pattern, std::strin
     return make_error(ErrorCode::kProgramLimitExceeded, "regular expression exceeds the limit of {} bytes",
                       kMaximumPatternBytes);
   }
-  return PatternTranslator(pattern, alphabet).translate_all(flags);
+  Result<TranslatedPattern> translated = PatternTranslator(pattern, alphabet, false).translate_all(flags);
+  if (!translated || !translated->needs_tagged_text) return translated;
+  return PatternTranslator(pattern, alphabet, true).translate_all(flags);
 }
 
 Result<std::string> convert_similar_pattern(std::string_view pattern, std::string_view escape) {

@@ -32,8 +32,7 @@ struct TranslatedPattern {
   // agree without alternatives, quantified groups and mixed preferences.
   bool has_same_matches = true;
   bool depends_on_alphabet = false;  // root.text is valid only up to Alphabet::maximum_code_point
-  // RE2 finds word boundaries only between ASCII characters, so the text must have no other letter.
-  bool has_ascii_word_boundary = false;
+  bool needs_tagged_text = false;    // root.text matches a TaggedText, because it has a word boundary
 };
 
 // The characters that a pattern will be matched against. A Unicode class such as \w takes RE2 over 1,000 instructions

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "sql/parser/parse_nodes.h"
+#include "sql/regex/tagged_text.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -30,12 +31,12 @@ std::unique_ptr<RE2> compile_program(const std::string& text, bool finds_longest
 
 Error make_complexity_error() { return make_unsupported_error("a regular expression of this complexity"); }
 
-Status check_search_size(const RE2& program, std::string_view text) {
+Status check_search_size(const RE2& program, size_t text_bytes) {
   const size_t maximum_bytes = kMaximumSearchSteps / std::max(program.ProgramSize(), 1);
-  if (text.size() <= maximum_bytes) return Ok{};
+  if (text_bytes <= maximum_bytes) return Ok{};
   return make_error(ErrorCode::kProgramLimitExceeded,
                     "a regular expression of this complexity can search at most {} bytes, and the text has {}",
-                    maximum_bytes, text.size());
+                    maximum_bytes, text_bytes);
 }
 
 }  // namespace
@@ -71,25 +72,28 @@ RegularExpression::RegularExpression(TranslatedPattern pattern)
 
 RegularExpression::~RegularExpression() = default;
 
-Status RegularExpression::check_text(std::string_view text) const {
-  for (std::string_view rest = text; pattern_.has_ascii_word_boundary && !rest.empty();) {
-    const uint32_t code_point = get_first_code_point(consume_first_character(rest));
-    if (code_point <= kMaximumAsciiCodePoint || !is_class_member(code_point, CharacterClass::kAlnum)) continue;
-    Error error = make_unsupported_error("\\y in a regular expression on a text with non-ASCII letters");
-    error.hint = R"(Write (^|\W) and (\W|$) instead, or add COLLATE "C" if only ASCII letters form words.)";
-    return error;
+Result<bool> RegularExpression::has_match(std::string_view text) {
+  if (pattern_.needs_tagged_text) {
+    bool is_found = false;
+    SIDEDB_TRY(visit_matches(text, 0, false, [&](const MatchGroups& /*groups*/) {
+      is_found = true;
+      return false;
+    }));
+    return is_found;
   }
-  return check_search_size(*program_, text);
-}
-
-Result<bool> RegularExpression::has_match(std::string_view text) const {
-  SIDEDB_TRY(check_text(text));
+  SIDEDB_TRY(check_search_size(*program_, text.size()));
   return program_->Match(text, 0, text.size(), RE2::UNANCHORED, nullptr, 0);
 }
 
 Status RegularExpression::visit_matches(std::string_view text, size_t offset, bool needs_groups,
                                         absl::FunctionRef<bool(const MatchGroups&)> visit) {
-  SIDEDB_TRY(check_text(text));
+  SIDEDB_TRY(
+      check_search_size(*program_, pattern_.needs_tagged_text ? TaggedText::compute_tagged_size(text) : text.size()));
+  std::optional<TaggedText> tagged;
+  if (pattern_.needs_tagged_text) {
+    offset = TaggedText::compute_tagged_size(text.substr(0, offset));
+    text = tagged.emplace(text).get_text();
+  }
   text_ = text;
   budget_ = {};
   status_ = Ok{};
@@ -98,6 +102,10 @@ Status RegularExpression::visit_matches(std::string_view text, size_t offset, bo
     const auto native_count = static_cast<int>(pattern_.has_same_matches ? groups.size() : 1);
     if (!program_->Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(), native_count)) return Ok{};
     const size_t begin = groups[0].data() - text.data();
+    if (tagged && !tagged->is_character_boundary(begin)) {
+      offset = tagged->find_boundary_from(begin);
+      continue;
+    }
     offset = begin + groups[0].size();
     if (!pattern_.has_same_matches) {
       if (pattern_.root.preference == MatchPreference::kShortest) offset = find_shortest_end(begin, offset);
@@ -105,8 +113,13 @@ Status RegularExpression::visit_matches(std::string_view text, size_t offset, bo
       if (needs_groups) assign_groups(pattern_.root, begin, offset, groups);
       SIDEDB_TRY(status_);
     }
+    for (std::string_view& group : groups) {
+      if (tagged && group.data() != nullptr) group = tagged->get_original_part(group);
+    }
     if (!visit(groups) || begin == text.size()) return Ok{};
-    if (begin == offset) offset += get_character_prefix(text.substr(offset), 1).size();
+    if (begin < offset) continue;
+    offset =
+        tagged ? tagged->find_boundary_from(offset + 1) : offset + get_character_prefix(text.substr(offset), 1).size();
   }
   return budget_.get_status();
 }

@@ -31,7 +31,7 @@ class RegularExpression {
   ~RegularExpression();
 
   // kProgramLimitExceeded if the product of the sizes of text and of the pattern is too large.
-  Result<bool> has_match(std::string_view text) const;
+  Result<bool> has_match(std::string_view text);
   // Passes the successive matches from a byte offset on to visit, until it returns false. kProgramLimitExceeded as
   // for has_match(), or beyond a CallBudget.
   Status visit_matches(std::string_view text, size_t offset, bool needs_groups,
@@ -39,8 +39,6 @@ class RegularExpression {
 
  private:
   using NodeSequence = std::span<const PatternNode>;
-
-  Status check_text(std::string_view text) const;
 
   // Offsets are in text_. After an error, which sets status_, nothing matches.
   std::optional<size_t> find_longest_end(NodeSequence nodes, size_t begin, size_t limit);

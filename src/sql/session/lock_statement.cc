@@ -30,7 +30,8 @@ Task<Result<std::shared_ptr<const Table>>> lock_table_by_name(SessionState& sess
     if (std::exchange(locked_table, table->id) == table->id) co_return table;
     const Status status = co_await session.engine.lock_table(table->id, mode, policy);
     if (policy == LockWaitPolicy::kFail && status.has_error(ErrorCode::kLockNotAvailable)) {
-      co_return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on relation \"{}\"", name);
+      co_return Error{ErrorCode::kLockNotAvailable, fmt::format("could not obtain lock on relation \"{}\"", name),
+                      status.get_error().detail};
     }
     SIDEDB_CO_TRY(status);
   }

@@ -29,6 +29,7 @@ struct Fragment {
   TypeId type = kUnspecified;
   Precedence precedence = Precedence::kAtom;
   bool is_array_comparison = false;  // PostgreSQL encloses these even in AND and OR
+  bool is_domain = false;            // over type
 };
 
 // PostgreSQL has operators for these pairs of different types, where SideDB converts an operand.
@@ -65,8 +66,10 @@ class ExpressionPrinter {
     std::string text =
         format_value(type.id, value, catalog_.get_session().connection.get_settings().get_text_options());
     if (type.id == kRegclass) {
-      if (std::string name = format_object_name(catalog_, kRegclass, get_object_reference(value).oid); !name.empty())
-        text = std::move(name);
+      uint32_t oid = get_object_reference(value).oid;
+      if (const Result<uint32_t> named_oid = resolve_object_name(catalog_, kRegclass, text); oid == 0 && named_oid)
+        oid = *named_oid;
+      if (std::string name = format_object_name(catalog_, kRegclass, oid); !name.empty()) text = std::move(name);
     }
     const bool is_decimal = type == SqlType{kNumeric} && text.find('.') != std::string::npos;
     if ((type.id == kInteger || is_decimal) && text.front() != '-') return {std::move(text), type.id};
@@ -81,7 +84,7 @@ class ExpressionPrinter {
     if (fragment.type == kUnknown) {
       SIDEDB_ASSIGN(const Value value, parse_text_value(type.id, fragment.text));
       fragment = print_constant(type, value);
-    } else if (SqlType{fragment.type} != type) {
+    } else if (SqlType{fragment.type} != type || fragment.is_domain) {
       const bool is_bare = is_pretty_ && fragment.precedence == Precedence::kAtom;
       const std::string operand = is_pretty_ ? fragment.text : enclose_operand(fragment, Precedence::kAtom);
       // PostgreSQL treats a conversion of text like its operand.
@@ -117,6 +120,7 @@ class ExpressionPrinter {
                   expressions_.bind_expression(catalog_.get_catalog(), node, "DEFAULT", {}));
     SIDEDB_ASSIGN(Fragment fragment, print_bound_node(node, *bound));
     fragment.type = bound->type.id;
+    fragment.is_domain = bound->type.is_domain();
     return fragment;
   }
 
@@ -129,6 +133,7 @@ class ExpressionPrinter {
       case PG_QUERY__NODE__NODE_COLUMN_REF:
         return Fragment{quote_identifier(get_string(*node.column_ref->fields[0]))};
       case PG_QUERY__NODE__NODE_TYPE_CAST: {
+        if (bound.type.is_domain()) return make_unsupported_error(node);
         if (const ParseNode& operand = *node.type_cast->arg;
             operand.node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && operand.a_array_expr->n_elements == 0)
           return Fragment{"ARRAY[]::" + format_type_with_modifier(bound.type)};
@@ -198,6 +203,9 @@ class ExpressionPrinter {
   static Result<std::vector<TypeId>> resolve_parameter_types(std::string_view name, const std::vector<TypeId>& types,
                                                              CallSyntax syntax) {
     if (syntax == CallSyntax::kOperator && has_mixed_operator(name, types.front(), types.back())) return types;
+    // A cast to text would make the match case-sensitive.
+    if (types.size() == 2 && types[0] == kCitext && (name.starts_with('~') || name.starts_with("!~")))
+      return std::vector{kCitext, types[1] == kUnknown || types[1] == kCitext ? kCitext : kText};
     SIDEDB_ASSIGN(const Function* function, resolve_overload(FunctionRegistry::get_instance(), name, types, syntax));
     std::vector<TypeId> result;
     for (size_t i = 0; i < types.size(); ++i) {
@@ -332,6 +340,9 @@ std::string print_default(const SystemCatalog& catalog, const Table& table, cons
   std::string text = column.is_generated() ? column.generation_expression : definition.expression;
   if (const RelationEntry* sequence = catalog.find_relation(compute_oid(ObjectId(definition.sequence.value))))
     return fmt::format("nextval({}::regclass)", quote_literal(catalog.format_relation_name(*sequence)));
+  if (definition.kind == DefaultKind::kNone && !column.is_generated())
+    return print_user_object_names(catalog.get_catalog(), catalog.get_search_path(),
+                                   "NULL::" + format_type_with_modifier({column.type.id}));
   // The text may depend on the time zone of the session that wrote it.
   const bool has_time_zone = column.type.id == kTimestampTz || get_element_type(column.type.id) == kTimestampTz;
   if (definition.kind == DefaultKind::kConstant && has_time_zone) text = quote_literal(definition.constant_text);

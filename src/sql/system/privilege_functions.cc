@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include "catalog/databases.h"
 #include "catalog/user_object_lookup.h"
 #include "sql/access/access_checks.h"
 #include "sql/parser/quoting.h"
@@ -19,7 +20,7 @@ using enum TypeId;
 struct PrivilegeTest {
   const SystemCatalog& catalog;
   EffectiveRoles roles;
-  int64_t object_oid = 0;
+  int64_t object_oid = 0;                       // of a database, its ObjectId
   std::vector<std::string> privilege_names;     // in lower case
   std::vector<std::string> grant_option_names;  // those that were followed by WITH GRANT OPTION or WITH ADMIN OPTION
 
@@ -72,6 +73,13 @@ Result<Value> test_privileges(const FunctionCall& call) {
       SIDEDB_ASSIGN(test.object_oid, resolve_object_name(test.catalog, kReferenceType,
                                                          is_identifier ? quote_identifier(name) : std::string(name)));
     }
+  } else if (call.get_argument_type(object_index) == kOid) {
+    const std::optional<ObjectId> database = find_database_by_oid(test.get_access(), call.get_integer(object_index));
+    if (!database) return Value();
+    test.object_oid = database->value;
+  } else {
+    SIDEDB_ASSIGN(const ObjectId database, resolve_database(test.get_access(), call.get_string(object_index)));
+    test.object_oid = database.value;
   }
   if constexpr (kTrailingArgumentCount == 2) {
     SIDEDB_ASSIGN(const bool exists, has_column(*test.catalog.find_relation(test.object_oid), call, object_index + 1));
@@ -122,9 +130,8 @@ Result<bool> test_schema(const PrivilegeTest& test) {
                      ObjectKind::kSchema);
 }
 
-// Every database name denotes the one database.
 Result<bool> test_database(const PrivilegeTest& test) {
-  return test_object(test, NamedObject{ObjectKind::kDatabase, kDatabaseObject}, ObjectKind::kDatabase);
+  return test_object(test, describe_database(ObjectId(test.object_oid), ""), ObjectKind::kDatabase);
 }
 
 // Every role may use the built-in ones.

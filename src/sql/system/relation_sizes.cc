@@ -1,5 +1,6 @@
 #include "sql/system/relation_sizes.h"
 
+#include "catalog/databases.h"
 #include "sql/functions/function.h"
 #include "types/object_reference.h"
 
@@ -30,15 +31,31 @@ Task<Result<Value>> compute_relation_size(FunctionCall call) {
   co_return Value::make_integer(static_cast<int64_t>(size_bytes));
 }
 
+// Of the default database's names, only those in pg_database are known.
+Result<ObjectId> read_database_argument(const FunctionCall& call) {
+  const AccessControl& access = *call.context.get_engine().get_catalog()->access;
+  if (call.get_argument_type(0) == TypeId::kOid) {
+    if (const std::optional<ObjectId> database = find_database_by_oid(access, call.get_integer(0))) return *database;
+    return make_error(ErrorCode::kUndefinedObject, "database with OID {} does not exist", call.get_integer(0));
+  }
+  const std::string_view name = call.get_string(0);
+  if (find_database_id(access, name) || name == kAdministratorName ||
+      name == call.context.session->connection.get_startup_request().database)
+    return resolve_database(access, name);
+  return make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist", name);
+}
+
 Task<Result<Value>> compute_database_size(FunctionCall call) {
-  const bool has_name = call.get_argument_type(0) == TypeId::kName;
-  if (has_name && call.get_string(0) != call.context.session->connection.get_startup_request().database)
-    co_return make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist", call.get_string(0));
-  if (!has_name && call.get_integer(0) != kDatabaseOid)
-    co_return make_error(ErrorCode::kUndefinedObject, "database with OID {} does not exist", call.get_integer(0));
+  SIDEDB_CO_ASSIGN(const ObjectId database, read_database_argument(call));
+  EngineSession& engine = call.context.get_engine();
+  if (database != engine.get_catalog()->database && engine.get_cluster_catalog() == engine.get_catalog())
+    co_return Error{ErrorCode::kFeatureNotSupported, "the size of another database is available only on the primary"};
   SIDEDB_CO_ASSIGN(const MapSizes* const sizes, co_await get_map_sizes(call.context));
   uint64_t size_bytes = 0;
-  for (const auto& [map, size] : *sizes) size_bytes += size.size_bytes;
+  for (const auto& [id, table] : engine.get_cluster_catalog()->tables) {
+    if (table->database != database) continue;
+    for (const MapId map : table->list_maps()) size_bytes += get_map_size(*sizes, map).size_bytes;
+  }
   co_return Value::make_integer(static_cast<int64_t>(size_bytes));
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
+#include "catalog/databases.h"
 #include "catalog/relation_privileges.h"
 #include "types/array.h"
 
@@ -48,8 +49,10 @@ Value format_setting_values(const SettingValues& values) {
 void generate_role_settings(const SystemCatalog& catalog, SystemRowSink add_row) {
   for (const auto& [id, options] : get_access(catalog).login_options) {
     if (!options.settings.empty()) add_row({0, id.value, format_setting_values(options.settings)});
-    if (options.database_settings.empty()) continue;
-    add_row({kDatabaseOid, id.value, format_setting_values(options.database_settings)});
+    if (!options.database_settings.empty())
+      add_row({compute_database_oid(ObjectId()), id.value, format_setting_values(options.database_settings)});
+    for (const auto& [database, values] : options.created_database_settings)
+      add_row({compute_database_oid(database), id.value, format_setting_values(values)});
   }
 }
 
@@ -92,7 +95,7 @@ std::vector<DefaultPrivilegeEntry> list_default_privileges(const SystemCatalog& 
   uint32_t oid = 0;
   for (auto [key, grants] : get_access(catalog).default_privileges) {
     const auto schema = std::ranges::find(schemas, key.schema, &Schema::id);
-    if (key.schema && schema == schemas.end()) continue;
+    if (key.database != catalog.get_catalog().database || (key.schema && schema == schemas.end())) continue;
     if (!key.schema) grants[key.creator] = get_all_privileges(key.kind);
     entries.push_back({++oid, key.schema ? catalog.find_schema(schema->name)->oid : 0, key, std::move(grants)});
   }
@@ -112,17 +115,18 @@ constexpr std::string_view kRoleDependencyColumns =
 // As in PostgreSQL, nothing depends on a built-in role, and an owner is not listed again as a grantee.
 void generate_role_dependencies(const SystemCatalog& catalog, SystemRowSink add_row) {
   const AccessControl& access = get_access(catalog);
+  const ObjectId database = catalog.get_catalog().database;
   const auto add_object = [&](uint32_t class_oid, uint32_t oid, const ObjectAccess& object) {
     const auto add_dependency = [&](RoleId role, char type) {
       if (role > kLastBuiltInRole)
-        add_row({class_oid == kPgDatabaseOid ? 0 : kDatabaseOid, class_oid, oid, role.value, type});
+        add_row({class_oid == kPgDatabaseOid ? 0 : compute_database_oid(database), class_oid, oid, role.value, type});
     };
     add_dependency(object.owner, 'o');
     for (const auto& [grantee, privileges] : object.grants.value_or(Grants())) {
       if (grantee != object.owner) add_dependency(grantee, 'a');
     }
   };
-  add_object(kPgDatabaseOid, kDatabaseOid, get_object_access(access, kDatabaseObject));
+  add_object(kPgDatabaseOid, compute_database_oid(database), get_object_access(access, get_database_object(database)));
   for (const SchemaEntry& schema : catalog.list_schemas()) {
     if (const std::optional<NamedObject> object = find_secured_object(catalog, schema))
       add_object(kPgNamespaceOid, schema.oid, get_object_access(access, object->id));
@@ -155,9 +159,7 @@ uint32_t get_owner_oid(const SystemCatalog& catalog, const std::optional<NamedOb
 }
 
 Value make_default_access_list(const SystemCatalog& catalog, ObjectKind kind, RoleId owner) {
-  Grants grants = get_grants({owner}, kind);
-  if (kind == ObjectKind::kDatabase) grants[kPublicRole] = kConnectPrivilege | kTemporaryPrivilege;
-  return format_grants(get_access(catalog), grants, owner);
+  return format_grants(get_access(catalog), get_grants({owner}, kind), owner);
 }
 
 Value make_access_list(const SystemCatalog& catalog, const std::optional<NamedObject>& object) {

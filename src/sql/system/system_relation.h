@@ -8,8 +8,6 @@
 
 namespace sidedb {
 
-constexpr uint32_t kDatabaseOid = 5;  // as in pg_database
-
 class SystemCatalog;
 struct RelationEntry;
 struct SystemValue;

@@ -159,12 +159,11 @@ bool ColumnChunk::screen_strings(const SubstringScreen& screen, RowSelection row
   uint32_t offsets[kMaximumPageRows + 1];
   const size_t end_row = rows.get_row(rows.count - 1) + 1;
   if (!decode_offsets(end_row, offsets)) return false;
-  const auto test_row = [&](size_t row) {
-    return screen.contains_pattern({data_.data(), offsets[row], offsets[row + 1]});
-  };
   if (rows.count * kSearchedRowsPerTestedRow < end_row) {
-    for (size_t i = 0; i < rows.count; ++i) __builtin_prefetch(data_.data() + offsets[rows.get_row(i)] * 3 / 2);
-    for (size_t i = 0; i < rows.count; ++i) flags[i] = test_row(rows.get_row(i));
+    SymbolCodes strings[kMaximumPageRows / kSearchedRowsPerTestedRow];
+    for (size_t i = 0; i < rows.count; ++i)
+      strings[i] = {data_.data(), offsets[rows.get_row(i)], offsets[rows.get_row(i) + 1]};
+    screen.test_strings({strings, rows.count}, flags);
     return true;
   }
   uint8_t row_flags[kMaximumPageRows];

@@ -166,15 +166,17 @@ Result<std::string> Page::read_row(size_t row, const ColumnSelection& selection)
   return output;
 }
 
-Result<std::vector<std::string>> Page::read_rows(size_t first_row, size_t row_count) const {
+Result<std::vector<std::string>> Page::read_rows(size_t first_row, size_t row_count,
+                                                 const ColumnSelection& selection) const {
   std::vector<uint16_t> indexes(row_count);
   std::iota(indexes.begin(), indexes.end(), first_row);
   std::vector<std::string> rows(row_count);
-  const size_t column_count = layout_.empty() ? columns_.size() : ByteReader(layout_).read_varint();
+  size_t column_count = layout_.empty() ? columns_.size() : ByteReader(layout_).read_varint();
+  if (selection) column_count = selection->size();
   for (std::string& row : rows) row.reserve(std::min(column_count, kTypicalColumnCount) * kTypicalCellBytes);
   std::vector<RowWriter> writers(rows.begin(), rows.end());
   DecodedColumn cells;
-  SIDEDB_TRY(visit_chunks({}, [&](ColumnId column, const ColumnChunk& chunk) {
+  SIDEDB_TRY(visit_chunks(selection, [&](ColumnId column, const ColumnChunk& chunk) {
     const ColumnChunk::Slice slice{&chunk, {indexes.data(), row_count}};
     if (!ColumnChunk::decode_slices({&slice, 1}, cells)) return false;
     for (size_t i = 0; i < row_count; ++i) writers[i].append_cell(column, cells.get_cell(i));

@@ -49,7 +49,8 @@ class Page {
   // Decodes one row by random access, into the format of common/row.h.
   Result<std::string> read_row(size_t row, const ColumnSelection& selection = {}) const;
   // The same for consecutive rows, column by column, which is much faster for more than a few.
-  Result<std::vector<std::string>> read_rows(size_t first_row, size_t row_count) const;
+  Result<std::vector<std::string>> read_rows(size_t first_row, size_t row_count,
+                                             const ColumnSelection& selection = {}) const;
 
   // Decodes all rows at once, for get_decoded_page(). The byte strings of coded_columns become coded strings.
   Status decode_columns(std::span<const CodedColumn> coded_columns);

@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kAbsentKeysPerMark = 1024;
 // Bounds the duration of a range read that passes large deleted rows.
 constexpr uint64_t kMaximumLoadedBytes = 64 << 20;
+// The same for a read of some columns, whose result may be far smaller than its pages.
+constexpr uint64_t kMaximumLoadedBytesForColumns = 8 << 20;
 
 // Finds the winning version of one key.
 class KeyLookup {
@@ -131,7 +133,7 @@ std::optional<KeyRange> find_occupied_range(const ShardView& view, const KeyRang
 // Decodes the rows of one range read. Once the read has proved long, it decodes the next rows of a page together.
 class RangeDecoder {
  public:
-  explicit RangeDecoder(Direction direction) : direction_(direction) {}
+  RangeDecoder(Direction direction, ColumnSelection columns) : direction_(direction), columns_(columns) {}
 
   // Call it for each loaded page. Pages are identified by their addresses, and it may have that of a freed one.
   void discard_rows(const Page& page) { groups_.erase(&page); }
@@ -140,8 +142,9 @@ class RangeDecoder {
   Result<RowVersion> read_version(const VersionReference& version, size_t expected_row_count) {
     const Page* page = version.page;
     if (page != nullptr && page->get_decoded_page()) return read_decoded_version(version);
+    if (page == nullptr && columns_) return select_memtable_cells(version);
     if (page == nullptr || expected_row_count < kMinimumGroupRows || !page->has_columns())
-      return version.read_version();
+      return version.read_version(columns_);
     if (groups_.size() >= kMaximumGroupCount) groups_.clear();
     auto& [first_row, rows] = groups_[page];
     const size_t row = version.page_row;
@@ -150,7 +153,7 @@ class RangeDecoder {
       const size_t row_count = std::min(
           {expected_row_count, kMaximumGroupRows, is_forward ? page->get_keys().get_row_count() - row : row + 1});
       first_row = is_forward ? row : row + 1 - row_count;
-      SIDEDB_ASSIGN(rows, page->read_rows(first_row, row_count));
+      SIDEDB_ASSIGN(rows, page->read_rows(first_row, row_count, columns_));
     }
     return RowVersion{version.header.kind, version.header.stamp, std::move(rows[row - first_row])};
   }
@@ -160,11 +163,25 @@ class RangeDecoder {
   static constexpr size_t kMaximumGroupRows = 128;
   static constexpr size_t kMaximumGroupCount = 64;
 
+  bool is_selected(ColumnId column) const { return !columns_ || std::ranges::count(*columns_, column) > 0; }
+
+  Result<RowVersion> select_memtable_cells(const VersionReference& version) const {
+    RowVersion selected{version.header.kind, version.header.stamp};
+    RowWriter writer(selected.row);
+    RowReader reader(version.memtable_row);
+    while (reader.read_next()) {
+      if (is_selected(reader.get_column())) writer.append_cell(reader.get_column(), reader.get_cell());
+    }
+    if (reader.has_failed()) return Error{ErrorCode::kDataCorrupted, "a memtable has a malformed row"};
+    return selected;
+  }
+
   RowVersion read_decoded_version(const VersionReference& version) {
     row_buffer_.clear();
     RowWriter writer(row_buffer_);
-    for (const auto& [column, cells] : version.page->get_decoded_page()->columns)
-      writer.append_cell(column, cells.get_cell(version.page_row));
+    for (const auto& [column, cells] : version.page->get_decoded_page()->columns) {
+      if (is_selected(column)) writer.append_cell(column, cells.get_cell(version.page_row));
+    }
     return {version.header.kind, version.header.stamp, row_buffer_};
   }
 
@@ -174,6 +191,7 @@ class RangeDecoder {
   };
 
   Direction direction_;
+  ColumnSelection columns_;
   std::string row_buffer_;
   absl::flat_hash_map<const Page*, RowGroup> groups_;
 };
@@ -211,7 +229,8 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
                              const RangeLimits& limits, PageLoader load_page) {
   const bool reads_stripes = limits.bypasses_cache && direction == Direction::kForward;
   const PageAccess access = reads_stripes ? PageAccess::kDecoded : PageAccess::kCached;
-  RangeDecoder decoder(direction);
+  RangeDecoder decoder(direction, limits.columns);
+  const uint64_t maximum_loaded_bytes = limits.columns ? kMaximumLoadedBytesForColumns : kMaximumLoadedBytes;
   uint64_t loaded_bytes = 0;
   const auto load_counted_page = [&](const Segment& segment, size_t page_index) {
     Result<PagePointer> page = load_page(segment, page_index);
@@ -236,7 +255,7 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
   std::optional<KeyRange> live_range;  // what follows the last mark, without the deleted keys at its start
   while (may_have_more_rows && cursor->has_next_key() && result.rows.size() < limits.row_count &&
          size_bytes < limits.size_bytes && examined_key_count < limits.examined_key_count &&
-         (loaded_bytes < kMaximumLoadedBytes || examined_key_count == 0)) {
+         (loaded_bytes < maximum_loaded_bytes || examined_key_count == 0)) {
     SIDEDB_TRY(cursor->read_next_key());
     ++examined_key_count;
     const VersionReference* winner = limits.since_lsn ? cursor->find_winner(lsn) : cursor->find_existing_row(lsn);

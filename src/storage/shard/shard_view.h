@@ -80,10 +80,11 @@ Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn
 
 struct RangeLimits {
   uint64_t row_count = UINT64_MAX;
-  uint64_t size_bytes = 1 << 20;         // exceeded by at most one row
-  uint64_t examined_key_count = 65'536;  // includes the keys that have no row at the LSN
-  bool bypasses_cache = false;           // reads whole stripes; only forward
-  std::optional<Lsn> since_lsn;          // see read_changed_versions()
+  uint64_t size_bytes = 1 << 20;                     // exceeded by at most one row
+  uint64_t examined_key_count = 65'536;              // includes the keys that have no row at the LSN
+  bool bypasses_cache = false;                       // reads whole stripes; only forward
+  std::optional<Lsn> since_lsn;                      // see read_changed_versions()
+  std::optional<std::span<const ColumnId>> columns;  // if set: the rows have only these cells
 };
 
 struct RangeRows {

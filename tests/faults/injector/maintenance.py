@@ -10,6 +10,17 @@ from support.cluster import run_program, wait_until
 from faults.injector.injector import Injector
 from faults.injector.nodes import RECOVERY_TIMEOUT
 
+NEXT_RELEASE = {"SIDEDB_SIMULATE_NEXT_RELEASE": "1"}
+
+
+def has_process_ended(process_id):
+    """Whether all its threads have exited. It may still be a zombie."""
+    try:
+        status = Path(f"/proc/{process_id}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "\nState:\tZ" in status and "\nThreads:\t1\n" in status
+
 
 class MaintenanceInjector(Injector):
     def run_rounds(self):
@@ -55,7 +66,8 @@ class MaintenanceInjector(Injector):
         # The command has started the node, but faults need it as a child process.
         node = wait_until(lambda: (node := self.nodes.cluster.get_node(name)).get("pid") and node, f"{name} answers")
         os.kill(node["pid"], signal.SIGKILL)
-        wait_until(lambda: self.nodes.cluster.get_node(name)["state"] == "down", f"{name} has ended")
+        # It stops answering before it releases the lock of its directory.
+        wait_until(lambda: has_process_ended(node["pid"]), f"{name} has ended")
         self.nodes.roles[name], self.nodes.directories[name] = "log_node", Path(node["data_directory"])
         self.nodes.start_node(name)
 
@@ -68,3 +80,40 @@ class MaintenanceInjector(Injector):
         finally:
             process.kill()
             process.wait()
+
+
+class UpgradeInjector(MaintenanceInjector):
+    """A rolling upgrade with a way back, during which the log's members and the primary change, beside slow nodes."""
+
+    def run_rounds(self):
+        if os.environ.keys() >= NEXT_RELEASE.keys():
+            self.run_round(self.inject_outages)
+            return
+        first_names = set(self.generator.sample(list(self.nodes.roles), len(self.nodes.roles) // 2))
+        self.run_round(lambda: self.change_releases(first_names))
+        self.add_log_node()
+        self.run_step("switchover", "primary switchover")
+        self.run_round(lambda: self.change_releases(self.nodes.roles.keys() - first_names))
+        self.remove_log_node()
+        self.run_round(self.inject_data_loss)
+        self.run_round(lambda: self.change_releases(self.nodes.roles.keys()))
+        os.environ.update(NEXT_RELEASE)  # for the commands
+        self.run_step("finalized upgrade", "cluster finalize-upgrade")
+        self.run_round(self.kill_everything)
+
+    def change_releases(self, upgraded_names):
+        """Restarts nodes one at a time, until only those of upgraded_names run the next release."""
+        for name in self.generator.sample(self.free_names, len(self.free_names)):
+            environment = NEXT_RELEASE if name in upgraded_names else {}
+            if environment == self.nodes.environments.get(name, {}):
+                continue
+            self.nodes.environments[name] = environment
+            with self.record_fault("upgrade" if environment else "downgrade", name), self.nodes.keep_killed([name]):
+                self.sleep_randomly(0.3)
+        self.inject_outages()
+
+    def inject_outages(self):
+        for role in self.generator.sample(["primary", "log_node", "page_server"], 2):
+            name = self.take_node(role)
+            self.start_fault("slow node", name, self.nodes.keep_slow(name, self.generator.uniform(0.1, 0.6)))
+        self.inject_outage()

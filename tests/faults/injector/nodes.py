@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 from pathlib import Path
 
 from support.cluster import run_program, wait_until
@@ -26,6 +27,7 @@ class NodeProcesses:
         self.roles = {node["name"]: node["role"] for node in nodes}
         self.directories = {node["name"]: Path(node["data_directory"]) for node in nodes}
         self.processes = {}
+        self.environments = {}  # the variables that a node gets at its next start, by name
 
     def list_names(self, *roles):
         return [name for name, role in self.roles.items() if role in roles]
@@ -34,7 +36,13 @@ class NodeProcesses:
         prefix = self.network.get_command_prefix(name) if self.network else []
         with open(self.cluster.directory / "logs" / f"{name}.log", "ab") as log:
             command = [*prefix, *self.cluster.build_command("serve", "--node", name)]
-            self.processes[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=os.environ | self.environments.get(name, {}),
+            )
 
     def assert_running(self):
         exit_codes = {name: process.poll() for name, process in self.processes.items() if process.poll() is not None}
@@ -65,6 +73,24 @@ class NodeProcesses:
             yield
         finally:
             process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def keep_slow(self, name, stop_seconds):
+        """The node runs for 20 ms after each stop_seconds."""
+        has_ended = threading.Event()
+
+        def repeat_pauses():
+            while not has_ended.wait(0.02):
+                with self.keep_paused(name):
+                    has_ended.wait(stop_seconds)
+
+        thread = threading.Thread(target=repeat_pauses)
+        thread.start()
+        try:
+            yield
+        finally:
+            has_ended.set()
+            thread.join()
 
     def wait_for_recovery(self):
         """Returns the status once every node is up and every shard has all its replicas."""

@@ -31,9 +31,9 @@ class HistoryChecker {
       if (load.acknowledged_time != kNever && !logged_loads_.contains(i)) {
         report("load {} was acknowledged but is not in the log", i);
       }
-      const auto had_row = [&](const auto& row) { return keys_[row.first].has_had_row; };
-      if (load.was_refused && load.policy == ConflictPolicy::kFail && std::ranges::none_of(load.rows, had_row)) {
-        report("load {} was refused although none of its keys ever had a row", i);
+      if (load.refusal && !is_refusal_justified(load)) {
+        report("load {} was refused with cause {}, which the log does not show", i,
+               fmt::underlying(load.refusal->cause));
       }
     }
     for (const SnapshotRead& read : history_.reads) check_read(read);
@@ -121,7 +121,7 @@ class HistoryChecker {
 
   void replay_load(const LoggedWrite& write) {
     const LoadRecord& load = history_.loads.at(write.index);
-    if (!logged_loads_.insert(write.index).second || load.was_refused ||
+    if (!logged_loads_.insert(write.index).second || load.refusal ||
         load.aborted_ids.contains(LoadId(write.load_begin_lsn.value)) ||
         (load.acknowledged_lsn && load.acknowledged_lsn != write.lsn)) {
       report("load {} was published at LSN {} again, or contrary to its result", write.index, write.lsn);
@@ -141,11 +141,46 @@ class HistoryChecker {
     write_times_[write.lsn] = {load.begin_time, load.acknowledged_time};
   }
 
-  void check_read(const SnapshotRead& read) {
+  // Returns the LSN of the last write that was acknowledged before time.
+  Lsn find_acknowledged_lsn(Duration time) const {
     Lsn acknowledged_lsn;
     for (const auto& [lsn, times] : write_times_) {
-      if (times.acknowledged_time < read.begin_time) acknowledged_lsn = lsn;
+      if (times.acknowledged_time < time) acknowledged_lsn = lsn;
     }
+    return acknowledged_lsn;
+  }
+
+  bool is_refusal_justified(const LoadRecord& load) {
+    if (load.refusal->cause == RefusalCause::kExistingKey) {
+      return load.policy == ConflictPolicy::kFail &&
+             std::ranges::any_of(load.rows, [&](const auto& row) { return keys_[row.first].has_had_row; });
+    }
+    if (load.policy != ConflictPolicy::kKeepNewer) return false;
+    const Lsn earliest_position = find_acknowledged_lsn(load.runs.front().begin_time);
+    return std::ranges::any_of(history_.log, [&](const LoggedWrite& write) {
+      if (write.lsn <= earliest_position || write_times_.at(write.lsn).request_time > load.refusal->time) return false;
+      return load.refusal->cause == RefusalCause::kLaterUpdate
+                 ? write.load_since_lsn >= earliest_position && is_conflicting_update(write, load)
+                 : load.runs.size() > 1 && replaces_loaded_table(write, load);
+    });
+  }
+
+  // Updates lack the column key_copy, which the other modes write.
+  bool is_conflicting_update(const LoggedWrite& write, const LoadRecord& load) const {
+    if (!write.load_begin_lsn || load.mode == LoadMode::kUpdate) return false;
+    const LoadRecord& update = history_.loads.at(write.index);
+    return update.policy == ConflictPolicy::kKeepNewer && update.mode == LoadMode::kUpdate &&
+           std::ranges::any_of(update.rows, [&](const auto& row) { return load.rows.contains(row.first); });
+  }
+
+  bool replaces_loaded_table(const LoggedWrite& write, const LoadRecord& load) const {
+    return !write.load_begin_lsn && std::ranges::any_of(load.rows, [&](const auto& row) {
+      return history_.transactions.at(write.index).replaced_table == row.first.table;
+    });
+  }
+
+  void check_read(const SnapshotRead& read) {
+    const Lsn acknowledged_lsn = find_acknowledged_lsn(read.begin_time);
     const double seconds = std::chrono::duration<double>(read.begin_time).count();
     if (read.lsn && *read.lsn < acknowledged_lsn) {
       report("the scan at {:.6f} s pinned LSN {}, before the acknowledged {}", seconds, *read.lsn, acknowledged_lsn);

@@ -42,12 +42,21 @@ struct TransactionRecord {
   Duration acknowledged_time = kNever;
   RowValues locked_rows;  // what lock_row() returned
   RowValues written_rows;
+  std::optional<size_t> replaced_table;
 };
 
 // One call of LoadDriver::run_load().
 struct LoadRun {
   Duration begin_time{};
   Duration first_read_time = kNever;  // of an input file
+};
+
+enum class RefusalCause { kExistingKey, kFirstPositionTooOld, kLaterUpdate };
+
+// A permanent error of a load.
+struct LoadRefusal {
+  RefusalCause cause = RefusalCause::kExistingKey;
+  Duration time{};
 };
 
 struct LoadRecord {
@@ -58,9 +67,9 @@ struct LoadRecord {
   Duration acknowledged_time = kNever;
   uint64_t split_bytes = 0;      // of most of its runs, which can then resume each other
   Lsn acknowledged_lsn;          // zero if only abort_load() has reported the publish
-  bool was_refused = false;      // with a permanent error
   std::set<LoadId> aborted_ids;  // of the runs whose abort_load() succeeded
   std::vector<LoadRun> runs;
+  std::optional<LoadRefusal> refusal;
 };
 
 // A transaction or a publish, as a reader of the log saw it.

@@ -91,18 +91,11 @@ Task<Result<LoadResult>> resolve_refused_label(LoadDriver& driver, std::string l
   co_return LoadResult{LoadState::kAlreadyPublished, loads.at(label).row_count, loads.at(label).publish_lsn};
 }
 
-bool is_refusal_justified(const History& history, const LoadRecord& load, const Error& error) {
-  if (load.policy != ConflictPolicy::kKeepNewer)
-    return load.policy == ConflictPolicy::kFail && error.code == ErrorCode::kUniqueViolation;
-  if (has_reason(error, kFirstPositionTooOld)) return load.runs.size() > 1;
-  // Updates lack the column key_copy, which the other modes write.
-  const auto is_update_of_common_key = [&](const LoadRecord& other) {
-    return other.policy == ConflictPolicy::kKeepNewer && other.mode == LoadMode::kUpdate &&
-           other.acknowledged_time > load.begin_time &&
-           std::ranges::any_of(other.rows, [&](const auto& row) { return load.rows.contains(row.first); });
-  };
-  return error.message.find("from a later extract") != std::string::npos && load.mode != LoadMode::kUpdate &&
-         std::ranges::any_of(history.loads, is_update_of_common_key);
+std::optional<RefusalCause> find_refusal_cause(const Error& error) {
+  if (error.code == ErrorCode::kUniqueViolation) return RefusalCause::kExistingKey;
+  if (has_reason(error, kFirstPositionTooOld)) return RefusalCause::kFirstPositionTooOld;
+  if (error.message.find("from a later extract") != std::string::npos) return RefusalCause::kLaterUpdate;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -143,14 +136,19 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       load.acknowledged_lsn = result->publish_lsn;
       workload.event_counts.add_event(ProtocolEvent::kRepeatedLabel, result->state == LoadState::kAlreadyPublished);
       if (events.draw_chance(0.9)) unfinished_load.reset();
-    } else if ((result.has_error(ErrorCode::kUndefinedTable) && workload.ddl_probability > 0) ||
-               has_reason(result.get_error(), kDefaultPositionUnrecorded)) {
-      continue;  // the next run loads the table that has replaced it, or records the position of unread input
+    } else if (result.has_error(ErrorCode::kUndefinedTable) && workload.ddl_probability > 0) {
+      continue;  // the next run loads the table that has replaced it
+    } else if (has_reason(result.get_error(), kDefaultPositionUnrecorded)) {
+      // The next run records the position, which is right only for input that has not been read.
+      if (load.policy != ConflictPolicy::kKeepNewer || load.runs.back().first_read_time != kNever) {
+        history.violations.push_back(fmt::format("load {} failed wrongly: {}", *unfinished_load, result.get_error()));
+      }
     } else if (!is_retryable(result.get_error().code)) {
-      if (!is_refusal_justified(history, load, result.get_error())) {
+      if (const std::optional<RefusalCause> cause = find_refusal_cause(result.get_error())) {
+        load.refusal = {*cause, events.get_time()};
+      } else {
         history.violations.push_back(fmt::format("load {} failed for good: {}", *unfinished_load, result.get_error()));
       }
-      load.was_refused = true;
       workload.event_counts.add_event(ProtocolEvent::kRefusedLoad);
       unfinished_load.reset();
     }

@@ -21,7 +21,7 @@ BOOST_DEFINE_ENUM_CLASS(ProtocolEvent,
                         kTruncation,
                         // Seen in the nodes' statuses.
                         kCompaction, kLogNodeRebuild, kPageServerRebuild, kRecoveryWithoutLostMachine, kRangeRepair,
-                        kEvictionRefusedForCorruption, kSweptIndexEntry, kWarmedKey)
+                        kEvictionRefusedForCorruption, kSweptIndexEntry)
 
 class ProtocolEventCounts {
  public:

@@ -277,7 +277,6 @@ std::string SimulatedCluster::find_garbage() {
     workload_.event_counts.add_event(ProtocolEvent::kCompaction, status->get_metric("compactions"));
     workload_.event_counts.add_event(ProtocolEvent::kRangeRepair, status->get_metric("range_repairs"));
     workload_.event_counts.add_event(ProtocolEvent::kSweptIndexEntry, status->get_metric("swept_index_entries"));
-    workload_.event_counts.add_event(ProtocolEvent::kWarmedKey, status->get_metric("warmed_keys"));
   }
   return "";
 }

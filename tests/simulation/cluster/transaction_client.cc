@@ -86,6 +86,7 @@ class TransactionClient {
       SIDEDB_CO_TRY(session_.change_catalog(DropTable{get_table_map(table)}));
       SIDEDB_CO_TRY(session_.change_catalog(PutTable{make_table(table, get_unused_id())}));
       cover_keys(record.written_rows, table, 0, kKeyCount);
+      record.replaced_table = table;
     } else {
       Table definition = *tables_[table];
       const MapId index = definition.indexes.front().id = get_unused_id();

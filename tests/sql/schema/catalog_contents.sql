@@ -54,3 +54,8 @@ ALTER TABLE named_once RENAME TO named_twice
 CREATE TABLE named_once (id int)
 TABLE name_holder
 DROP TABLE named_twice -- error 2BP01
+CREATE TABLE sailings (id serial, revision int DEFAULT nextval('sailings_id_seq'), share numeric DEFAULT nextval('sailings_id_seq'), code varchar(5) DEFAULT NULL, fee numeric(5, 2) DEFAULT NULL, note text DEFAULT NULL, CHECK (revision > id))
+INSERT INTO sailings DEFAULT VALUES RETURNING *
+SELECT column_name, column_default FROM information_schema.columns WHERE table_name = 'sailings'
+SELECT conname, conkey FROM pg_constraint WHERE conrelid = 'sailings'::regclass
+DROP TABLE sailings

@@ -3,6 +3,7 @@
 
 #include "catalog/catalog.h"
 #include "common/cluster_config.h"
+#include "common/log_configuration.h"
 
 namespace sidedb {
 namespace {
@@ -64,6 +65,33 @@ TEST_F(MembershipTest, ARemovedServerNeverHasAReplica) {
   ASSERT_TRUE(put_server("a", MemberState::kRemoved));
   EXPECT_FALSE(apply_change(ChangeReplicas{kTable, shard, version, {"b"}, {"a"}}));
   EXPECT_FALSE(apply_change(PutTable{{.id = MapId(2), .name = "other"}, {"a"}, 1}));
+}
+
+Members make_log_members(uint64_t configuration_number, const std::map<NodeName, uint16_t>& ports) {
+  Members members;
+  for (const auto& [name, port] : ports) {
+    const auto log_index = static_cast<uint32_t>(members.size());
+    members[name] = std::make_shared<Member>(Member{.name = name,
+                                                    .role = Role::kLogNode,
+                                                    .port = port,
+                                                    .configuration_number = configuration_number,
+                                                    .log_index = log_index});
+  }
+  return members;
+}
+
+TEST(MemberRegistryTest, ALaterConfigurationReplacesTheMembersOfALostOne) {
+  const ClusterConfig cluster;
+  cluster.members.update_quorum_members(make_log_members(1, {{"a", 1}, {"b", 2}, {"c", 3}, {"d", 4}}));
+  const LogConfiguration lost_configuration = get_log_configuration(cluster);
+  cluster.members.update_quorum_members(make_log_members(2, {{"a", 1}, {"b", 2}, {"c", 3}}));
+  EXPECT_EQ(get_log_configuration(cluster).get_index_count(), 3);
+  EXPECT_EQ(cluster.list_nodes(Role::kLogNode).size(), 3);
+
+  cluster.members.update_quorum_members(make_log_members(3, {{"a", 1}, {"b", 2}, {"c", 3}, {"d", 5}}));
+  EXPECT_EQ(get_log_configuration(cluster).nodes.at(3)->port, 5);
+  EXPECT_FALSE(get_log_configuration(cluster).has_indexes_of(lost_configuration));
+  EXPECT_EQ(lost_configuration.nodes.at(3)->port, 4);
 }
 
 }  // namespace

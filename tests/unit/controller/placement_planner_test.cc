@@ -97,6 +97,28 @@ TEST_F(PlacementPlannerTest, SpreadsALargeLoadOverAllServers) {
   for (const auto& [name, view] : servers_) EXPECT_EQ(count_replicas(name), 4) << name;
 }
 
+TEST_F(PlacementPlannerTest, MovesNoShardForObsoleteVersionsThatOtherServersHaveMergedAlready) {
+  constexpr uint64_t kLiveRowCount = 1'000'000;
+  constexpr uint64_t kRowBytes = 100;
+  create_cluster(12);
+  split_table(uint64_t{2} << 30);
+  run_until_stable();
+  const auto report_rows = [&](uint64_t version_count, uint64_t live_row_count) {
+    for (const Shard& shard : get_shards()) {
+      for (const NodeName& name : shard.replicas) {
+        ReplicaReport& report = servers_.at(name).replicas.at(shard.id);
+        report.row_count = shard.has_replica("page-00") ? version_count : kLiveRowCount;
+        report.minimum_existing_rows = shard.has_replica("page-00") ? live_row_count : kLiveRowCount;
+        report.size_bytes = report.row_count * kRowBytes;
+      }
+    }
+  };
+  report_rows(1'800'000, kLiveRowCount);
+  EXPECT_TRUE(plan_placement_changes(get_input()).empty());
+  report_rows(1'800'000, 1'800'000);
+  EXPECT_FALSE(plan_placement_changes(get_input()).empty());
+}
+
 TEST_F(PlacementPlannerTest, RepairLeavesAFullDestinationOnlyForOneWithSpace) {
   create_cluster(4);
   servers_.at("page-00").liveness = Liveness::kDead;

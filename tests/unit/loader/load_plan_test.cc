@@ -80,5 +80,42 @@ TEST_F(LoadPlanTest, RepeatedSampleKeysYieldDistinctBoundaries) {
   EXPECT_THAT(plan.tables[0].shared.boundaries.front(), ElementsAre("e", "x"));
 }
 
+class LargeLoadPlanTest : public LoadPlanTest {
+ protected:
+  static constexpr uint64_t kSplitEntryBytes = 8 << 20;
+  static constexpr uint32_t kKeysPerSplit = 16;
+
+  LargeLoadPlanTest() { cluster.nodes.resize(cluster.nodes.size() - 156); }
+
+  LoadPlan plan_splits(uint32_t split_count, bool is_in_key_order) const {
+    LoadPlan plan = plan_file(2 * kSplitEntryBytes * split_count);
+    TableSample sample(2);
+    for (uint32_t i = 0; i < split_count * kKeysPerSplit; ++i) {
+      const uint32_t split = is_in_key_order ? i / kKeysPerSplit : i % split_count;
+      sample[0].push_back({fmt::format("f{:08}", i), kSplitEntryBytes / kKeysPerSplit, split});
+    }
+    plan_partitions(plan, catalog, {&sample, 1});
+    return plan;
+  }
+};
+
+TEST_F(LargeLoadPlanTest, BlocksOfUnsortedInputGrowLinearly) {
+  EXPECT_THAT(plan_splits(2'000, false).coalesced_maps, IsEmpty());
+  for (const uint32_t split_count : {20'000, 60'000}) {
+    const LoadPlan plan = plan_splits(split_count, false);
+    EXPECT_THAT(plan.coalesced_maps, ElementsAre(MapId(1)));
+    EXPECT_NEAR(plan.partitions.size(), 1'050, 100);
+    EXPECT_TRUE(plan.partitions.front().range.begin.empty());
+    for (size_t i = 1; i + 1 < plan.partitions.size(); ++i)
+      ASSERT_EQ(plan.partitions[i].range.begin, plan.partitions[i - 1].range.end);
+  }
+}
+
+TEST_F(LargeLoadPlanTest, InputInKeyOrderIsSortedInMemory) {
+  const LoadPlan plan = plan_splits(100'000, true);
+  EXPECT_THAT(plan.coalesced_maps, IsEmpty());
+  EXPECT_GE(plan.partitions.size(), 100'000 * kSplitEntryBytes / plan.partition_bytes);
+}
+
 }  // namespace
 }  // namespace sidedb

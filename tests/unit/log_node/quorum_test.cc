@@ -43,6 +43,22 @@ TEST(ComputeCommitLsn, CountsOnlyVotersWithoutALaterConfiguration) {
   EXPECT_EQ(compute_commit_lsn(configuration, {current, later, kSilent, kSilent}, Term(2)), Lsn());
 }
 
+TEST(ConfigurationInstallation, IgnoresTheReportOfANodeThatHasRestartedSince) {
+  LogConfiguration configuration = make_configuration(4);
+  configuration.number = 2;
+  const auto make_state = [](uint64_t number, uint64_t first_incarnation, uint64_t term = 2) {
+    LogNodeState state = make_active(term, {}, {first_incarnation});
+    state.configuration_number = number;
+    return state;
+  };
+  const LogNodeState stored = make_state(2, 1);
+  EXPECT_TRUE(is_configuration_installed(configuration, {stored, stored, kSilent, stored}, Term(2)));
+  EXPECT_FALSE(is_configuration_installed(configuration, {stored, make_state(1, 1), kSilent, stored}, Term(2)));
+  EXPECT_FALSE(is_configuration_installed(configuration, {stored, make_state(2, 1, 1), kSilent, stored}, Term(2)));
+  // Node 0 has lost its disk, and has recovered from nodes 1 and 2 before they had the configuration.
+  EXPECT_FALSE(is_configuration_installed(configuration, {stored, make_state(2, 5), kSilent, stored}, Term(2)));
+}
+
 TEST(RecoveryOfOneOfFourVoters, NeedsThreePeers) {
   EXPECT_FALSE(may_voter_finish_recovery({make_empty(), make_active(), make_active(), kSilent}, 0));
   EXPECT_TRUE(may_voter_finish_recovery({make_empty(), make_active(), make_active(), make_active()}, 0));

@@ -112,6 +112,9 @@ TEST_P(InterruptedIndexSweepTest, RestartOfAServerLosesNoEntry) {
   for (const NodeName& server : {kServerA, kServerB}) {
     // index_sweeps stays 0 on a server whose tombstones were durable before its restart.
     ASSERT_TRUE(wait_until([&] { return is_complete(server) && read_entries(server).size() < kRowCount * 102 / 100; }));
+  }
+  simulation.run_for(10s);  // for a sweep that the restarted server repeats
+  for (const NodeName& server : {kServerA, kServerB}) {
     const std::set<std::string> entries = read_entries(server);
     for (int64_t key = 0; key < kRowCount; ++key) ASSERT_TRUE(entries.contains(encode_row(key, kInitialValue).entry));
   }

@@ -11,13 +11,15 @@ namespace {
 
 constexpr double kPoolMicrosecondsPerTick = 256 * 100'000;
 
+std::vector<BulkUsage> make_load_usage(const BulkUsage& usage) { return {{}, {}, usage, {}, {}}; }
+
 // Machines on which a resource delays transactions once bulk work uses more of it than its capacity.
 class BulkBudgetTest : public testing::Test {
  protected:
   struct SimulatedMachine {
     NodeName node;
     ResourceAmounts demands;
-    ResourceAmounts capacities{{16, 0.5, 100e6}};
+    ResourceAmounts capacities{{16, 500e6, 100e6}};
     ResourceAmounts usage;
     ResourceAmounts mean_usage;  // during the last run_ticks()
   };
@@ -54,21 +56,28 @@ class BulkBudgetTest : public testing::Test {
       return std::max(1.0, machine.usage[resource] / machine.capacities[resource]);
     };
     const auto measure_delay = [&](Resource resource, double unloaded_microseconds) {
-      return DelayTotal{
-          static_cast<uint64_t>(100 * unloaded_microseconds * (shows_delays_ ? get_slowdown(resource) : 1)), 100};
+      double slowdown = shows_delays_ ? get_slowdown(resource) : 1;
+      if (do_cores_delay_only_the_disk_) slowdown = resource == Resource::kDisk ? get_slowdown(Resource::kCpu) : 1;
+      return DelayTotal{static_cast<uint64_t>(100 * unloaded_microseconds * slowdown), 100};
     };
-    const auto [threads, disk_share, bytes_per_second] = machine.demands.values;
-    const BulkLimits limits = *governor_.accept_report(
-        {machine.node,
-         {{}, {}, {threads, disk_share, 0, 0, std::min(machine.usage[Resource::kCpu], available_cores_)}, {}},
-         64,
-         {machine.usage[Resource::kNetwork], bytes_per_second > 0},
-         {measure_delay(Resource::kCpu, 100),
-          measure_delay(Resource::kDisk, 1000),
-          {},
-          measure_delay(Resource::kNetwork, 500)}},
-        TimePoint());
-    machine.usage = {{threads * limits.duty_cycles[2], std::min(disk_share, limits.disk_share),
+    const auto [threads, disk_bytes_per_second, bytes_per_second] = machine.demands.values;
+    const double cores = machine.usage[Resource::kCpu];
+    // Threads wait for tokens only if the cores can supply the limit.
+    const BulkUsage usage{.demand = threads,
+                          .disk_demand = disk_bytes_per_second > 0 ? 1.0 : 0,
+                          .used_cores = std::min(cores, available_cores_),
+                          .paused_threads = cores > available_cores_ ? 0 : std::max(threads - cores, 0.0),
+                          .disk_bytes_per_second = machine.usage[Resource::kDisk]};
+    const BulkLimits limits = *governor_.accept_report({machine.node,
+                                                        make_load_usage(usage),
+                                                        64,
+                                                        {machine.usage[Resource::kNetwork], bytes_per_second > 0},
+                                                        {measure_delay(Resource::kCpu, 100),
+                                                         measure_delay(Resource::kDisk, 1000),
+                                                         {},
+                                                         measure_delay(Resource::kNetwork, 500)}},
+                                                       TimePoint());
+    machine.usage = {{std::min(threads, limits.cores), std::min(disk_bytes_per_second, limits.disk_bytes_per_second),
                       std::min(bytes_per_second, limits.network_bytes_per_second)}};
     return std::max({get_slowdown(Resource::kCpu), get_slowdown(Resource::kDisk), get_slowdown(Resource::kNetwork)});
   }
@@ -97,6 +106,7 @@ class BulkBudgetTest : public testing::Test {
   SessionOccupancy occupancy_;
   double idle_fraction_ = 0.5;
   bool shows_delays_ = true;
+  bool do_cores_delay_only_the_disk_ = false;
   double available_cores_ = INFINITY;
   double& thread_capacity_ = machines_[0].capacities[Resource::kCpu];
 };
@@ -124,7 +134,7 @@ TEST_F(BulkBudgetTest, FollowsTheCapacityDownAndUpEvenIfNoDelayShowsTheCause) {
 TEST_F(BulkBudgetTest, LimitsOnlyTheMachineAndResourceThatDelayTransactions) {
   for (SimulatedMachine& machine : machines_) machine.capacities = {{INFINITY, INFINITY, INFINITY}};
   run_ticks(50, 0);
-  const ResourceAmounts demands{{12, 2, 400e6}};
+  const ResourceAmounts demands{{12, 2e9, 400e6}};
   for (const Resource scarce_resource : kResources) {
     for (SimulatedMachine& machine : machines_) machine.demands = demands;
     machines_[1].capacities = {{INFINITY, INFINITY, INFINITY}};
@@ -137,6 +147,16 @@ TEST_F(BulkBudgetTest, LimitsOnlyTheMachineAndResourceThatDelayTransactions) {
       EXPECT_NEAR(fraction, resource == scarce_resource ? 0.12 : 0.93, resource == scarce_resource ? 0.02 : 0.08);
     }
   }
+}
+
+TEST_F(BulkBudgetTest, LimitsCoresThatShowOnlyAsDiskDelaysBeforeTheDiskIsAtItsMinimum) {
+  do_cores_delay_only_the_disk_ = true;
+  thread_capacity_ = 4;
+  run_ticks(50, 0);
+  machines_[0].demands[Resource::kDisk] = 400e6;
+  run_ticks(50, 48);
+  EXPECT_LT(run_ticks(300, 48) / thread_capacity_, 1.3);
+  EXPECT_GT(machines_[0].mean_usage[Resource::kDisk], 4 * MachineBudget::kMinimumLimits[Resource::kDisk]);
 }
 
 TEST_F(BulkBudgetTest, KeepsThe99thPercentileBelowTwiceItsUnloadedValueIfThe95thIsUnaffected) {
@@ -233,17 +253,17 @@ TEST_F(BulkBudgetTest, StaysNearTheCpuTimeThatBulkWorkGets) {
   available_cores_ = 4;
   run_ticks(50, 0);
   run_ticks(100, 200);
-  EXPECT_NEAR(run_ticks(100, 200), 5.5, 1);
+  EXPECT_NEAR(run_ticks(100, 200), 4.8, 0.7);
 }
 
 TEST_F(BulkBudgetTest, StaysNearTheDemand) {
   machines_[0].capacities = {{INFINITY, INFINITY, INFINITY}};
   run_ticks(50, 0);
-  machines_[0].demands = {{0, 1, 100e6}};
+  machines_[0].demands = {{0, 1e9, 100e6}};
   run_ticks(150, 20);
-  EXPECT_EQ(get_metric("bulk_limit_millithreads"), 25'000);
-  EXPECT_EQ(get_metric("bulk_limit_disk_permille"), 1250);
-  EXPECT_NEAR(get_metric("bulk_limit_network_bytes_per_second"), 125e6, 1e6);
+  EXPECT_NEAR(get_metric("bulk_limit_millithreads"), 24'000, 1000);
+  EXPECT_NEAR(get_metric("bulk_limit_disk_bytes_per_second"), 1.2e9, 0.05e9);
+  EXPECT_NEAR(get_metric("bulk_limit_network_bytes_per_second"), 120e6, 5e6);
 }
 
 TEST(BulkGovernorTest, ConfinesBulkWorkToTheCoresThatTransactionsDoNotNeed) {
@@ -254,10 +274,16 @@ TEST(BulkGovernorTest, ConfinesBulkWorkToTheCoresThatTransactionsDoNotNeed) {
     double bulk_cores = 0;
     for (int tick = 0; tick < 100; ++tick) {
       const ForegroundDelays delays{.cpu_microseconds = static_cast<uint64_t>((transaction_cores + bulk_cores) * 1e5)};
-      const BulkLimits limits =
-          *governor.accept_report({"page", {{}, {}, {bulk_threads}, {}}, 32, {}, delays}, TimePoint());
+      const BulkLimits limits = *governor.accept_report(
+          {"page",
+           make_load_usage(
+               {.demand = bulk_threads, .used_cores = bulk_cores, .paused_threads = bulk_threads - bulk_cores}),
+           32,
+           {},
+           delays},
+          TimePoint());
       core_count = limits.core_count;
-      bulk_cores = bulk_threads * limits.duty_cycles[2];
+      bulk_cores = std::min(bulk_threads, limits.cores);
       for (int i = 0; i < transaction_count; ++i) histogram.record_latency(1ms);
       ForegroundLatencies latencies;
       histogram.add_to_counts(latencies.transactions);
@@ -266,19 +292,22 @@ TEST(BulkGovernorTest, ConfinesBulkWorkToTheCoresThatTransactionsDoNotNeed) {
     return core_count;
   };
   EXPECT_EQ(run_ticks(0.1, 0, 1), 32);
-  EXPECT_NEAR(run_ticks(8, 0, 1), 16, 2);
-  EXPECT_NEAR(run_ticks(8, 12, 1), 16, 2);  // the CPU time of bulk work itself does not count
+  EXPECT_NEAR(run_ticks(8, 0, 1), 18, 2);
+  EXPECT_NEAR(run_ticks(8, 12, 1), 18, 2);  // the CPU time of bulk work itself does not count
   EXPECT_EQ(run_ticks(30, 0, 1), 8);
   EXPECT_GE(run_ticks(20, 20, 0), 32);
 }
 
-TEST(BulkGovernorTest, DividesTheBudgetByWeightAndPassesOnUnusedShares) {
-  EXPECT_EQ(divide_threads({16, 16, 16, 8}, 10), (BulkClassValues{4, 2, 2, 2}));
-  EXPECT_EQ(divide_threads({0, 1, 8, 16}, 10), (BulkClassValues{0, 1, 4.5, 4.5}));
-  EXPECT_EQ(divide_disk({0, 0, 2, 40}, 1), (std::vector<double>{INFINITY, 0.625, 0.625, 0.625}));
-  EXPECT_EQ(divide_threads({1, 2, 3, 4}, INFINITY), (BulkClassValues{1, 2, 3, 4}));
-  EXPECT_EQ(divide_threads({0, 2, 3, 4}, 0), BulkClassValues{});
-  EXPECT_EQ(divide_threads({4, 48, 0, 0}, MachineBudget::kMinimumLimits[Resource::kCpu])[0], 1);  // the floor of repair
+TEST_F(BulkBudgetTest, StallsHardlyLowerALimitThatIsNotReached) {
+  machines_[0].capacities = {{INFINITY, 100e6, INFINITY}};
+  run_ticks(50, 0);
+  run_ticks(100, 16);
+  machines_[0].demands[Resource::kDisk] = 1e9;
+  for (int second = 0; second < 30; ++second) {
+    for (int i = 0; i < 1000; ++i) histogram_.record_latency(50ms);
+    run_ticks(10, 1);
+  }
+  EXPECT_GT(get_metric("bulk_limit_millithreads"), 15'000);
 }
 
 TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNodes) {
@@ -295,25 +324,24 @@ TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNo
     governor.run_tick(latencies, now);
   };
   const auto report_load = [&](const NodeName& node, double demand) {
-    return governor.accept_report({node, {{}, {}, {demand, 0, 1, 500}, {}}, 8}, now);
+    return governor.accept_report({node, make_load_usage({demand, 0, 1, 500, 0, demand / 4}), 8}, now);
   };
   run_tick();
-  EXPECT_EQ(report_load("remote", 8)->duty_cycles.at(2), 1);
-  EXPECT_EQ(report_load("local", 7)->duty_cycles.at(2), 2.0 / 7);
-  // A node's many threads do not take the share of the page server that they wait for.
-  EXPECT_EQ(report_load("page", 1)->duty_cycles.at(2), 1);
-  EXPECT_EQ(report_load("local", 7)->duty_cycles.at(2), 1.0 / 7);
-  EXPECT_EQ(report_load("page", 1)->disk_share, 2.0 / 8);
-  EXPECT_EQ(report_load("remote", 8)->disk_share, INFINITY);
+  EXPECT_EQ(report_load("remote", 8)->cores, INFINITY);
+  EXPECT_EQ(report_load("remote", 8)->disk_bytes_per_second, INFINITY);
+  EXPECT_EQ(report_load("local", 7)->cores, 0.8);
+  EXPECT_EQ(report_load("page", 1)->cores, 0.8);
+  EXPECT_EQ(report_load("page", 1)->disk_bytes_per_second, 200e6);
   MetricValues metrics;
   governor.add_to_metrics(metrics);
   EXPECT_EQ(metrics["bulk_load_demand_millithreads"], 16'000);
-  EXPECT_EQ(metrics["bulk_load_budget_millithreads"], 10'000);
+  EXPECT_EQ(metrics["bulk_load_budget_millithreads"], 12'000);
   EXPECT_EQ(metrics["bulk_load_queue_delay_us"], 500);
 
   now += 2s;
   run_tick();
-  EXPECT_EQ(report_load("page", 1)->duty_cycles.at(2), 1);
+  governor.add_to_metrics(metrics);
+  EXPECT_EQ(metrics["bulk_load_demand_millithreads"], 0);
   EXPECT_TRUE(report_load("unknown", 1).has_error(ErrorCode::kUndefinedObject));
   EXPECT_TRUE(report_load("page", NAN).has_error(ErrorCode::kProtocolViolation));
   EXPECT_TRUE(governor.accept_report({"page", {}}, now).has_error(ErrorCode::kProtocolViolation));

@@ -38,7 +38,9 @@ class FakeCluster::Client final : public PageClient {
   }
 
   Task<Result<RangeReadResult>> export_rows(ExportRows /*request*/) override { abort_process("unexpected call"); }
-  Task<Result<MapSample>> sample_map(SampleMap /*request*/) override { abort_process("unexpected call"); }
+  Task<Result<MapSample>> sample_map(SampleMap request) override {
+    co_return MapSample{{{.row_count = cluster_.list_versions(request.map, request.range, request.lsn).size()}}};
+  }
   Task<Result<PreviewBatch>> preview_load(PreviewLoad request) override {
     SIDEDB_CHECK(request.rows == PreviewRows::kStaged);
     co_await delay_response();

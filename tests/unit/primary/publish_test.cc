@@ -108,7 +108,10 @@ TEST(PublishTest, UncheckedEntriesAreRestoredAfterThePublish) {
         const auto result = start_task(fixture.propose_change(publish));
         // The restoration starts when the record is buffered, which is before the result.
         while (fixture.get_metric("end_lsn") == end_lsn && !result.is_ready()) co_await sleep_for(1us);
+        fixture.get_cluster().are_reads_paused = true;
+        EXPECT_TRUE(co_await result.wait_for(1s)) << "the publish waits for the restoration";
         EXPECT_EQ(fixture.get_metric("publish_probes"), 0);
+        fixture.get_cluster().are_reads_paused = false;
         EXPECT_TRUE(co_await result);
         co_await fixture.commit_row("0", "new");
         co_await sleep_for(1s);

@@ -2,11 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include <filesystem>
 #include <thread>
 
 #include "runtime/core_affinity.h"
-#include "runtime/disk_schedule.h"
 #include "runtime/rpc.h"
 #include "runtime/system_environment.h"
 
@@ -14,6 +12,8 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kScanIndex = static_cast<size_t>(BulkClass::kScan);
+// The CPU time that an idle queue has saved.
+constexpr Duration kBurstTime = 4ms;
 
 void use_cpu_time(Duration duration) {
   const Duration end = get_environment().get_thread_cpu_time() + duration;
@@ -27,8 +27,9 @@ class BulkGateTest : public testing::Test {
     primary_.add_handler<ReportBulkUsage>([this](ReportBulkUsage report) -> Task<Result<BulkLimits>> {
       const bool has_demand = report.classes.at(kScanIndex).demand > 0;
       ++(has_demand ? scan_report_count_ : idle_report_count_);
+      reported_disk_rate_ = std::max<double>(reported_disk_rate_, report.classes[kScanIndex].disk_bytes_per_second);
       if (is_standby_) co_return Error{ErrorCode::kNotPrimary, "standby"};
-      co_return BulkLimits{{1, 1, 1, has_demand ? 1.0 / 32 : 0}, has_demand ? 0.5 : 0, INFINITY, core_count_};
+      co_return BulkLimits{has_demand ? 1.0 / 64 : 0, has_demand ? 100e6 : 0, INFINITY, core_count_};
     });
     run_synchronously(loop_, [&]() -> Task<> {
       NodeConfig& primary = cluster_.nodes.emplace_back();
@@ -58,6 +59,7 @@ class BulkGateTest : public testing::Test {
     });
   }
 
+  const uint64_t bucket_key_ = getpid();
   ClusterConfig cluster_;
   NodeConfig config_{.name = "scan-1", .role = Role::kScanWorker};
   std::unique_ptr<SystemEnvironment> environment_ = SystemEnvironment::create();
@@ -66,16 +68,29 @@ class BulkGateTest : public testing::Test {
   std::shared_ptr<BulkGate> gate_;
   std::atomic<int> scan_report_count_ = 0;
   std::atomic<int> idle_report_count_ = 0;
+  std::atomic<double> reported_disk_rate_ = 0;  // the greatest
   std::atomic<bool> is_standby_ = false;
   std::atomic<uint32_t> core_count_ = UINT32_MAX;
 };
 
 // Each loop ends as soon as its condition holds; the test's timeout reports a gate that never reaches it.
-TEST_F(BulkGateTest, AppliesTheDutyCycleAndDropsItWithoutAPrimary) {
+TEST_F(BulkGateTest, AppliesTheLimitAndDropsItWithoutAPrimary) {
   Executor& pool = start_scan_pool();
   while (scan_report_count_ < 2 || measure_pause(pool) < 60ms) measure_pause(pool);
   is_standby_ = true;
   while (measure_pause(pool) > 10ms) continue;
+}
+
+TEST_F(BulkGateTest, ReportsItsDiskRequestsInBytesPerSecond) {
+  Executor& pool = start_scan_pool();
+  const auto disk = std::make_unique<TokenBucketTable>();
+  const auto request_disk = [&] {
+    const BulkDiskRequest request(*disk, BulkDiskRequest::kMaximumBytes);
+    std::this_thread::sleep_for(1ms);
+    return Ok{};
+  };
+  while (reported_disk_rate_ < 1e6) run_synchronously(loop_, [&] { return run_blocking(pool, request_disk); });
+  EXPECT_LT(reported_disk_rate_, 1e9);
 }
 
 TEST_F(BulkGateTest, ConfinesOnlyBulkThreadsAndReleasesThemWithoutAPrimary) {
@@ -111,7 +126,7 @@ TEST_F(BulkGateTest, DisabledGateHasForegroundPriorityAndSendsNoReport) {
 }
 
 TEST_F(BulkGateTest, PausesInProportionToTheRunningTimeWithoutWaits) {
-  BulkClassState state{.duty_cycle = 0.25, .report_surge = [] {}};
+  BulkClassState state{.bucket_key = bucket_key_, .core_limit = 0.25, .report_surge = [] {}};
   const Duration elapsed = run_synchronously(loop_, [&]() -> Task<Duration> {
     const TimePoint start_time = get_monotonic_time();
     run_paced_job(state, start_time, [&] {
@@ -125,28 +140,28 @@ TEST_F(BulkGateTest, PausesInProportionToTheRunningTimeWithoutWaits) {
   const Duration running_time(state.running_nanoseconds);
   const Duration paused_time(state.paused_nanoseconds);
   EXPECT_GE(running_time, 10ms);
-  EXPECT_GE(paused_time + 1us, 3 * 10ms);
+  EXPECT_GE(paused_time + 1ms, 4 * (10ms - kBurstTime));
   EXPECT_LE(running_time + paused_time, elapsed - 50ms);
 }
 
 TEST_F(BulkGateTest, PausesACoroutineInProportionToItsRunningTime) {
-  BulkClassState state{.duty_cycle = 0.25, .report_surge = [] {}};
+  BulkClassState state{.bucket_key = bucket_key_, .core_limit = 0.25, .report_surge = [] {}};
   const TimePoint start_time = environment_->get_monotonic_time();
   run_synchronously(loop_, [&] { return pace_bulk_coroutine(state, 10ms, [] { return false; }); });
-  EXPECT_GE(environment_->get_monotonic_time() - start_time + 1us, 30ms);
+  EXPECT_GE(environment_->get_monotonic_time() - start_time + 1ms, 4 * (10ms - kBurstTime));
   EXPECT_EQ(Duration(state.running_nanoseconds), 10ms);
-  EXPECT_NEAR(state.paused_nanoseconds, Duration(30ms).count(), 1000);
+  EXPECT_GE(Duration(state.paused_nanoseconds) + 1ms, 4 * (10ms - kBurstTime));
 }
 
 TEST_F(BulkGateTest, InterruptEndsTheSuspensionOfACoroutine) {
-  BulkClassState state{.duty_cycle = 0, .report_surge = [] {}};
+  BulkClassState state{.bucket_key = bucket_key_, .core_limit = 0, .report_surge = [] {}};
   int check_count = 0;
   run_synchronously(loop_, [&] { return pace_bulk_coroutine(state, 2ms, [&] { return ++check_count == 4; }); });
   EXPECT_EQ(check_count, 4);
 }
 
 TEST_F(BulkGateTest, InterruptEndsTheSuspensionOfAThread) {
-  BulkClassState state{.duty_cycle = 0, .report_surge = [] {}};
+  BulkClassState state{.bucket_key = bucket_key_, .core_limit = 0, .report_surge = [] {}};
   std::atomic<bool> is_interrupted = false;
   const std::jthread interrupter([&] {
     while (state.paused_nanoseconds == 0) std::this_thread::sleep_for(1ms);
@@ -161,80 +176,41 @@ TEST_F(BulkGateTest, InterruptEndsTheSuspensionOfAThread) {
   EXPECT_GE(Duration(state.cpu_nanoseconds), 3ms);
 }
 
-TEST_F(BulkGateTest, DiskRequestWaitsForItsTurnAndCountsAsDiskTime) {
-  BulkClassState state{.disk_share = 0.5, .report_surge = [] {}};
-  DiskSchedule::FreeTimes free_times;
-  DiskSchedule schedule(free_times);
+TEST_F(BulkGateTest, DiskRequestsWaitForTheirBytesAndOverhead) {
+  constexpr size_t kCostBytes = BulkDiskRequest::kMaximumBytes + BulkDiskRequest::kOverheadBytes;
+  BulkClassState state{.disk_limit = 50 * kCostBytes, .report_surge = [] {}};
+  const auto disk = std::make_unique<TokenBucketTable>();
   run_synchronously(loop_, [&]() -> Task<> {
-    const TimePoint free_time = get_monotonic_time() + 50ms;
-    free_times.bulk_nanoseconds = free_time.time_since_epoch().count();
-    run_paced_job(state, free_time, [&] {
-      const BulkDiskRequest request(schedule, 4096);
-      EXPECT_GE(get_monotonic_time(), free_time);
-      std::this_thread::sleep_for(10ms);
+    run_paced_job(state, get_monotonic_time(), [&] {
+      for (int i = 0; i < 4; ++i) const BulkDiskRequest request(*disk, BulkDiskRequest::kMaximumBytes);
     });
-    EXPECT_GT(free_times.bulk_nanoseconds, free_time.time_since_epoch().count());
     co_return;
   });
-  EXPECT_GE(Duration(state.disk_nanoseconds), 10ms);
+  EXPECT_GE(Duration(state.disk_nanoseconds), 20ms);
+  EXPECT_GE(Duration(state.disk_nanoseconds + state.running_nanoseconds), 50ms);
+  EXPECT_EQ(state.disk_cost_bytes, 4 * kCostBytes);
 }
 
-TEST(DiskScheduleTest, SpacesTheRequestsOfAllProcessesByDurationOverShare) {
-  DiskSchedule::FreeTimes free_times;
-  DiskSchedule first(free_times);
-  DiskSchedule second(free_times);
-  const TimePoint now(1h);
-  EXPECT_EQ(first.reserve_interval(1ms, 0.25, now), now);
-  EXPECT_EQ(second.reserve_interval(1ms, 2, now), now + 4ms);
-  EXPECT_EQ(first.reserve_interval(1ms, 1e-9, now + 1ms), now + 4500us);
-  EXPECT_EQ(second.reserve_interval(1ms, 1, now), now + 4500us + 16ms);
-  // Unused time is not saved for a burst, and a time from another clock is ignored.
-  EXPECT_EQ(first.reserve_interval(1ms, 1, now + 1min), now + 1min);
-  EXPECT_EQ(first.reserve_interval(1ms, 1, now), now);
-}
-
-TEST(DiskScheduleTest, AClassDoesNotWaitForTheBacklogOfAnother) {
-  DiskSchedule::FreeTimes free_times;
-  DiskSchedule schedule(free_times);
-  const TimePoint now(1h);
-  for (int i = 0; i < 10; ++i)
-    EXPECT_EQ(schedule.reserve_class_interval(BulkClass::kScan, 1ms, 0.25, now), now + i * 4ms);
-  EXPECT_EQ(schedule.reserve_class_interval(BulkClass::kLoad, 1ms, 0.5, now), now);
-  EXPECT_EQ(schedule.reserve_interval(1ms, 1, now), now);
-}
-
-TEST(DiskScheduleTest, RepairKeepsItsShareBehindABacklogOfOtherRequests) {
-  DiskSchedule::FreeTimes free_times;
-  DiskSchedule schedule(free_times);
-  const TimePoint now(1h);
-  for (int i = 0; i < 10; ++i) schedule.reserve_interval(1ms, 0.01, now);
-  EXPECT_EQ(schedule.reserve_repair_interval(1ms, 0.01, now), now);
-  EXPECT_EQ(schedule.reserve_repair_interval(1ms, 1, now), now + 4ms);
-  EXPECT_EQ(schedule.reserve_repair_interval(1ms, 1, now), now + 6ms);
-  // The other requests give up half of repair's 8 ms.
-  EXPECT_EQ(schedule.reserve_interval(1ms, 0.01, now), now + 160ms + 4ms);
-}
-
-TEST(DiskScheduleTest, WorksWithoutSharedMemory) {
-  const dev_t device = dev_t{1} << 60 | getpid();
-  // shm_open() fails on a directory, as on a read-only or missing /dev/shm.
-  const std::string path = fmt::format("/dev/shm/sidedb-disk-{}-{}", geteuid(), device);
-  std::filesystem::create_directory(path);
-  DiskSchedule& schedule = DiskSchedule::get_schedule(device);
-  std::filesystem::remove(path);
-  const TimePoint now(1h);
-  EXPECT_EQ(schedule.reserve_interval(1ms, 0.5, now), now);
-  EXPECT_EQ(schedule.reserve_interval(1ms, 0.5, now), now + 2ms);
-}
-
-TEST(DiskScheduleTest, EstimateFollowsASlowerDisk) {
-  DiskSchedule::FreeTimes free_times;
-  DiskSchedule schedule(free_times);
-  for (const Duration duration : {Duration(200us), Duration(2ms)}) {
-    for (int i = 0; i < 50; ++i) schedule.record_duration(DiskSchedule::kMaximumRequestBytes, duration);
-    EXPECT_NEAR(schedule.estimate_duration(DiskSchedule::kMaximumRequestBytes) / (1.0 * duration), 1, 0.01);
-    EXPECT_LT(schedule.estimate_duration(4096), duration / 4);
-  }
+// At these limits alone, the job would outlast the test's timeout.
+TEST_F(BulkGateTest, RepairGetsCpuTimeAndDiskRequestsUnderAnyPositiveLimit) {
+  BulkClassState state{.queue = {BulkClass::kRepair, /*is_page_server=*/true},
+                       .bucket_key = bucket_key_,
+                       .core_limit = 1e-6,
+                       .disk_limit = 1,
+                       .report_surge = [] {}};
+  const auto disk = std::make_unique<TokenBucketTable>();
+  run_synchronously(loop_, [&]() -> Task<> {
+    run_paced_job(state, get_monotonic_time(), [&] {
+      for (int i = 0; i < 10; ++i) {
+        use_cpu_time(3ms);
+        pace_bulk_thread();
+        const BulkDiskRequest request(*disk, BulkDiskRequest::kMaximumBytes);
+      }
+    });
+    co_return;
+  });
+  EXPECT_GE(Duration(state.cpu_nanoseconds), 30ms);
+  EXPECT_EQ(state.disk_cost_bytes, 10 * (BulkDiskRequest::kMaximumBytes + BulkDiskRequest::kOverheadBytes));
 }
 
 }  // namespace

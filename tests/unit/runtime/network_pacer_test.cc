@@ -58,13 +58,20 @@ TEST_F(NetworkPacerTest, StreamsShareTheRateOfTheirDirection) {
   EXPECT_NEAR(pacer_.take_usage(2s).bytes_per_second, 10 * kMegabyte, 0.01 * kMegabyte);
 }
 
-TEST_F(NetworkPacerTest, RepairGetsHalfBesideManyStreams) {
+TEST_F(NetworkPacerTest, RepairHasAMinimumRateAndLeavesHalfOfTheLimit) {
   pacer_.set_rate(10 * kMegabyte);
+  const std::vector<double> seconds = time_transfers({Transfer::kRepairSend, Transfer::kSend}, 60 * kMegabyte);
+  EXPECT_NEAR(seconds.front(), 1, 0.05);
+  EXPECT_NEAR(seconds.back(), 6.5, 0.1);
+}
+
+TEST_F(NetworkPacerTest, RepairGetsHalfBesideManyStreams) {
+  pacer_.set_rate(200 * kMegabyte);
   std::vector<Transfer> transfers(10, Transfer::kSend);
   transfers.front() = Transfer::kRepairSend;
-  const std::vector<double> seconds = time_transfers(transfers);
-  EXPECT_NEAR(seconds.front(), 2, 0.05);
-  EXPECT_NEAR(seconds.back(), 10, 0.1);
+  const std::vector<double> seconds = time_transfers(transfers, 20 * kMegabyte);
+  EXPECT_NEAR(seconds.front(), 0.2, 0.005);
+  EXPECT_NEAR(seconds.back(), 1, 0.01);
 }
 
 TEST_F(NetworkPacerTest, SmallMessagesPassDuringASuspension) {

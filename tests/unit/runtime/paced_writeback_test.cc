@@ -12,8 +12,8 @@ namespace sidedb {
 namespace {
 
 // Writes 1 MiB on a thread that is no Executor, and returns the time that the class has spent in disk requests.
-Duration measure_disk_time(double disk_share) {
-  BulkClassState state{.disk_share = disk_share, .report_surge = [] {}};
+Duration measure_disk_time(double disk_limit) {
+  BulkClassState state{.disk_limit = disk_limit, .report_surge = [] {}};
   const std::unique_ptr<SystemEnvironment> environment = SystemEnvironment::create();
   std::optional<PacedWriteback> writeback;
   run_synchronously(environment->create_event_loop("test", Priority::kForeground), [&]() -> Task<> {
@@ -34,7 +34,7 @@ Duration measure_disk_time(double disk_share) {
 }
 
 TEST(PacedWritebackTest, WaitsForTheDiskOnlyWhileItHasABudget) {
-  EXPECT_GT(measure_disk_time(0.5), 0s);
+  EXPECT_GT(measure_disk_time(100e6), 0s);
   EXPECT_EQ(measure_disk_time(INFINITY), 0s);
 }
 

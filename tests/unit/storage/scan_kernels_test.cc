@@ -113,13 +113,23 @@ TEST(ScanKernelsTest, ScreenFindsTheFirstSymbolOfEveryOccurrence) {
       ASSERT_LE(screen.find_candidate({packed_codes.data(), begin, kCodeCount}), code_indexes[offset]);
     }
     const std::string_view searched = std::string_view(pattern).substr(0, SubstringScreen::kMaximumPatternBytes);
+    std::vector<SymbolCodes> strings;
+    std::vector<uint8_t> expected_flags;
     for (size_t begin = 0; begin < kCodeCount; ++begin) {
       const size_t end = std::min<size_t>(begin + random() % 12, kCodeCount);
       const std::string_view string(
           text.data() + (std::ranges::lower_bound(code_indexes, begin) - code_indexes.begin()),
           text.data() + (std::ranges::lower_bound(code_indexes, end) - code_indexes.begin()));
       ASSERT_EQ(screen.contains_pattern({packed_codes.data(), begin, end}), string.find(searched) != string.npos);
+      // The longer ones span several groups of codes.
+      for (const size_t string_end : {end, std::min<size_t>(begin + 28 + begin % 40, kCodeCount)}) {
+        strings.push_back({packed_codes.data(), begin, string_end});
+        expected_flags.push_back(screen.contains_pattern(strings.back()));
+      }
     }
+    std::vector<uint8_t> flags(strings.size());
+    screen.test_strings(strings, flags.data());
+    ASSERT_EQ(flags, expected_flags);
     rejected_count += SubstringScreen(*table, "ac").find_candidate({packed_codes.data(), 0, kCodeCount}) == kCodeCount;
   }
   EXPECT_EQ(rejected_count, 500);

@@ -48,6 +48,27 @@ TEST_F(ShardViewTest, ReadsLoadFewBlocksOfAFrequentlyUpdatedRow) {
   }
 }
 
+TEST_F(ShardViewTest, RangeReadReturnsOnlyTheSelectedColumns) {
+  std::vector<KeyedVersion> stored_rows;
+  std::vector<KeyedVersion> expected_rows;
+  const auto memtable = std::make_shared<Memtable>();
+  for (uint64_t key = 0; key < 500; ++key) {
+    const std::string row = make_row({Cell::make_bytes(make_address(key)), Cell::make_integer(key), Cell::make_null()});
+    if (key % 10 == 0) {
+      memtable->insert_version(make_integer_key(key), VersionKind::kRow, Lsn(1), row);
+    } else {
+      stored_rows.push_back(make_row_version(key, make_stamp(1), row));
+    }
+    expected_rows.push_back(make_row_version(key, make_stamp(1), make_row({Cell(), Cell::make_integer(key)})));
+  }
+  const ShardView view{{}, {memtable}, {build_run(stored_rows)}};
+  const std::array columns = {ColumnId(2), ColumnId(9)};
+  for (const bool bypasses_cache : {false, true}) {
+    const RangeLimits limits{.bypasses_cache = bypasses_cache, .columns = columns};
+    EXPECT_EQ(read_range(view, {}, kLatest, Direction::kForward, limits)->rows, expected_rows);
+  }
+}
+
 TEST_F(ShardViewTest, RangeReadFreesTheBlocksOfDeletedRows) {
   std::vector<KeyedVersion> rows;
   std::vector<KeyedVersion> tombstones;
