@@ -14,13 +14,15 @@ namespace sidedb {
 // Zero in the records of releases up to 0.3.0, which are only replayed.
 using ClusterVersion = StrongInteger<struct ClusterVersionTag, uint32_t>;
 
-// Release 0.4.0.
+// Commit 405b6710, between releases 0.3.0 and 0.4.0. Its records are only replayed.
 constexpr ClusterVersion kClusterVersion1{1};
+// Release 0.4.0.
+constexpr ClusterVersion kClusterVersion2{2};
 
 // Each term raises the cluster version to at least this one, so writers need no code for a lower version.
-constexpr ClusterVersion kOldestWrittenClusterVersion = kClusterVersion1;
+constexpr ClusterVersion kOldestWrittenClusterVersion = kClusterVersion2;
 // The version of a new cluster.
-constexpr ClusterVersion kNewestClusterVersion = kClusterVersion1;
+constexpr ClusterVersion kNewestClusterVersion = kClusterVersion2;
 
 // The version up to which this process can be upgraded: kNewestClusterVersion. For tests of mixed releases, it is the
 // next one if the environment variable SIDEDB_SIMULATE_NEXT_RELEASE is set.
