@@ -14,8 +14,7 @@ inline bool has_key_with_several_spellings(const Table& table, std::span<const C
     const SqlType type = table.get_column(part.column).type;
     const TypeId id = is_array_type(type.id) ? get_element_type(type.id) : type.id;
     const bool is_unconstrained = (id == TypeId::kNumeric || id == TypeId::kChar) && type.modifier < 0;
-    return (id == TypeId::kCitext || is_float_type(id) || is_unconstrained) &&
-           std::ranges::count(columns, part.column) > 0;
+    return (is_float_type(id) || is_unconstrained) && std::ranges::count(columns, part.column) > 0;
   });
 }
 

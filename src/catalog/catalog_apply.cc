@@ -186,10 +186,6 @@ class ChangeApplier {
   Status apply(const PutUserObject& change) {
     catalog_.user_objects[change.object.id] = std::make_shared<UserObject>(change.object);
     record_object_id(change.object.id);
-    if (const DomainType* domain = change.object.get_domain()) {
-      for (const CheckConstraint& check : domain->checks) record_object_id(check.id);
-      if (domain->not_null) record_object_id(domain->not_null->id);
-    }
     ++catalog_.schema_version;
     return Ok{};
   }

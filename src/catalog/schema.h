@@ -25,6 +25,16 @@ struct Schema {
   ObjectId database;  // here and below: see catalog/databases.h
 };
 
+// Classifies a default for loaders, which have no expression evaluator.
+enum class DefaultKind : uint8_t { kNone, kConstant, kSequence, kCurrentTimestamp, kExpression };
+
+struct ColumnDefault {
+  DefaultKind kind = DefaultKind::kNone;
+  std::string expression;     // SQL text
+  std::string constant_text;  // kConstant: the value in the column type's text form
+  SequenceId sequence;        // kSequence
+};
+
 // An identity column's default is kSequence, with a sequence that the column owns.
 enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
 
@@ -62,7 +72,7 @@ struct Column {
   bool is_generated() const { return !generation_expression.empty(); }
   // The type with the collation of a reference to the column.
   SqlType get_collated_type() const {
-    return {type.id, type.modifier, hints.has_c_collation ? Collation::kC : type.collation, type.domain};
+    return {type.id, type.modifier, hints.has_c_collation ? Collation::kC : type.collation};
   }
 };
 
@@ -108,6 +118,16 @@ struct Index {
   bool is_plain() const;
   // The columns on which the entry of a row depends, in ascending order.
   std::vector<ColumnId> list_read_columns() const;
+};
+
+struct CheckConstraint {
+  ObjectId id;
+  std::string name;
+  std::string expression;         // SQL text, with the current, unqualified names of the columns
+  std::vector<ColumnId> columns;  // those that expression reads
+  bool is_validated = true;       // false after NOT VALID: only new and updated rows are known to satisfy it
+  std::string comment;
+  bool is_no_inherit = false;  // only shown: tables do not inherit
 };
 
 // The values are those of pg_constraint.confdeltype.

@@ -3,12 +3,10 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
-#include "catalog/value_rules.h"
 #include "common/ids.h"
 #include "types/sql_type.h"
 
@@ -67,26 +65,11 @@ struct Extension {
   std::string version;
 };
 
-// The column that stands for VALUE in the checks of a domain.
-constexpr std::string_view kDomainValueName = "value";
-
-struct DomainType {
-  SqlType base_type;  // it may be another domain
-  ColumnDefault default_value;
-  std::vector<CheckConstraint> checks;      // in name order, in which they are evaluated
-  std::optional<CheckConstraint> not_null;  // its expression is empty
-};
-
-// A built-in type that only an extension names.
-struct ExtensionType {
-  TypeId id = TypeId::kUnspecified;
-};
-
 struct UserObject {
   ObjectId id;
   std::string schema_name;
   std::string name;
-  std::variant<EnumType, UserRoutine, Extension, DomainType, ExtensionType> definition;
+  std::variant<EnumType, UserRoutine, Extension> definition;
   std::string comment;
   ObjectId extension;  // that it is a member of
   ObjectId database;
@@ -94,8 +77,7 @@ struct UserObject {
   const EnumType* get_enum() const { return std::get_if<EnumType>(&definition); }
   const UserRoutine* get_routine() const { return std::get_if<UserRoutine>(&definition); }
   const Extension* get_extension() const { return std::get_if<Extension>(&definition); }
-  const DomainType* get_domain() const { return std::get_if<DomainType>(&definition); }
-  bool is_type() const { return get_routine() == nullptr && get_extension() == nullptr; }
+  bool is_type() const { return get_enum() != nullptr; }
 };
 using UserObjectPointer = std::shared_ptr<const UserObject>;
 

@@ -42,45 +42,12 @@ bool has_same_input_types(const UserRoutine& left, const UserRoutine& right) {
                             &RoutineParameter::type);
 }
 
-uint32_t get_object_oid(const UserObject& object) {
-  const auto* type = std::get_if<ExtensionType>(&object.definition);
-  return type != nullptr ? static_cast<uint32_t>(type->id) : compute_oid(object.id);
-}
-
-std::vector<UserObjectPointer> list_domains(const Catalog& catalog, SqlType type) {
-  std::vector<UserObjectPointer> domains;
-  while (UserObjectPointer object = find_user_type(catalog, type.domain)) {
-    if (object->get_domain() == nullptr) break;
-    type = object->get_domain()->base_type;
-    domains.push_back(std::move(object));
-  }
-  std::ranges::reverse(domains);
-  return domains;
-}
-
-Table make_domain_table(const UserObject& domain) {
-  const DomainType& definition = *domain.get_domain();
-  const Column value{.id = ColumnId(1),
-                     .name = std::string(kDomainValueName),
-                     .type = definition.base_type,
-                     .default_value = definition.default_value};
-  return {.name = domain.name, .columns = {value}, .last_column_id = value.id, .schema_name = domain.schema_name};
-}
-
 UserObjectPointer find_user_object(const Catalog& catalog, int64_t oid) {
-  if (oid < 0 || oid > UINT32_MAX) return nullptr;
-  if (const auto type = static_cast<TypeId>(oid); oid < kFirstUserOid) {
-    if (type != TypeId::kCitext && get_element_type(type) != TypeId::kCitext) return nullptr;
-    for (const auto& [id, object] : catalog.user_objects) {
-      if (get_type_id(*object) == TypeId::kCitext) return object;
-    }
-    return nullptr;
-  }
+  if (oid < kFirstUserOid || oid > UINT32_MAX) return nullptr;
   const auto found = catalog.user_objects.find(ObjectId((oid - kFirstUserOid) / kOidsPerObject));
   if (found == catalog.user_objects.end()) return nullptr;
   const int64_t offset = oid - compute_oid(found->first);
-  if (get_object_oid(*found->second) != compute_oid(found->first)) return nullptr;
-  return offset == 0 || (offset == 1 && found->second->get_enum() != nullptr) ? found->second : nullptr;
+  return offset == 0 || (offset == 1 && found->second->is_type()) ? found->second : nullptr;
 }
 
 UserObjectPointer find_user_type(const Catalog& catalog, TypeId type) {

@@ -6,13 +6,7 @@
 
 namespace sidedb {
 
-// In pg_catalog. It is compute_oid() except for an ExtensionType.
-uint32_t get_object_oid(const UserObject& object);
-inline TypeId get_type_id(const UserObject& type) { return static_cast<TypeId>(get_object_oid(type)); }
-// The domain of type and those below it, the innermost first. Empty unless type is a domain.
-std::vector<UserObjectPointer> list_domains(const Catalog& catalog, SqlType type);
-// A table whose only column is the domain's VALUE, for binding and printing its default and checks.
-Table make_domain_table(const UserObject& domain);
+inline TypeId get_type_id(const UserObject& type) { return static_cast<TypeId>(compute_oid(type.id)); }
 
 // Also by the OID of a type's array type.
 UserObjectPointer find_user_object(const Catalog& catalog, int64_t oid);

@@ -20,31 +20,19 @@ constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
 constexpr size_t kIntervalKeyBytes = 16;
 
-constexpr std::pair<TypeId, LogicalTypeId> kPlainTypes[] = {{TypeId::kBoolean, LogicalTypeId::BOOLEAN},
-                                                            {TypeId::kSmallint, LogicalTypeId::SMALLINT},
-                                                            {TypeId::kInteger, LogicalTypeId::INTEGER},
-                                                            {TypeId::kBigint, LogicalTypeId::BIGINT},
-                                                            {TypeId::kReal, LogicalTypeId::FLOAT},
-                                                            {TypeId::kDouble, LogicalTypeId::DOUBLE},
-                                                            {TypeId::kText, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kVarchar, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kChar, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kJsonb, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kName, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kJson, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kCitext, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kNodeTree, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kAclItem, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kInternalChar, LogicalTypeId::BLOB},
-                                                            {TypeId::kTime, LogicalTypeId::BIGINT},
-                                                            {TypeId::kOid, LogicalTypeId::BIGINT},
-                                                            {TypeId::kXid, LogicalTypeId::BIGINT},
-                                                            {TypeId::kUnknown, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kBytea, LogicalTypeId::BLOB},
-                                                            {TypeId::kUuid, LogicalTypeId::UUID},
-                                                            {TypeId::kDate, LogicalTypeId::DATE},
-                                                            {TypeId::kTimestamp, LogicalTypeId::TIMESTAMP},
-                                                            {TypeId::kTimestampTz, LogicalTypeId::TIMESTAMP_TZ}};
+constexpr std::pair<TypeId, LogicalTypeId> kPlainTypes[] = {
+    {TypeId::kBoolean, LogicalTypeId::BOOLEAN},     {TypeId::kSmallint, LogicalTypeId::SMALLINT},
+    {TypeId::kInteger, LogicalTypeId::INTEGER},     {TypeId::kBigint, LogicalTypeId::BIGINT},
+    {TypeId::kReal, LogicalTypeId::FLOAT},          {TypeId::kDouble, LogicalTypeId::DOUBLE},
+    {TypeId::kText, LogicalTypeId::VARCHAR},        {TypeId::kVarchar, LogicalTypeId::VARCHAR},
+    {TypeId::kChar, LogicalTypeId::VARCHAR},        {TypeId::kJsonb, LogicalTypeId::VARCHAR},
+    {TypeId::kName, LogicalTypeId::VARCHAR},        {TypeId::kJson, LogicalTypeId::VARCHAR},
+    {TypeId::kNodeTree, LogicalTypeId::VARCHAR},    {TypeId::kAclItem, LogicalTypeId::VARCHAR},
+    {TypeId::kInternalChar, LogicalTypeId::BLOB},   {TypeId::kTime, LogicalTypeId::BIGINT},
+    {TypeId::kOid, LogicalTypeId::BIGINT},          {TypeId::kXid, LogicalTypeId::BIGINT},
+    {TypeId::kUnknown, LogicalTypeId::VARCHAR},     {TypeId::kBytea, LogicalTypeId::BLOB},
+    {TypeId::kUuid, LogicalTypeId::UUID},           {TypeId::kDate, LogicalTypeId::DATE},
+    {TypeId::kTimestamp, LogicalTypeId::TIMESTAMP}, {TypeId::kTimestampTz, LogicalTypeId::TIMESTAMP_TZ}};
 
 LogicalType make_aliased_type(LogicalTypeId id, const char* alias) {
   LogicalType type(id);

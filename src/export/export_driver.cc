@@ -82,14 +82,6 @@ class ExportDriver {
     if (!source.since_lsn) return Ok{};
     if (table->primary_key.empty())
       return make_error(ErrorCode::kFeatureNotSupported, "--since needs a primary key, and {} has none", table->name);
-    // Of a deleted or respelled row only the encoded key remains, which is in lower case.
-    for (const KeyColumn& part : table->primary_key) {
-      if (const Column& column = table->get_column(part.column); column.type.id == TypeId::kCitext) {
-        return make_error(ErrorCode::kFeatureNotSupported,
-                          "--since needs a primary key without citext, and column {} of {} has that type", column.name,
-                          table->name);
-      }
-    }
     return check_changes_are_held(catalog, source);
   }
 

@@ -8,7 +8,7 @@ namespace {
 // Whether DDL could have declared the type.
 bool is_type_valid(SqlType type) {
   if (type.modifier < -1 || !check_column_type(type.id)) return false;
-  if (is_user_type(type.id) || is_user_type(get_element_type(type.id))) return type.modifier == -1;
+  if (is_enum_type(type.id) || is_enum_type(get_element_type(type.id))) return type.modifier == -1;
   std::vector<int32_t> arguments;
   if (type.modifier >= 0) {
     const TypeId scalar = is_array_type(type.id) ? get_element_type(type.id) : type.id;

@@ -60,11 +60,7 @@ std::optional<CastContext> find_minimum_context(TypeId source, TypeId target) {
   for (const CastDefinition& cast : kIndividualCasts) {
     if (cast.source == source && cast.target == target) return cast.context;
   }
-  if (is_string_type(source) && is_string_type(target)) {
-    const bool is_assignment = target == TypeId::kCitext ||
-                               (source == TypeId::kCitext && target != TypeId::kText && target != TypeId::kVarchar);
-    return is_assignment ? CastContext::kAssignment : CastContext::kImplicit;
-  }
+  if (is_string_type(source) && is_string_type(target)) return CastContext::kImplicit;
   if (is_oid_type(target) && (is_integer_type(source) || source == TypeId::kOid)) return CastContext::kImplicit;
   if (is_oid_type(source) && target == TypeId::kOid) return CastContext::kImplicit;
   if (is_oid_type(source) && (target == TypeId::kInteger || target == TypeId::kBigint)) return CastContext::kAssignment;

@@ -4,7 +4,6 @@
 
 #include "types/big_endian.h"
 #include "types/cast.h"
-#include "types/citext.h"
 #include "types/scalar_text.h"
 #include "types/utf8.h"
 
@@ -70,8 +69,6 @@ void append_ascending_value(std::string& key, SqlType type, const Cell& cell) {
     key += cell.bytes;
   } else if (type.id == TypeId::kNumeric) {
     append_numeric_text_key(key, cell.bytes);
-  } else if (type.id == TypeId::kCitext) {
-    append_escaped_string(key, fold_citext(cell.bytes));
   } else {
     append_escaped_string(key, type.id == TypeId::kChar ? strip_trailing_spaces(cell.bytes) : cell.bytes);
   }

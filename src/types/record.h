@@ -17,11 +17,6 @@ constexpr SqlType get_external_type(SqlType type) {
   return type.id == TypeId::kRecord || type.modifier < -1 ? SqlType{type.id} : type;
 }
 
-// As the system catalogs show it. A client gets the base type of a domain instead.
-inline SqlType get_declared_type(SqlType type) {
-  return type.is_domain() ? SqlType{type.domain} : get_external_type(type);
-}
-
 struct RecordField {
   std::string_view name;
   TypeId type = TypeId::kUnspecified;

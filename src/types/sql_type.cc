@@ -56,7 +56,6 @@ constexpr auto kTypeDescriptors = std::to_array<TypeDescriptor>({
     {TypeId::kOidVector, "oidvector", "oidvector", "", -1, 1013},
     {TypeId::kAclItem, "aclitem", "aclitem", "", 16, 1034},
     {TypeId::kNodeTree, "pg_node_tree", "pg_node_tree", "", -1},
-    {TypeId::kCitext, "citext", "citext", "", -1, 16001},
     {TypeId::kRecord, "record", "record", "", -1, 2287},
     {TypeId::kVoid, "void", "void", "", 4},
     {TypeId::kUnknown, "unknown", "unknown", "", -2},
@@ -158,7 +157,6 @@ TypeId get_array_type(TypeId element_type) {
 std::vector<TypeId> list_types() {
   std::vector<TypeId> types;
   for (const TypeDescriptor& type : kTypeDescriptors) {
-    if (is_user_type(type.id)) continue;
     types.push_back(type.id);
     if (type.array_oid != 0) types.push_back(static_cast<TypeId>(type.array_oid));
   }
@@ -167,7 +165,7 @@ std::vector<TypeId> list_types() {
 
 Result<SqlType> resolve_type_name(std::string_view name, std::span<const int32_t> arguments) {
   for (const TypeDescriptor& type : kTypeDescriptors) {
-    if (type.id == TypeId::kVoid || is_user_type(type.id)) continue;
+    if (type.id == TypeId::kVoid) continue;
     if (type.array_oid != 0 && name.starts_with('_') && name.substr(1) == type.catalog_name) {
       SIDEDB_ASSIGN(const SqlType element_type, resolve_modifier(type, arguments));
       return SqlType{static_cast<TypeId>(type.array_oid), element_type.modifier};
@@ -187,8 +185,7 @@ std::string format_type_name(SqlType type) {
   const TypeDescriptor* descriptor = find_descriptor(type.id);
   if (descriptor == nullptr && is_array_type(type.id))
     return format_type_name(SqlType{get_element_type(type.id), type.modifier}) + "[]";
-  if (is_user_type(type.id))
-    return fmt::format("{}.{}", format_oid_qualifier(static_cast<uint32_t>(type.id)), get_catalog_type_name(type.id));
+  if (is_enum_type(type.id)) return format_oid_qualifier(static_cast<uint32_t>(type.id)) + ".enum";
   if (descriptor == nullptr) return fmt::format("OID {}", static_cast<uint32_t>(type.id));
   if (type.modifier < 0) return std::string(descriptor->sql_name);
   if (type.id == TypeId::kNumeric) {

@@ -56,7 +56,6 @@ enum class TypeId : uint32_t {
   kJsonb = 3802,
   kRegnamespace = 4089,
   kRegrole = 4096,
-  kCitext = 16000,  // of an extension, so only a UserObject gives it a name; PostgreSQL leaves this OID unused
   // Only in the signatures of functions.
   kAnyArray = 2277,
   kAnyElement = 2283,
@@ -78,12 +77,8 @@ struct SqlType {
   int32_t modifier = -1;  // as pg_attribute.atttypmod; -1 means none. That of an array applies to its elements
 
   Collation collation = Collation::kDefault;  // of an expression; see sql/expression/collation.h
-  // If the type is a domain, its OID; id and modifier are then those of its base type. See sql/binder/domains.h.
-  TypeId domain = TypeId::kUnspecified;
 
-  bool is_domain() const { return domain != TypeId::kUnspecified; }
-  SqlType get_base_type() const { return {id, modifier, collation}; }
-  // No collation or domain changes a value or its order.
+  // No collation changes a value or its order.
   constexpr bool operator==(const SqlType& other) const { return id == other.id && modifier == other.modifier; }
 };
 
@@ -96,8 +91,7 @@ constexpr bool is_integer_type(TypeId id) {
 constexpr bool is_float_type(TypeId id) { return id == TypeId::kReal || id == TypeId::kDouble; }
 constexpr bool is_number_type(TypeId id) { return is_integer_type(id) || is_float_type(id) || id == TypeId::kNumeric; }
 constexpr bool is_string_type(TypeId id) {
-  return id == TypeId::kText || id == TypeId::kVarchar || id == TypeId::kChar || id == TypeId::kName ||
-         id == TypeId::kCitext;
+  return id == TypeId::kText || id == TypeId::kVarchar || id == TypeId::kChar || id == TypeId::kName;
 }
 constexpr bool is_timestamp_type(TypeId id) { return id == TypeId::kTimestamp || id == TypeId::kTimestampTz; }
 constexpr bool is_datetime_type(TypeId id) { return id == TypeId::kDate || is_timestamp_type(id); }
@@ -110,8 +104,6 @@ constexpr bool is_object_reference_type(TypeId id) {
 constexpr bool is_enum_type(TypeId id) {
   return static_cast<uint32_t>(id) >= kFirstUserOid && static_cast<uint32_t>(id) % kOidsPerObject == 0;
 }
-// Whether only a UserObject names the type, which is not an array.
-constexpr bool is_user_type(TypeId id) { return is_enum_type(id) || id == TypeId::kCitext; }
 constexpr bool is_network_type(TypeId id) { return id == TypeId::kInet || id == TypeId::kCidr; }
 constexpr bool is_unsigned_type(TypeId id) { return id == TypeId::kOid || id == TypeId::kXid; }
 constexpr bool is_json_type(TypeId id) { return id == TypeId::kJson || id == TypeId::kJsonb; }
@@ -132,7 +124,7 @@ TypeId get_element_type(TypeId id);
 // kUnspecified if there are no arrays of element_type.
 TypeId get_array_type(TypeId element_type);
 inline bool is_array_type(TypeId id) { return get_element_type(id) != TypeId::kUnspecified; }
-// Every built-in type that a value can have, arrays included.
+// Every type that a value can have, arrays included.
 std::vector<TypeId> list_types();
 
 // The modifier of a string or numeric type includes the size of PostgreSQL's length header.

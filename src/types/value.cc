@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "types/array.h"
-#include "types/citext.h"
 #include "types/jsonb.h"
 #include "types/object_reference.h"
 #include "types/sort_key.h"
@@ -79,8 +78,6 @@ std::weak_ordering compare_values(TypeId type, const Value& left, const Value& r
       return compare_intervals(left.get_interval(), right.get_interval());
     case TypeId::kChar:
       return strip_trailing_spaces(left.get_string()) <=> strip_trailing_spaces(right.get_string());
-    case TypeId::kCitext:
-      return fold_citext(left.get_string()) <=> fold_citext(right.get_string());
     case TypeId::kJsonb:
       return compare_jsonb(left.get_string(), right.get_string());
     case TypeId::kRecord:

@@ -19,11 +19,6 @@ CREATE UNLOGGED TABLE freight.legs (
 CREATE FUNCTION freight.keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
 CREATE FUNCTION freight.add_tax(net numeric, rate int = 21) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT net * rate';
 CREATE TRIGGER keep_row BEFORE UPDATE OF mode ON freight.legs FOR EACH ROW EXECUTE FUNCTION freight.keep_row('a');
-CREATE EXTENSION citext SCHEMA freight; CREATE DOMAIN freight.weight numeric(6, 1) DEFAULT 1 NOT NULL CHECK (VALUE > 0);
-CREATE DOMAIN freight.email freight.citext CONSTRAINT has_host CHECK (length(VALUE) > 2);
-CREATE TABLE freight.parcels (owner freight.email UNIQUE, weight freight.weight, tare freight.weight DEFAULT 2,
-    tag freight.citext DEFAULT 'New');
-INSERT INTO freight.parcels (owner) VALUES ('Ann@Example.org');
 INSERT INTO freight.legs (id, origin) VALUES (NULL, '::1');
 CREATE SEQUENCE freight.unused_numbers START 7; GRANT SELECT ON freight.bookings TO PUBLIC;
 INSERT INTO freight.customers (name) VALUES (E'tab\\tname'), (NULL);

@@ -117,8 +117,8 @@ def test_restore_has_all_objects_and_rows(tmp_path):
 def test_restore_has_the_objects_of_each_database(tmp_path):
     url = f"file://{tmp_path}/archive"
     schema = """
-        CREATE TYPE mode AS ENUM ('{0}', 'rail'); CREATE DOMAIN weight AS int CHECK (VALUE > 0);
-        CREATE TABLE items (id serial PRIMARY KEY, mode mode DEFAULT '{0}', weight weight, note text);
+        CREATE TYPE mode AS ENUM ('{0}', 'rail');
+        CREATE TABLE items (id serial PRIMARY KEY, mode mode DEFAULT '{0}', weight int CHECK (weight > 0), note text);
         CREATE FUNCTION get_name() RETURNS text LANGUAGE sql AS $$SELECT '{0}'$$;
         CREATE FUNCTION set_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := get_name(); RETURN NEW; END';
         CREATE TRIGGER set_note BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION set_note();

@@ -41,7 +41,6 @@ def test_loads_maintain_derived_values(cluster, administrator):
     assert administrator.execute("SELECT id FROM users WHERE gross = 40").fetchall() == [(10,), (11,)]
 
 
-@pytest.mark.parametrize(("key_type", "stored_key", "input_key"), [("citext", "ab", "AB"), ("numeric", "1.0", "1.00")])
 @pytest.mark.parametrize(
     ("definition", "message"),
     [
@@ -53,17 +52,15 @@ def test_loads_maintain_derived_values(cluster, administrator):
         ),
     ],
 )
-def test_update_with_another_spelling_of_the_key(
-    cluster, administrator, key_type, stored_key, input_key, definition, message
-):
-    administrator.execute(f"""
-        CREATE EXTENSION IF NOT EXISTS citext; DROP TABLE IF EXISTS spellings;
-        CREATE TABLE spellings (k {key_type} PRIMARY KEY, v int, copy text); CREATE INDEX ON spellings (copy, k);
-        INSERT INTO spellings VALUES ('{stored_key}', 1, '{stored_key}')""")
-    load_rows(cluster, "spellings", f"k,v\n{stored_key},2\n", "--mode=update")
+def test_update_with_another_spelling_of_the_key(cluster, administrator, definition, message):
+    administrator.execute("""
+        DROP TABLE IF EXISTS spellings;
+        CREATE TABLE spellings (k numeric PRIMARY KEY, v int, copy text); CREATE INDEX ON spellings (copy, k);
+        INSERT INTO spellings VALUES ('1.0', 1, '1.0')""")
+    load_rows(cluster, "spellings", "k,v\n1.0,2\n", "--mode=update")
     administrator.execute(definition)
-    assert message in load_rows(cluster, "spellings", f"k,v\n{input_key},3\n", "--mode=update", check=False).stderr
-    assert administrator.execute("SELECT v FROM spellings WHERE k::text = %s", [stored_key]).fetchall() == [(2,)]
+    assert message in load_rows(cluster, "spellings", "k,v\n1.00,3\n", "--mode=update", check=False).stderr
+    assert administrator.execute("SELECT v FROM spellings WHERE k::text = '1.0'").fetchall() == [(2,)]
 
 
 def test_loaders_build_derived_values_of_a_large_table(cluster, administrator):

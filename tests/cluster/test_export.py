@@ -141,15 +141,6 @@ def test_refusals_leave_no_manifest_and_no_hold(cluster, administrator, table, t
     assert json.loads(cluster.run_command("holds list", "--json").stdout)["holds"] == json.loads(holds)["holds"]
 
 
-def test_changes_of_a_citext_key_are_refused(cluster, administrator, table, tmp_path):
-    administrator.execute(f"CREATE EXTENSION citext; CREATE TABLE {table} (name citext PRIMARY KEY)")
-    administrator.execute(f"INSERT INTO {table} VALUES ('Ann')")
-    result = cluster.run_command("export", "--table", table, "--json", "--to", f"file://{tmp_path}/whole")
-    administrator.execute(f"DELETE FROM {table}")
-    since = f"--since={json.loads(result.stdout)['lsn']}"
-    assert "primary key without citext" in fail_export(cluster, tmp_path / "changes", "--table", table, since)
-
-
 def test_a_directory_holds_one_export(cluster, administrator, table, tmp_path):
     administrator.execute(f"CREATE TABLE {table} (id int)")
     (tmp_path / "notes.csv").write_text("keep")

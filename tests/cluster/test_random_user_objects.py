@@ -1,4 +1,4 @@
-"""Enums, domains, citext, functions, triggers and temporary tables equal PostgreSQL's after random statements, loads
+"""Enums, functions, triggers and temporary tables equal PostgreSQL's after random statements, loads
 of each mode and a failover."""
 
 import os
@@ -13,16 +13,16 @@ from support.sql_results import run_simple_query
 SEEDS = [int(seed) for seed in os.environ.get("SIDEDB_USER_OBJECT_SEEDS", "1").split(",")]
 OPTIONS = "-c search_path=objects"
 SCHEMA = """
-DROP SCHEMA IF EXISTS objects CASCADE; CREATE SCHEMA objects; CREATE EXTENSION citext;
+DROP SCHEMA IF EXISTS objects CASCADE; CREATE SCHEMA objects;
 CREATE TYPE stage AS ENUM ('quoted', 'booked', 'closed');
-CREATE DOMAIN mass AS int NOT NULL DEFAULT 7 CHECK (VALUE BETWEEN 0 AND 99);
-CREATE TABLE orders (id int PRIMARY KEY, stage stage, weight mass, owner citext, history stage[] DEFAULT '{quoted}');
+CREATE TABLE orders (id int PRIMARY KEY, stage stage, weight int NOT NULL DEFAULT 7 CHECK (weight BETWEEN 0 AND 99),
+  owner text, history stage[] DEFAULT '{quoted}');
 CREATE INDEX ON orders (stage); CREATE INDEX ON orders (owner);
 CREATE TABLE notes (id int PRIMARY KEY, stage stage, revision int DEFAULT 0);
 CREATE TABLE audit (operation text, stage stage, note_count int, PRIMARY KEY (operation, stage));
 CREATE FUNCTION choose_stage(number int) RETURNS stage LANGUAGE sql STABLE
   AS 'SELECT (enum_range(NULL::stage))[1 + abs(number) % cardinality(enum_range(NULL::stage))]';
-CREATE FUNCTION list_heavy(minimum mass) RETURNS TABLE (id int, share numeric) LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION list_heavy(minimum int) RETURNS TABLE (id int, share numeric) LANGUAGE plpgsql STABLE AS $$
   DECLARE item record;
   BEGIN
     FOR item IN SELECT o.id, o.weight FROM orders o WHERE o.id < 60 AND o.weight >= minimum LOOP
@@ -50,7 +50,7 @@ INSERT INTO orders SELECT n, choose_stage(n), n % 90, (ARRAY['Ö', 'ö'])[n % 3]
   FROM generate_series(1, 2000) n;
 INSERT INTO notes SELECT n, choose_stage(n) FROM generate_series(1, 100) n;
 """
-TEMPORARY_TABLE = "CREATE TEMP TABLE drafts (id int PRIMARY KEY, stage stage, weight mass, owner citext)"
+TEMPORARY_TABLE = "CREATE TEMP TABLE drafts (id int PRIMARY KEY, stage stage, weight int, owner text)"
 RANGE = "id BETWEEN {first} AND {last}"
 NOTE_RANGE = "id BETWEEN {value} AND {value} + 25"
 STATEMENTS = [
@@ -71,7 +71,7 @@ STATEMENTS = [
     "BEGIN; DELETE FROM drafts WHERE stage = '{label}'; SAVEPOINT s; TRUNCATE drafts; DELETE FROM notes; ROLLBACK TO s",
     "ALTER TYPE stage ADD VALUE IF NOT EXISTS 'added {value}' BEFORE '{label}'",
     "ALTER TYPE stage RENAME VALUE '{last_label}' TO 'renamed {first}'",
-    "ALTER DOMAIN mass ADD CHECK (VALUE <> 95 + {value} % 8)",
+    "ALTER TABLE orders ADD CHECK (weight <> 95 + {value} % 8)",
 ]
 # Only the primary has the session's temporary table, and runs a volatile function.
 PRIMARY_QUERIES = ["TABLE drafts", "SELECT stage, count(DISTINCT owner) FROM drafts GROUP BY 1"]
@@ -81,7 +81,7 @@ QUERIES = [
     "TABLE audit",
     "SELECT id FROM orders WHERE stage = '{label}' AND owner = 'Ö{value}'",
     "SELECT stage, min(weight), count(DISTINCT owner) FROM orders WHERE stage >= '{label}' GROUP BY 1 ORDER BY 1",
-    "SELECT id, (weight + {value} / 8)::mass FROM orders WHERE owner LIKE 'Ö1%'",
+    "SELECT id, (weight + {value} / 8)::smallint FROM orders WHERE owner LIKE 'Ö1%'",
     "SELECT * FROM list_heavy({value})",
     "SELECT count(*) FROM notes WHERE stage = choose_stage(id + {value})",
 ]
@@ -101,7 +101,7 @@ def apply_load(cluster, reference, path, mode, columns, arguments):
     first = 1 if mode == "replace-table" else arguments["first"]
     source = (
         "(SELECT id, choose_stage(id + {value}) AS stage, (id + {value}) % (85 + {value} / 5) AS weight,"
-        " ('Ö' || id % 50)::citext AS owner, ARRAY[choose_stage(id)] AS history"
+        " 'Ö' || id % 50 AS owner, ARRAY[choose_stage(id)] AS history"
         " FROM generate_series({first}, {last}, 2) id) source"
     ).format(
         value=arguments["value"], first=-900 if uses_defaults else first, last=0 if uses_defaults else arguments["last"]
@@ -120,7 +120,7 @@ def apply_load(cluster, reference, path, mode, columns, arguments):
         return
     result = cluster.run_command("load", *options, check=False)
     assert (outcome.sqlstate, result.returncode) == ("23514", 1), outcome.message + result.stderr
-    assert "value for domain mass violates check constraint" in result.stderr
+    assert "violates check constraint" in result.stderr
 
 
 def connect_or_none(cluster):

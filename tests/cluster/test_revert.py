@@ -143,18 +143,14 @@ def test_revert_is_atomic_and_checks_constraints(source):
     assert query_rows(source, "TABLE children") == [(1,)]
 
 
-@pytest.mark.parametrize(
-    ("owner", "condition"), [("TABLE guarded", "v > 0"), ("DOMAIN amount", "VALUE > 0")], ids=["table", "domain"]
-)
-def test_revert_checks_a_check_constraint_that_is_newer_than_the_load(source, owner, condition):
-    label = owner.split()[1]
+def test_revert_checks_a_check_constraint_that_is_newer_than_the_load(source):
+    label = "guarded"
     execute_sql(
         source,
-        "DROP TABLE IF EXISTS guarded; DROP DOMAIN IF EXISTS amount; CREATE DOMAIN amount int;"
-        "CREATE TABLE guarded (k int PRIMARY KEY, v amount); INSERT INTO guarded VALUES (1, -1), (2, 2)",
+        "CREATE TABLE guarded (k int PRIMARY KEY, v int); INSERT INTO guarded VALUES (1, -1), (2, 2)",
     )
     load_csv(source, "guarded", "k,v", [(1, 10), (2, 20), (3, 30)], f"--label={label}", "--on-conflict=replace")
-    execute_sql(source, f"ALTER {owner} ADD CONSTRAINT is_positive CHECK ({condition})")
+    execute_sql(source, "ALTER TABLE guarded ADD CONSTRAINT is_positive CHECK (v > 0)")
     assert "is_positive" in run_failing_revert(source, label)
     execute_sql(source, "UPDATE guarded SET v = 11 WHERE k = 1")
     source.run_command("loads revert", label)

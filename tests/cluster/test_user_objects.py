@@ -1,12 +1,11 @@
-"""Enums, domains, functions, triggers and temporary objects with loads, scans, roles, other sessions and failover."""
+"""Enums, functions, triggers and temporary objects with loads, scans, roles, other sessions and failover."""
 
 import threading
 
 import psycopg
 import pytest
 from psycopg import errors
-from support.backups import SMALL_CLUSTER, execute_sql, query_rows, run_restored_cluster
-from support.cluster import run_cluster, wait_until
+from support.cluster import wait_until
 from support.loading import run_failing_load, run_load, write_csv
 
 ROW_COUNT = 30_000
@@ -47,71 +46,6 @@ def test_enum_column_of_a_large_table(cluster, administrator):
     administrator.execute("UPDATE tickets SET level = 'medium' WHERE note = 'high'")
     with cluster.connect_scan() as scan:
         assert scan.execute("SELECT DISTINCT level FROM tickets").fetchall() == [("medium",)]
-
-
-def test_domain_and_citext_columns_of_a_large_table(cluster, administrator):
-    administrator.execute("""
-        CREATE EXTENSION citext; CREATE DOMAIN level AS int DEFAULT 3 CHECK (VALUE > 0);
-        CREATE TABLE accounts (id int PRIMARY KEY, email text, rank int)""")
-    rows = [(i, f"User{i}", i) for i in range(ROW_COUNT)] + [(-1, "USER7", 1)]
-    path = cluster.directory / "accounts.csv"
-    run_load(cluster, "--table", "accounts", write_csv(path, rows, ["id", "email", "rank"]))
-    administrator.execute("ALTER TABLE accounts ALTER email TYPE citext, ADD clearance level")
-    with pytest.raises(errors.UniqueViolation):
-        administrator.execute("CREATE UNIQUE INDEX ON accounts (email)")
-    with pytest.raises(errors.CheckViolation):
-        administrator.execute("ALTER TABLE accounts ALTER rank TYPE level")
-    administrator.execute("DELETE FROM accounts WHERE id <= 0")
-    administrator.execute("CREATE UNIQUE INDEX ON accounts (email)")
-    administrator.execute("ALTER TABLE accounts ALTER rank TYPE level")
-    with pytest.raises(errors.CheckViolation):
-        administrator.execute("ALTER DOMAIN level ADD CHECK (VALUE < 20000)")
-    write_csv(path, [(-1, "uSER8", 1)], ["id", "email", "rank"])
-    assert "accounts_email_idx" in run_failing_load(cluster, "--table", "accounts", path)
-    administrator.execute("SET sidedb.statement_row_budget = 100")
-    administrator.execute("CREATE TABLE copied_accounts AS TABLE accounts")
-    assert fetch_value(administrator, "SELECT email FROM accounts WHERE email = 'user9'") == "User9"
-    with pytest.raises(errors.CheckViolation):
-        administrator.execute("UPDATE copied_accounts SET rank = 0 WHERE id = 1")
-    with cluster.connect_scan() as scan:
-        for table in ("accounts", "copied_accounts"):
-            assert scan.execute(f"SELECT id, clearance FROM {table} WHERE email = 'USER9'").fetchall() == [(9, 3)]
-        with pytest.raises(errors.CheckViolation), scan.cursor().copy("COPY accounts (id, rank) FROM STDIN") as copy:
-            copy.write_row([-2, 0])
-
-
-def test_unique_index_of_citext_refuses_a_case_sensitive_operator_class(cluster, administrator):
-    administrator.execute("CREATE DATABASE operator_classes")
-    with cluster.connect_primary(dbname="operator_classes") as connection:
-        connection.execute("""
-            CREATE EXTENSION citext; CREATE TABLE tags (name citext, code text);
-            CREATE INDEX ON tags (name text_pattern_ops); CREATE UNIQUE INDEX ON tags (code text_pattern_ops)""")
-        for statement in (
-            "CREATE UNIQUE INDEX ON tags (name text_pattern_ops)",
-            "CREATE UNIQUE INDEX CONCURRENTLY ON tags (name text_pattern_ops)",
-            "CREATE UNIQUE INDEX ON tags ((code::citext) text_pattern_ops)",
-            "ALTER TABLE tags ALTER code TYPE citext",
-        ):
-            with pytest.raises(errors.FeatureNotSupported, match="text_pattern_ops"):
-                connection.execute(statement)
-        connection.execute("INSERT INTO tags VALUES ('a', 'a'), ('A', 'A')")
-
-
-def test_restore_keeps_domains_and_citext(tmp_path):
-    url = f"file://{tmp_path}/archive"
-    with run_cluster(tmp_path / "source", *SMALL_CLUSTER) as source, source.connect_primary() as connection:
-        connection.execute("""
-            CREATE EXTENSION citext; CREATE DOMAIN email AS citext DEFAULT 'No@body' CHECK (VALUE LIKE '%@%');
-            CREATE TABLE members (address email PRIMARY KEY); INSERT INTO members VALUES ('Ann@Example')""")
-        source.run_command("backup start", "--to", url)
-    with run_restored_cluster(tmp_path / "target", url) as target:
-        target.run_command("restore", "--from", url, "--table=members", "--as=copied")
-        for table in ("members", "copied"):
-            for address, error in (("ann@EXAMPLE", errors.UniqueViolation), ("ann", errors.CheckViolation)):
-                with pytest.raises(error):
-                    execute_sql(target, f"INSERT INTO {table} VALUES ('{address}')")
-            execute_sql(target, f"INSERT INTO {table} DEFAULT VALUES")
-            assert query_rows(target, f"TABLE {table} ORDER BY 1") == [("Ann@Example",), ("No@body",)]
 
 
 def test_bulk_writes_do_not_skip_triggers(cluster, administrator):

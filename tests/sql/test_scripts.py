@@ -10,9 +10,7 @@ SCRIPTS = sorted(Path(__file__).parent.glob("*.sql"))
 SCAN_SCRIPTS = {
     "analytic_queries",
     "character_rules",
-    "citext",
     "client_queries",
-    "domains",
     "enums",
     "guarded_errors",
     "mixed_scales",

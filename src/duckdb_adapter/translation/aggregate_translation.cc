@@ -132,7 +132,7 @@ ExpressionPointer ExpressionTranslator::make_aggregate(std::string_view name, Ex
   for (const ExpressionPointer& argument : arguments) inputs.push_back(clauses.builder.add_argument(argument));
   std::string function = fmt::format("{}{}", is_checked ? kFunctionPrefix : "", name);
   if (is_extreme) clauses.is_distinct = false;
-  if (is_extreme && (result_type == kChar || result_type == kCitext || is_array_type(result_type))) {
+  if (is_extreme && (result_type == kChar || is_array_type(result_type))) {
     function = "arg_" + function;
     inputs.push_back({write_sort_key(inputs[0])});
   } else if (clauses.is_distinct && name == "count") {
@@ -210,7 +210,7 @@ ExpressionPointer ExpressionTranslator::make_ordered_set_aggregate(const Aggrega
       uses_windows
           ? context_.writer.write_expression(*(filter ? make_conditional_value(arguments[0], filter) : arguments[0]))
           : clauses.builder.add_argument(arguments[0]);
-  if (is_json_type(type.id) || is_array_type(type.id) || type.id == kRecord || type.id == kChar || type.id == kCitext ||
+  if (is_json_type(type.id) || is_array_type(type.id) || type.id == kRecord || type.id == kChar ||
       (name == "mode" && needs_grouping_key(value.type)) || (name == "percentile_cont" && type.id == kInterval)) {
     throw_unsupported_error(fmt::format("{} of type {}", name, format_type_name(type.id)));
   }

@@ -76,8 +76,7 @@ Fragment ExpressionWriter::write_cast(const Expression& cast) {
   OptionalFragment result;
   if (cast.type.modifier < 0 && target != kName) {
     if (id == target) return source;
-    // The bare column of a citext would let a filter or a grouping rely on the order of its keys.
-    if (is_string_type(id) && is_string_type(target) && id != kCitext)
+    if (is_string_type(id) && is_string_type(target))
       return {id == kChar ? fmt::format("{}({})", kTrimPaddingFunction, source.sql) : source.sql, {target}};
     if (is_number_type(id) && is_number_type(target)) result = write_number_cast(source, target);
     const bool needs_time_zone = (id == kTimestampTz || target == kTimestampTz) && !is_in_utc();

@@ -42,7 +42,7 @@ bool can_fail(const Expression& expression) {
 }
 
 bool has_generic_sort_key(TypeId id) {
-  return is_json_type(id) || id == kRecord || id == kCitext || is_array_type(id) || is_object_reference_type(id);
+  return is_json_type(id) || id == kRecord || is_array_type(id) || is_object_reference_type(id);
 }
 
 std::string write_equality_key(const Fragment& fragment) {

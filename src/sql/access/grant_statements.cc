@@ -15,9 +15,7 @@ Result<ObjectKind> read_object_kind(const PgQuery__GrantStmt& statement) {
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return ObjectKind::kSequence;
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) return ObjectKind::kSchema;
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE) return ObjectKind::kDatabase;
-  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
-      statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN)
-    return ObjectKind::kType;
+  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) return ObjectKind::kType;
   if (is_user_object_type(statement.objtype)) return ObjectKind::kFunction;
   return make_unsupported_error("a privilege on a " + format_object_type(statement.objtype));
 }

@@ -127,7 +127,7 @@ Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name)
 
 Result<SqlType> BindContext::resolve_type_name(const PgQuery__TypeName& type_name) {
   SIDEDB_ASSIGN(const SqlType type, resolve_type(type_name, catalog_, get_search_path()));
-  if (const UserObjectPointer object = find_user_type(catalog_, type.is_domain() ? type.domain : type.id))
+  if (const UserObjectPointer object = find_user_type(catalog_, type.id))
     add_named_object(object, *read_relation_name(SIDEDB_NODE_LIST(type_name, names)), type_name.location);
   return type;
 }
@@ -155,7 +155,6 @@ Result<ExpressionPointer> BindContext::bind_enum_definition(TypeId type) const {
   const UserObjectPointer object = find_user_type(catalog_, type);
   if (!object)
     return make_error(ErrorCode::kUndefinedObject, "type with OID {} does not exist", static_cast<uint32_t>(type));
-  if (object->get_enum() == nullptr) return make_unsupported_error("a parameter that is declared as a domain");
   if (std::ranges::count(plan_.user_objects, object) == 0) plan_.user_objects.push_back(object);
   return make_constant({TypeId::kBytea}, Value::make_string(encode_enum_definition(*object)));
 }
@@ -297,7 +296,7 @@ Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, Ty
 
 Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expression, SqlType target,
                                                          CastContext cast_context) {
-  target = {target.id, target.modifier, expression->type.collation};
+  target.collation = expression->type.collation;
   if (expression->type.id == TypeId::kUnknown) {
     if (target.id == TypeId::kInterval && target.modifier >= 0) {  // the fields decide how a literal is read
       if (expression->kind == ExpressionKind::kParameter && options_.has_extracted_literals)
@@ -373,15 +372,13 @@ Result<ExpressionPointer> BindContext::resolve_unknown_type(ExpressionPointer ex
 Result<SqlType> BindContext::coerce_to_common_type(std::span<ExpressionPointer> expressions,
                                                    std::string_view construct) {
   SIDEDB_ASSIGN(const TypeId type, select_common_type(list_expression_types(expressions), construct));
-  TypeId domain = expressions.front()->type.domain;
   for (ExpressionPointer& expression : expressions) {
-    if (expression->type.domain != domain) domain = TypeId::kUnspecified;
     SIDEDB_ASSIGN(expression, coerce_expression(expression, {type}));
   }
   const SqlType first_type = expressions.front()->type;
   const bool have_same_modifier = std::ranges::all_of(
       expressions, [&](const ExpressionPointer& expression) { return expression->type == first_type; });
-  return SqlType{type, have_same_modifier ? first_type.modifier : -1, combine_collations(expressions), domain};
+  return SqlType{type, have_same_modifier ? first_type.modifier : -1, combine_collations(expressions)};
 }
 
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& catalog,
@@ -393,11 +390,6 @@ Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& 
   if (!type.has_error(ErrorCode::kUndefinedObject) && !has_user_schema) return type;
   if (const UserObjectPointer object = find_user_type(catalog, name, search_path)) {
     SIDEDB_TRY(check_supported_fields(type_name.base, {"names", "typemod", "array_bounds"}));
-    if (const DomainType* domain = object->get_domain()) {
-      if (type_name.n_array_bounds != 0) return make_unsupported_error("an array of a domain");
-      return SqlType{
-          .id = domain->base_type.id, .modifier = domain->base_type.modifier, .domain = get_type_id(*object)};
-    }
     return SqlType{type_name.n_array_bounds == 0 ? get_type_id(*object) : get_array_type(get_type_id(*object))};
   }
   if (has_user_schema) type = make_error(ErrorCode::kUndefinedObject, "type \"{}\" does not exist", name);

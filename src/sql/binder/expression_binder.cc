@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include "sql/binder/domains.h"
 
 #include <absl/strings/numbers.h>
 #include "common/interruption.h"
@@ -203,11 +202,6 @@ Result<ExpressionPointer> ExpressionBinder::bind_column_reference(const PgQuery_
 Result<ExpressionPointer> ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
   if (Result<ExpressionPointer> literal = bind_interval_literal(cast); !literal || *literal) return literal;
   SIDEDB_ASSIGN(const SqlType type, context_.resolve_type_name(*cast.type_name));
-  SIDEDB_ASSIGN(ExpressionPointer value, bind_base_cast(cast, type.get_base_type()));
-  return apply_domain(context_, std::move(value), type);
-}
-
-Result<ExpressionPointer> ExpressionBinder::bind_base_cast(const PgQuery__TypeCast& cast, SqlType type) {
   if (cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type.id) && !is_vector_type(type.id))
     return bind_array_constructor(*cast.arg->a_array_expr, type);
   if (cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_vector_type(type.id)) {

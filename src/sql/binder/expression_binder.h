@@ -30,9 +30,6 @@ class ExpressionBinder {
   Result<ExpressionPointer> bind_routine_call(const PgQuery__FuncCall& call, RoutineUse use);
   // Chooses the overload and coerces arguments to its parameter types.
   Result<const Function*> resolve_call(std::string_view name, ExpressionList& arguments, CallSyntax syntax);
-  // Returns bind_body's expression, which may use its argument several times while operand is evaluated once.
-  Result<ExpressionPointer> bind_with_operand(
-      ExpressionPointer operand, absl::FunctionRef<Result<ExpressionPointer>(const ExpressionPointer&)> bind_body);
 
  protected:
   // The binders of queries override it for columns, subqueries, aggregates and window functions.
@@ -49,7 +46,6 @@ class ExpressionBinder {
  private:
   Result<ExpressionPointer> bind_column_reference(const PgQuery__ColumnRef& column);
   Result<ExpressionPointer> bind_cast(const PgQuery__TypeCast& cast);
-  Result<ExpressionPointer> bind_base_cast(const PgQuery__TypeCast& cast, SqlType type);
   Result<ExpressionPointer> bind_collation(const PgQuery__CollateClause& clause);
   Result<ExpressionPointer> bind_logical_operator(const PgQuery__BoolExpr& expression);
   Result<ExpressionPointer> bind_null_test(const PgQuery__NullTest& test);
@@ -59,6 +55,9 @@ class ExpressionBinder {
   Result<ExpressionPointer> bind_coalesce(const PgQuery__CoalesceExpr& expression);
   Result<ExpressionPointer> bind_greatest_or_least(const PgQuery__MinMaxExpr& expression);
   Result<ExpressionPointer> bind_value_function(const PgQuery__SQLValueFunction& function);
+  // Returns bind_body's expression, which may use its argument several times while operand is evaluated once.
+  Result<ExpressionPointer> bind_with_operand(
+      ExpressionPointer operand, absl::FunctionRef<Result<ExpressionPointer>(const ExpressionPointer&)> bind_body);
 
   // type is that of an enclosing cast, or unspecified.
   Result<ExpressionPointer> bind_array_constructor(const PgQuery__AArrayExpr& array, SqlType type);

@@ -23,14 +23,6 @@ bool is_null_literal(const ExpressionPointer& expression) {
          expression->constant.is_null();
 }
 
-// The operator for text that does what symbol does for citext.
-std::string_view get_citext_operator(std::string_view symbol) {
-  for (const std::string_view variant : {"~~*", "!~~*", "~*", "!~*"}) {
-    if (variant.substr(0, variant.size() - 1) == symbol) return variant;
-  }
-  return symbol;
-}
-
 Status prepend_current_date(BindContext& context, ExpressionList& arguments) {
   if (arguments[0]->type.id == TypeId::kXid) return make_unsupported_error("age(xid)");
   SIDEDB_ASSIGN(ExpressionPointer date,
@@ -66,7 +58,6 @@ Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, Ex
     SIDEDB_ASSIGN(arguments[i], context_.coerce_expression(arguments[i], {TypeId::kName}));
   }
   SIDEDB_TRY(convert_row_keys(context_, name, arguments));
-  if (arguments.size() == 2 && arguments[0]->type.id == TypeId::kCitext) name = get_citext_operator(name);
   const std::vector<TypeId> types = list_expression_types(arguments);
   SIDEDB_ASSIGN(const Function* function, resolve_overload(*context_.get_options().functions, name, types, syntax));
   for (size_t i = 0; i < arguments.size(); ++i) {
@@ -211,7 +202,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_nullif(ExpressionList operands)
       keeps_type ? original : operands[0], [&](const ExpressionPointer& value) -> Result<ExpressionPointer> {
         SIDEDB_ASSIGN(ExpressionPointer is_equal, make_resolved_call("=", {value, operands[1]}));
         return make_expression({.kind = ExpressionKind::kCase,
-                                .type = value->type.get_base_type(),
+                                .type = value->type,
                                 .arguments = {std::move(is_equal), make_constant(value->type, Value()), value}});
       });
 }
@@ -251,9 +242,9 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
     // PostgreSQL would look for a field of that name.
     if (arguments[0]->type.id == TypeId::kRecord && context_.get_options().functions->find_overloads(name) == nullptr)
       return make_unsupported_error(fmt::format("function {}(record)", name));
-    if (const SqlType type = arguments[0]->type;
-        name == "pg_typeof" && (is_row_type(type) || type.is_domain() || is_user_type(get_scalar_type(type.id)))) {
-      const auto oid = static_cast<uint32_t>(get_declared_type(type).id);
+    if (const SqlType type = arguments[0]->type; name == "pg_typeof" && (is_row_type(type) || is_enum_type(type.id) ||
+                                                                         is_enum_type(get_element_type(type.id)))) {
+      const auto oid = static_cast<uint32_t>(get_external_type(type).id);
       return context_.resolve_object_reference(make_constant({TypeId::kRegtype}, make_object_reference({oid})));
     }
     // An array of a table's rows has the type record[] here, and the table's array type in PostgreSQL.

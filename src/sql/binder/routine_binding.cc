@@ -3,7 +3,6 @@
 
 #include "catalog/relation_privileges.h"
 #include "catalog/user_object_lookup.h"
-#include "sql/binder/domains.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/parser/expression_text.h"
 #include "sql/routines/routine_function.h"
@@ -113,13 +112,8 @@ Result<ExpressionList> complete_arguments(BindContext& context, const RoutineCan
                                      .function = &FunctionRegistry::get_instance().get_function(kArrayFunction)});
   }
   for (size_t i = 0; i < values.size(); ++i) {
-    const RoutineParameter& parameter = *candidate.parameters[i];
-    if (!values[i]) {
-      SIDEDB_ASSIGN(values[i], bind_parameter_default(context, parameter));
-    }
-    if (!parameter.type.is_domain() || !parameter.is_input()) continue;
-    SIDEDB_ASSIGN(values[i], context.coerce_expression(values[i], parameter.type));
-    SIDEDB_ASSIGN(values[i], apply_domain(context, values[i], parameter.type));
+    if (values[i]) continue;
+    SIDEDB_ASSIGN(values[i], bind_parameter_default(context, *candidate.parameters[i]));
   }
   return values;
 }

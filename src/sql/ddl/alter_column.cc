@@ -97,8 +97,6 @@ class ColumnEditor {
 
   Status add_identity(const PgQuery__Constraint& identity) const {
     SIDEDB_TRY(check_sequence_type(column_.type.id));
-    if (column_.type.is_domain())
-      return make_column_error(ErrorCode::kInvalidParameterValue, "has a domain as its type");
     constexpr ErrorCode kCode = ErrorCode::kObjectNotInPrerequisiteState;
     if (!column_.is_not_null) return make_column_error(kCode, "must be declared NOT NULL before identity can be added");
     if (is_identity()) return make_column_error(kCode, "is already an identity column");
@@ -166,13 +164,7 @@ Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__Alte
   if (declaration.has_sequence) SIDEDB_CO_TRY(add_column_sequence(context, table, *column, declaration.identity));
   SIDEDB_CO_TRY(resolve_default_objects(context, table, *column));
   std::ranges::move(declaration.constraints, std::back_inserter(constraints));
-  SIDEDB_CO_TRY(co_await fill_column(context, table, *column));
-  for (const std::shared_ptr<const Table> filled = context.get_table(table);
-       const CheckConstraint& check : filled->checks) {
-    if (check.is_from_domain && check.columns.front() == *column)
-      SIDEDB_CO_TRY(co_await validate_check(context, table, check));
-  }
-  co_return Ok{};
+  co_return co_await fill_column(context, table, *column);
 }
 
 Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {

@@ -52,8 +52,7 @@ Result<ExpressionPointer> bind_conversion(const DdlContext& context, RowExpressi
 
 // As PostgreSQL does, it casts a default's value of the old type.
 Result<ColumnDefault> convert_default(const DdlContext& context, const Column& old_column, const Column& new_column) {
-  if (old_column.default_value.kind == DefaultKind::kNone || old_column.default_value.is_from_domain)
-    return ColumnDefault{};
+  if (old_column.default_value.kind == DefaultKind::kNone) return ColumnDefault{};
   if (old_column.default_value.kind == DefaultKind::kSequence) {
     if (is_integer_type(new_column.type.id)) return old_column.default_value;
     return make_unsupported_error("a type other than an integer for a column whose default is a sequence");
@@ -74,7 +73,7 @@ Result<ColumnDefault> convert_default(const DdlContext& context, const Column& o
   if (is_untyped && old_column.type.id != new_column.type.id) {
     const TypeId type = old_column.type.id;
     SIDEDB_ASSIGN(parsed, parse_expression(fmt::format("{}::{}", old_column.default_value.expression,
-                                                       is_user_type(get_scalar_type(type))
+                                                       is_enum_type(get_scalar_type(type))
                                                            ? format_type_name(type)
                                                            : std::string(get_catalog_type_name(type)))));
   }
@@ -99,10 +98,10 @@ bool has_common_column(std::span<const ColumnId> columns, std::span<const Column
 // Under a widening change, a check that cannot be printed that way keeps its text.
 Status fix_check_types(const DdlContext& context, const Table& original, ColumnId column, bool is_widened,
                        Table& table) {
-  for (CheckConstraint& check : table.checks) {
-    if (check.is_from_domain || std::ranges::count(check.columns, column) == 0) continue;
-    const CheckConstraint& original_check = *std::ranges::find(original.checks, check.id, &CheckConstraint::id);
-    Result<std::string> text = normalize_check(SystemCatalog(context.get_session()), original, original_check);
+  for (size_t i = 0; i < table.checks.size(); ++i) {
+    CheckConstraint& check = table.checks[i];
+    if (std::ranges::count(check.columns, column) == 0) continue;
+    Result<std::string> text = normalize_check(SystemCatalog(context.get_session()), original, original.checks[i]);
     if (!text && is_widened) continue;
     if (!text) {
       Error error = make_unsupported_error(fmt::format("this type change under check constraint \"{}\"", check.name));

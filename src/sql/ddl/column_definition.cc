@@ -83,8 +83,6 @@ Status read_column_constraints(const PgQuery__ColumnDef& definition, ColumnDecla
       declaration.default_expression = constraint.raw_expr;
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY) {
       ++default_count;
-      if (column.type.is_domain())
-        return Error{ErrorCode::kInvalidParameterValue, "identity column type must be smallint, integer, or bigint"};
       declaration.has_sequence = column.is_not_null = true;
       declaration.identity = &constraint;
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
@@ -189,7 +187,7 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
 Status resolve_default_objects(const DdlContext& context, ObjectId table, ColumnId column) {
   const std::shared_ptr<const Table> definition = context.get_table(table);
   const ColumnDefault& default_value = definition->get_column(column).default_value;
-  if (default_value.kind != DefaultKind::kExpression || default_value.is_from_domain) return Ok{};
+  if (default_value.kind != DefaultKind::kExpression) return Ok{};
   SIDEDB_ASSIGN(const std::string text,
                 replace_names_by_oids(context.get_session(), *definition, default_value.expression));
   if (text == default_value.expression) return Ok{};

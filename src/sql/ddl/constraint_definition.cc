@@ -92,14 +92,38 @@ Status convert_index_to_constraint(DdlContext& context, ObjectId table, const Co
   return context.change_catalog(PutTable{std::move(definition)});
 }
 
-Task<Status> add_check(DdlContext& context, ObjectId table, const ConstraintDeclaration& declaration) {
+Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
+                                    const ConstraintDeclaration& declaration) {
+  const PgQuery__Constraint& node = *declaration.node;
+  const CatalogPointer catalog = context.get_catalog();
   const std::shared_ptr<const Table> definition = context.get_table(table);
-  SIDEDB_CO_ASSIGN(CheckConstraint check, build_check(context, definition, *declaration.node));
-  check.name = declaration.name;
+  RowExpressions expressions(definition);
+  SIDEDB_ASSIGN(const auto condition,
+                expressions.bind_check(*catalog, *node.raw_expr, context.get_bind_options(DefinitionKind::kNew)));
+  if (!expressions.get_plan().sequences.empty()) return make_unsupported_error("a sequence function in CHECK");
+  CheckConstraint check{.name = std::string(declaration.name),
+                        .is_validated = node.skip_validation == 0,
+                        .is_no_inherit = node.is_no_inherit != 0};
+  SIDEDB_ASSIGN(const std::string text, format_expression(*node.raw_expr));
+  SIDEDB_ASSIGN(check.expression, map_column_names(text, [](std::string_view name) { return std::string(name); }));
+  SIDEDB_TRY(
+      get_authorization(context.get_session()).check_requirements(expressions.get_plan().privilege_requirements));
+  SIDEDB_ASSIGN(check.expression, qualify_names_with_oids(context.get_session(), *definition, check.expression));
+  SIDEDB_ASSIGN(const auto stored_condition, RowExpressions(definition).bind_check(*catalog, check));
+  SIDEDB_TRY(check_independent_of_time_zone(*condition, *stored_condition));
+  SIDEDB_ASSIGN(check.expression, replace_names_by_oids(context.get_session(), *definition, check.expression));
+  auto slots = expressions.get_reference().column_slots;
+  std::ranges::sort(slots, {}, &ColumnSlot::slot);  // in the order of their first use, as in pg_constraint.conkey
+  for (const ColumnSlot& slot : slots) check.columns.push_back(definition->columns[slot.column_index].id);
   if (check.name.empty()) {
     check.name = context.generate_name(*definition, std::span(check.columns).first(check.columns.size() == 1 ? 1 : 0),
                                        "check", NameKind::kConstraint);
   }
+  return check;
+}
+
+Task<Status> add_check(DdlContext& context, ObjectId table, const ConstraintDeclaration& declaration) {
+  SIDEDB_CO_ASSIGN(const CheckConstraint check, build_check(context, table, declaration));
   SIDEDB_CO_TRY(add_check_definition(context, table, check));
   if (!check.is_validated) co_return Ok{};
   co_return co_await validate_check(context, table, check);
@@ -158,29 +182,6 @@ Task<Status> add_constraint(DdlContext& context, ObjectId table, const Constrain
     default:
       co_return make_unsupported_error("EXCLUDE");
   }
-}
-
-Result<CheckConstraint> build_check(const DdlContext& context, const std::shared_ptr<const Table>& definition,
-                                    const PgQuery__Constraint& node) {
-  const CatalogPointer catalog = context.get_catalog();
-  RowExpressions expressions(definition);
-  SIDEDB_ASSIGN(const auto condition,
-                expressions.bind_check(*catalog, *node.raw_expr, context.get_bind_options(DefinitionKind::kNew)));
-  if (!expressions.get_plan().sequences.empty()) return make_unsupported_error("a sequence function in CHECK");
-  CheckConstraint check{
-      .name = node.conname, .is_validated = node.skip_validation == 0, .is_no_inherit = node.is_no_inherit != 0};
-  SIDEDB_ASSIGN(const std::string text, format_expression(*node.raw_expr));
-  SIDEDB_ASSIGN(check.expression, map_column_names(text, [](std::string_view name) { return std::string(name); }));
-  SIDEDB_TRY(
-      get_authorization(context.get_session()).check_requirements(expressions.get_plan().privilege_requirements));
-  SIDEDB_ASSIGN(check.expression, qualify_names_with_oids(context.get_session(), *definition, check.expression));
-  SIDEDB_ASSIGN(const auto stored_condition, RowExpressions(definition).bind_check(*catalog, check));
-  SIDEDB_TRY(check_independent_of_time_zone(*condition, *stored_condition));
-  SIDEDB_ASSIGN(check.expression, replace_names_by_oids(context.get_session(), *definition, check.expression));
-  auto slots = expressions.get_reference().column_slots;
-  std::ranges::sort(slots, {}, &ColumnSlot::slot);  // in the order of their first use, as in pg_constraint.conkey
-  for (const ColumnSlot& slot : slots) check.columns.push_back(definition->columns[slot.column_index].id);
-  return check;
 }
 
 Status add_check_definition(DdlContext& context, ObjectId table, CheckConstraint check) {

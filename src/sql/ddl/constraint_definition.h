@@ -42,8 +42,4 @@ Status append_included_column(const Table& table, std::string_view name, Index& 
 // Fails unless the columns on both sides can be compared.
 Status check_foreign_key_types(const Table& child, const ForeignKey& foreign_key, const Table& parent);
 
-// The result has no id, and only the name that node gives it.
-Result<CheckConstraint> build_check(const DdlContext& context, const std::shared_ptr<const Table>& definition,
-                                    const PgQuery__Constraint& node);
-
 }  // namespace sidedb

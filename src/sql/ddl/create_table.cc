@@ -155,7 +155,6 @@ class TableCreator {
 
   Status copy_checks(const LikeClause& like) {
     for (CheckConstraint check : like.source->checks) {
-      if (check.is_from_domain) continue;
       for (ColumnId& column : check.columns) column = map_column(like, column);
       if (!like.includes(kComments)) check.comment.clear();
       check.is_validated = true;

@@ -32,20 +32,6 @@ Error make_missing_schema_error(std::string_view name) {
   return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
 }
 
-// In PostgreSQL, an operator class of text makes an index of citext case-sensitive. Here, its keys are in lower case.
-Status check_operator_classes(const Table& table, std::span<const Index> indexes) {
-  for (const Index& index : indexes) {
-    for (const KeyColumn& part : index.columns) {
-      if (!index.is_unique || part.operator_class.empty()) continue;
-      if ((part.column ? table.get_column(part.column).type : part.expression_type).id == TypeId::kCitext) {
-        return make_unsupported_error(
-            fmt::format(R"(operator class "{}" for citext in unique index "{}")", part.operator_class, index.name));
-      }
-    }
-  }
-  return Ok{};
-}
-
 }  // namespace
 
 const SearchPath& DdlContext::get_search_path() const { return session_.connection.get_settings().get_search_path(); }
@@ -209,10 +195,6 @@ Status DdlContext::change_catalog(CatalogChange change) const {
     const std::shared_ptr<const Table> previous = get_table(table.get_object_id());
     std::erase_if(table.pending_indexes, [&](const Index& index) { return !does_index_fit(index, *previous, table); });
   }
-  if (const auto* put = std::get_if<PutTable>(&change)) {
-    SIDEDB_TRY(check_operator_classes(put->table, put->table.indexes));
-    SIDEDB_TRY(check_operator_classes(put->table, put->table.pending_indexes));
-  }
   if (!session_.connection.get_settings().get_temporary_schema().empty())
     SIDEDB_TRY(check_temporary_dependencies(*get_catalog(), change));
   std::optional<ChangeAccess> access =
@@ -354,10 +336,9 @@ std::string format_object_type(PgQuery__ObjectType type) {
 
 bool has_constraint(const Table& table, std::string_view name) {
   const auto is_unique_constraint = [&](const Index& index) { return index.is_constraint && index.name == name; };
-  const auto is_named_check = [&](const CheckConstraint& check) { return !check.is_from_domain && check.name == name; };
   return (!table.primary_key.empty() && table.primary_key_name == name) ||
          std::ranges::any_of(table.indexes, is_unique_constraint) ||
-         std::ranges::any_of(table.checks, is_named_check) ||
+         std::ranges::count(table.checks, name, &CheckConstraint::name) > 0 ||
          std::ranges::count(table.foreign_keys, name, &ForeignKey::name) > 0;
 }
 

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include "sql/access/access_statements.h"
 #include "sql/ddl/database_statements.h"
-#include "sql/ddl/domain_statements.h"
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/routine_statements.h"
 #include "sql/ddl/user_object_statements.h"
@@ -28,7 +27,6 @@ constexpr ObjectTags kObjectTags[] = {
     {PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "ALTER MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA, "ALTER SCHEMA", "DROP SCHEMA"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_TYPE, "ALTER TYPE", "DROP TYPE"},
-    {PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN, "ALTER DOMAIN", "DROP DOMAIN"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION, "ALTER EXTENSION", "DROP EXTENSION"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION, "ALTER FUNCTION", "DROP FUNCTION"},
     {PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE, "ALTER PROCEDURE", "DROP PROCEDURE"},
@@ -64,10 +62,6 @@ Result<std::optional<Command>> make_user_object_command(DdlContext& context, con
       return Command{"CREATE TYPE", create_enum(context, *node.create_enum_stmt)};
     case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
       return Command{"ALTER TYPE", alter_enum(context, *node.alter_enum_stmt)};
-    case PG_QUERY__NODE__NODE_CREATE_DOMAIN_STMT:
-      return Command{"CREATE DOMAIN", create_domain(context, *node.create_domain_stmt)};
-    case PG_QUERY__NODE__NODE_ALTER_DOMAIN_STMT:
-      return Command{"ALTER DOMAIN", alter_domain(context, *node.alter_domain_stmt)};
     case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
       return Command{"CREATE EXTENSION", create_extension(context, *node.create_extension_stmt)};
     case PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT:
@@ -80,8 +74,6 @@ Result<std::optional<Command>> make_user_object_command(DdlContext& context, con
                             alter_routine(context, *node.alter_function_stmt));
     case PG_QUERY__NODE__NODE_RENAME_STMT: {
       const PgQuery__ObjectType type = node.rename_stmt->rename_type;
-      if (type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMCONSTRAINT)
-        return Command{"ALTER DOMAIN", rename_domain_constraint(context, *node.rename_stmt)};
       return select_command(
           "ALTER", type, (is_user_object_type(type) ? rename_user_object : rename_trigger)(context, *node.rename_stmt));
     }

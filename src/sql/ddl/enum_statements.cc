@@ -48,6 +48,15 @@ Status insert_label(EnumType& type, size_t index, std::string_view name) {
   return Ok{};
 }
 
+std::vector<ObjectId> list_using_tables(const Catalog& catalog, const UserObject& type) {
+  std::vector<ObjectId> tables;
+  for (const auto& [map, table] : catalog.tables) {
+    if (!table->is_staging && std::ranges::count(table->environment.objects, type.id, &UserObject::id) > 0)
+      tables.push_back(table->get_object_id());
+  }
+  return tables;
+}
+
 Task<Status> add_label(DdlContext& context, UserObject type, const PgQuery__AlterEnumStmt& statement) {
   auto& definition = std::get<EnumType>(type.definition);
   if (const Status status = check_new_label(definition, statement.new_val); !status) {
@@ -122,7 +131,7 @@ class LabelRenamer {
   const std::string new_definition_;
 };
 
-// Unlike other definitions, those of triggers, functions and domains keep their literals.
+// Unlike other definitions, those of triggers and functions keep their literals.
 Status check_label_not_named(const Catalog& catalog, const UserObject& type, std::string_view label) {
   const auto check_text = [&](std::string_view text, std::string_view noun, std::string_view name) -> Status {
     if (!absl::StrContains(text, label)) return Ok{};
@@ -133,14 +142,6 @@ Status check_label_not_named(const Catalog& catalog, const UserObject& type, std
       SIDEDB_TRY(check_text(trigger.condition, "the condition of trigger", trigger.name));
   }
   for (const auto& [id, object] : catalog.user_objects) {
-    if (const DomainType* domain = object->get_domain()) {
-      if (get_scalar_type(domain->base_type.id) != get_type_id(type) &&
-          !list_used_objects(*object).contains(compute_oid(type.id)))
-        continue;
-      SIDEDB_TRY(check_text(domain->default_value.expression, "the default of domain", object->name));
-      for (const CheckConstraint& check : domain->checks)
-        SIDEDB_TRY(check_text(check.expression, "a check of domain", object->name));
-    }
     if (object->get_routine() == nullptr || !list_used_objects(*object).contains(compute_oid(type.id))) continue;
     for (const RoutineParameter& parameter : object->get_routine()->parameters)
       SIDEDB_TRY(check_text(parameter.default_expression, "a default of function", object->name));

@@ -32,7 +32,7 @@ Result<RoutineParameter> read_routine_parameter(const DdlContext& context, const
   RoutineParameter parameter{.name = node.name,
                              .mode = kModes.at(node.mode - PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_IN)};
   SIDEDB_ASSIGN(parameter.type, resolve_routine_type(*node.arg_type, *catalog, context.get_search_path()));
-  if (!is_row_type(parameter.type) && !parameter.type.is_domain()) parameter.type = {parameter.type.id};
+  if (!is_row_type(parameter.type)) parameter.type = {parameter.type.id};
   if (node.arg_type->setof != 0 || parameter.type.id == TypeId::kVoid || parameter.type.id == kTriggerType)
     return make_routine_error("a parameter cannot be a set, void or a trigger");
   if (parameter.mode == ParameterMode::kVariadic && !is_array_type(parameter.type.id) &&
@@ -82,7 +82,7 @@ Status set_result_type(const DdlContext& context, const PgQuery__CreateFunctionS
   if (statement.return_type != nullptr) {
     SIDEDB_ASSIGN(const SqlType type,
                   resolve_routine_type(*statement.return_type, *context.get_catalog(), context.get_search_path()));
-    routine.result_type = is_row_type(type) || type.is_domain() ? type : SqlType{type.id};
+    routine.result_type = is_row_type(type) ? type : SqlType{type.id};
     routine.returns_set = statement.return_type->setof != 0;
   }
   std::vector<SqlType> outputs;

@@ -1,6 +1,5 @@
 // The methods of ObjectDropper for types, functions and extensions.
 #include "catalog/materialized_view.h"
-#include "sql/ddl/domain_statements.h"
 #include "sql/ddl/user_object_statements.h"
 #include "sql/ddl/user_object_usage.h"
 #include "sql/system/user_object_names.h"
@@ -17,9 +16,9 @@ Task<Status> ObjectDropper::drop_user_objects(std::set<ObjectId> objects, std::s
 Task<Status> ObjectDropper::drop_user_object(ObjectId id) {
   co_await yield_to_loop();
   const CatalogPointer catalog = context_.get_catalog();
-  if (!catalog->user_objects.contains(id)) co_return Ok{};
-  const UserObjectPointer object = catalog->user_objects.at(id);
-  const uint32_t oid = get_object_oid(*object);
+  const uint32_t oid = compute_oid(id);
+  const UserObjectPointer object = find_user_object(*catalog, oid);
+  if (!object) co_return Ok{};
   const std::string description = describe_user_object(context_, *object);
   // A function and a view that has its result type may depend on each other.
   if (!dropped_objects_.insert(id).second) co_return Ok{};
@@ -46,15 +45,8 @@ Task<Status> ObjectDropper::drop_dependent_objects(uint32_t oid, std::string_vie
     const bool is_member = object->extension && compute_oid(object->extension) == oid;
     if ((!is_member && !list_used_objects(*object).contains(oid)) || !context_.get_catalog()->user_objects.contains(id))
       continue;
-    const bool is_target = is_member || targets_.contains(id) || targets_.contains(object->extension);
-    if (!is_target) SIDEDB_CO_TRY(require_cascade(description, describe_user_object(context_, *object)));
-    if (!is_target && object->get_domain() != nullptr && !list_used_objects(make_domain_table(*object)).contains(oid)) {
-      UserObject domain = *context_.get_catalog()->user_objects.at(id);
-      std::erase_if(std::get<DomainType>(domain.definition).checks,
-                    [&](const CheckConstraint& check) { return list_named_oids(check.expression).contains(oid); });
-      SIDEDB_CO_TRY(co_await replace_domain(context_, std::move(domain)));
-      continue;
-    }
+    if (!is_member && !targets_.contains(id) && !targets_.contains(object->extension))
+      SIDEDB_CO_TRY(require_cascade(description, describe_user_object(context_, *object)));
     SIDEDB_CO_TRY(co_await drop_user_object(id));
   }
   co_return Ok{};

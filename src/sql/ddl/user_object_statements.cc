@@ -25,7 +25,7 @@ Result<UserObjectPointer> resolve_routine_name(const DdlContext& context, const 
   UserRoutine expected;
   for (const ParseNode* node : SIDEDB_NODE_LIST(signature, objargs)) {
     SIDEDB_ASSIGN(const SqlType type, resolve_routine_type(*node->type_name, *catalog, context.get_search_path()));
-    expected.parameters.push_back({.type = is_row_type(type) || type.is_domain() ? type : SqlType{type.id}});
+    expected.parameters.push_back({.type = is_row_type(type) ? type : SqlType{type.id}});
   }
   std::erase_if(routines, [&](const UserObjectPointer& routine) {
     return signature.args_unspecified == 0 && !has_same_input_types(*routine->get_routine(), expected);
@@ -86,7 +86,7 @@ Status set_user_object_name(const DdlContext& context, UserObject object, const 
 bool is_user_object_type(PgQuery__ObjectType type) {
   return type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE || type == PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION ||
          type == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION || type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE ||
-         type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE || type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN;
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE;
 }
 
 Result<UserObjectPointer> resolve_user_object(const DdlContext& context, PgQuery__ObjectType type,
@@ -96,12 +96,9 @@ Result<UserObjectPointer> resolve_user_object(const DdlContext& context, PgQuery
     if (get_string(name) == kPlPgSqlName) return make_unsupported_error("changing the built-in extension plpgsql");
     return make_error(ErrorCode::kUndefinedObject, "extension \"{}\" does not exist", get_string(name));
   }
-  const bool expects_domain = type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN;
-  SIDEDB_ASSIGN(UserObjectPointer object, type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE || expects_domain
+  SIDEDB_ASSIGN(UserObjectPointer object, type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE
                                               ? resolve_user_type_name(context, name)
                                               : resolve_routine_name(context, *name.object_with_args));
-  if (expects_domain && object->get_domain() == nullptr)
-    return make_error(ErrorCode::kWrongObjectType, "{} is not a domain", object->name);
   const bool expects_procedure = type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE;
   if (object->get_routine() != nullptr && type != PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE &&
       object->get_routine()->is_procedure != expects_procedure)

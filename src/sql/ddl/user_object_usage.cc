@@ -1,6 +1,6 @@
 #include "sql/ddl/user_object_usage.h"
 
-#include "sql/binder/domains.h"
+#include "sql/binder/bind_context.h"
 #include "sql/system/user_object_names.h"
 #include "types/record.h"
 
@@ -8,11 +8,7 @@ namespace sidedb {
 namespace {
 
 void add_used_type(std::set<uint32_t>& oids, SqlType type) {
-  if (type.is_domain()) {
-    oids.insert(static_cast<uint32_t>(type.domain));
-    return;
-  }
-  if (is_user_type(get_scalar_type(type.id))) oids.insert(static_cast<uint32_t>(get_scalar_type(type.id)));
+  if (is_enum_type(get_scalar_type(type.id))) oids.insert(static_cast<uint32_t>(get_scalar_type(type.id)));
   if (is_row_type(type) && get_external_type(type).id != TypeId::kRecord)
     oids.insert(static_cast<uint32_t>(get_external_type(type).id));
 }
@@ -58,10 +54,6 @@ std::set<uint32_t> list_used_objects(const View& view) {
 
 std::set<uint32_t> list_used_objects(const UserObject& object) {
   std::set<uint32_t> oids;
-  if (const DomainType* domain = object.get_domain()) {
-    oids = list_used_objects(make_domain_table(object));
-    for (const CheckConstraint& check : domain->checks) oids.merge(list_named_oids(check.expression));
-  }
   if (const UserRoutine* routine = object.get_routine()) {
     add_used_type(oids, routine->result_type);
     for (const RoutineParameter& parameter : routine->parameters) {
@@ -72,29 +64,11 @@ std::set<uint32_t> list_used_objects(const UserObject& object) {
   return oids;
 }
 
-std::vector<ObjectId> list_using_tables(const Catalog& catalog, const UserObject& type) {
-  std::vector<ObjectId> tables;
-  for (const auto& [map, table] : catalog.tables) {
-    if (!table->is_staging && std::ranges::count(table->environment.objects, type.id, &UserObject::id) > 0)
-      tables.push_back(table->get_object_id());
-  }
-  return tables;
-}
-
 void update_environment(const Catalog& catalog, Table& table, const Index& new_index) {
   table.environment = {catalog.character_rules};
-  inherit_from_domains(catalog, table);
   if (catalog.user_objects.empty()) return;
   std::set<uint32_t> oids = list_used_objects(table);
   oids.merge(list_used_objects(new_index));
-  for (std::vector<uint32_t> pending_oids(oids.begin(), oids.end()); !pending_oids.empty();) {
-    const UserObjectPointer object = find_user_object(catalog, pending_oids.back());
-    pending_oids.pop_back();
-    if (!object || object->get_domain() == nullptr) continue;
-    for (const uint32_t oid : list_used_objects(*object)) {
-      if (oids.insert(oid).second) pending_oids.push_back(oid);
-    }
-  }
   for (const uint32_t oid : oids) {
     const UserObjectPointer object = find_user_object(catalog, oid);
     // Only the primary runs the bodies of functions.

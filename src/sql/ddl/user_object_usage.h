@@ -15,10 +15,7 @@ std::set<uint32_t> list_used_objects(const Table& table);  // by any of its part
 std::set<uint32_t> list_used_objects(const View& view);
 std::set<uint32_t> list_used_objects(const UserObject& object);
 
-// The tables whose environment has type.
-std::vector<ObjectId> list_using_tables(const Catalog& catalog, const UserObject& type);
-
-// Sets Table::environment, also for new_index, which table is about to get, and what the columns inherit from domains.
+// Sets Table::environment, also for new_index, which table is about to get.
 void update_environment(const Catalog& catalog, Table& table, const Index& new_index = {});
 
 }  // namespace sidedb

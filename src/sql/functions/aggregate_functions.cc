@@ -52,7 +52,7 @@ void register_aggregate_functions(FunctionRegistry& registry) {
   }
 
   for (const TypeId type : {kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble, kText, kChar, kDate, kTimestamp,
-                            kTimestampTz, kInterval, kTime, kOid, kAnyArray, kAnyEnum, kInet, kCitext}) {
+                            kTimestampTz, kInterval, kTime, kOid, kAnyArray, kAnyEnum, kInet}) {
     registry.add_aggregate("min", {type}, type, {select_minimum});
     registry.add_aggregate("max", {type}, type, {select_maximum});
   }

@@ -55,7 +55,7 @@ void register_comparison_functions(FunctionRegistry& registry) {
         {name, {kAnyType}, TypeId::kInteger, count_arguments, Function::kAcceptsNull | Function::kVariadic});
   for (const TypeId type : {kBoolean, kSmallint, kInteger,      kBigint,   kNumeric,   kReal,        kDouble,   kText,
                             kChar,    kBytea,    kUuid,         kDate,     kTimestamp, kTimestampTz, kInterval, kJsonb,
-                            kTime,    kOid,      kInternalChar, kAnyArray, kAnyEnum,   kInet,        kCitext}) {
+                            kTime,    kOid,      kInternalChar, kAnyArray, kAnyEnum,   kInet}) {
     register_comparisons(registry, type, type);
   }
   register_comparisons(registry, kReal, kDouble);

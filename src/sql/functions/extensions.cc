@@ -15,7 +15,6 @@ namespace {
 using enum TypeId;
 
 constexpr ExtensionDefinition kExtensions[] = {
-    {"citext", "1.6", "data type for case-insensitive character strings"},
     {"pgcrypto", "1.3", "cryptographic functions"},
     {"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"},
 };
@@ -122,7 +121,6 @@ std::vector<UserObject> list_extension_members(std::string_view extension) {
   // Loads and scans recognize this function, so it has no copy.
   const Function& random_uuid = FunctionRegistry::get_instance().get_function("gen_random_uuid");
   std::vector<UserObject> members;
-  if (extension == "citext") members.push_back({.name = "citext", .definition = ExtensionType{kCitext}});
   if (extension == "pgcrypto") members.push_back(make_extension_member("gen_random_uuid", random_uuid));
   if (extension == "uuid-ossp") members.push_back(make_extension_member("uuid_generate_v4", random_uuid));
   for (const Function& function : list_extension_functions()) {
@@ -134,15 +132,6 @@ std::vector<UserObject> list_extension_members(std::string_view extension) {
 
 void register_extension_functions(FunctionRegistry& registry) {
   for (Function& function : list_extension_functions()) registry.add_function(std::move(function));
-  // The extension has overloads that ignore case. Without these refusals, a call would silently get the one for text.
-  for (const std::string_view name :
-       {"regexp_match", "regexp_matches", "regexp_split_to_array", "regexp_split_to_table"})
-    registry.add_with_optional_parameters({name, {kCitext, kCitext, kText}, kText}, 1);
-  registry.add_with_optional_parameters({"regexp_replace", {kCitext, kCitext, kText, kText}, kText}, 1);
-  registry.add_function({"strpos", {kCitext, kCitext}, kInteger});
-  registry.add_function({"replace", {kCitext, kCitext, kCitext}, kText});
-  registry.add_function({"split_part", {kCitext, kCitext, kInteger}, kText});
-  registry.add_function({"translate", {kCitext, kCitext, kText}, kText});
 }
 
 }  // namespace sidedb

@@ -1,5 +1,4 @@
 #include "sql/functions/function.h"
-#include "sql/functions/domain_functions.h"
 #include "sql/functions/enum_functions.h"
 #include "sql/functions/extensions.h"
 #include "sql/functions/record_functions.h"
@@ -19,8 +18,8 @@ void register_scalar_functions(FunctionRegistry& registry) {
   register_datetime_functions(registry);
   register_datetime_field_functions(registry);
   register_encoding_functions(registry);
-  register_domain_functions(registry);
   register_enum_functions(registry);
+  register_extension_functions(registry);
   register_formatting_functions(registry);
   register_json_functions(registry);
   register_jsonb_modification_functions(registry);
@@ -31,7 +30,6 @@ void register_scalar_functions(FunctionRegistry& registry) {
   register_record_functions(registry);
   register_regular_expression_functions(registry);
   register_string_functions(registry);
-  register_extension_functions(registry);  // last, because the first overload of a name tells its kind
 }
 
 const FunctionRegistry& FunctionRegistry::get_instance() {

@@ -83,8 +83,7 @@ std::vector<ResultColumn> list_row_type_columns(const Catalog& catalog, SqlType 
 
 Result<std::vector<ResultColumn>> list_record_columns(const Catalog& catalog, SqlType record_type) {
   if (std::vector<ResultColumn> columns = list_row_type_columns(catalog, record_type); !columns.empty()) return columns;
-  const TypeId type = record_type.id;
-  const int32_t modifier = record_type.modifier;
+  const auto [type, modifier, collation] = record_type;
   if (type != TypeId::kRecord || modifier < 0) return make_unsupported_error("field selection from this value");
   const auto overloads =
       std::next(FunctionRegistry::get_instance().get_all_overloads().begin(), modifier >> kTypeBitCount);

@@ -120,8 +120,8 @@ Task<Status> QueryOffloader::produce_rows(const OffloadedRows& rows, std::span<c
   SIDEDB_CO_TRY(context_.count_buffered_bytes(rows.messages.size()));
   std::map<size_t, std::string> enum_definitions;  // by column
   for (size_t i = 0; i < types.size(); ++i) {
-    const UserObjectPointer type = find_user_type(*context_.get_engine().get_catalog(), types[i]);
-    if (type && type->get_enum() != nullptr) enum_definitions[i] = encode_enum_definition(*type);
+    if (const UserObjectPointer type = find_user_type(*context_.get_engine().get_catalog(), types[i]))
+      enum_definitions[i] = encode_enum_definition(*type);
   }
   std::string_view messages = rows.messages;
   while (const std::optional<FrontendMessage> message = split_message(messages)) {

@@ -195,7 +195,6 @@ class PlInterpreter {
       SIDEDB_ASSIGN(type, resolve_copied_type(parts, declaration.is_row_type, *catalog, search_path));
     }
     if (declaration.is_array && !is_array_type(type.id)) {
-      if (type.is_domain()) return make_unsupported_error("an array of a domain");
       SIDEDB_ASSIGN(type.id, resolve_array_type(type.id));
     }
     return type;
@@ -207,8 +206,6 @@ class PlInterpreter {
       Variable& variable = frame_.variables[declaration.variable_index] =
           make_variable(*session_.engine.get_catalog(), type);
       variable.is_not_null = declaration.is_not_null;
-      if (!declaration.initial_value && type.is_domain())
-        SIDEDB_CO_TRY(convert_assigned_value(session_, Value(), type.get_base_type(), type));
       if (!declaration.initial_value) continue;
       SIDEDB_CO_ASSIGN(TypedValue result, co_await evaluate_select(*declaration.initial_value));
       SIDEDB_CO_TRY(assign_variable(session_, variable, std::move(result.value), result.type));

@@ -276,8 +276,7 @@ Result<CallFrame> make_call_frame(SessionState& session, const RoutineCall& call
     Variable& variable = frame.variables.emplace_back(make_variable(*catalog, type));
     if (has_argument && parameter.is_input())
       SIDEDB_TRY(
-          assign_variable(session, variable, call.arguments[argument_index],
-                          type.is_domain() ? type : call.argument_types[argument_index]));  // the call has checked it
+          assign_variable(session, variable, call.arguments[argument_index], call.argument_types[argument_index]));
     if (has_argument) ++argument_index;
   }
   return frame;

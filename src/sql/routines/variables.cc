@@ -1,27 +1,11 @@
 #include "sql/routines/variables.h"
 
-#include "sql/binder/domains.h"
+#include "sql/binder/bind_context.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/function_records.h"
 #include "types/record.h"
 
 namespace sidedb {
-namespace {
-
-Result<Value> check_domain_constraints(SessionState& session, Value value, SqlType domain) {
-  const CatalogPointer catalog = session.engine.get_catalog();
-  Plan plan;
-  BindContext binding(*catalog, {}, plan);
-  SIDEDB_ASSIGN(const ExpressionPointer checked,
-                apply_domain(binding, make_constant(domain.get_base_type(), std::move(value)), domain));
-  if (checked->is_asynchronous)
-    return make_unsupported_error("assigning to a variable or result whose domain calls a user-defined function");
-  ExecutionContext context{.session = &session};
-  context.frame.slots.resize(plan.slot_count);
-  return evaluate_synchronously(*checked, context);
-}
-
-}  // namespace
 
 Result<Value> Variable::get_value() const {
   if (!is_record() || is_null_record) return value;
@@ -38,10 +22,6 @@ Variable make_variable(const Catalog& catalog, SqlType type) {
 }
 
 Result<Value> convert_assigned_value(SessionState& session, Value value, SqlType source, SqlType target) {
-  if (target.is_domain() && source.domain != target.domain) {
-    SIDEDB_ASSIGN(value, convert_assigned_value(session, std::move(value), source, target.get_base_type()));
-    return check_domain_constraints(session, std::move(value), target);
-  }
   if (value.is_null() || source == target) return value;
   const CatalogPointer catalog = session.engine.get_catalog();
   if (target.id == TypeId::kRecord) {

@@ -91,7 +91,6 @@ Task<Result<ExecutionResult>> prepare_named_statement(SessionHandler& session, P
   std::vector<TypeId> parameter_types;
   for (const ParseNode* node : SIDEDB_NODE_LIST(preparation, argtypes)) {
     SIDEDB_CO_ASSIGN(const SqlType type, resolve_name(*node->type_name));
-    if (type.is_domain()) co_return make_unsupported_error("a parameter that is declared as a domain");
     parameter_types.push_back(type.id);
   }
   SIDEDB_CO_ASSIGN(const std::string_view query, get_inner_query_text(statement));

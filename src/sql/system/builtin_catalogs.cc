@@ -5,12 +5,9 @@
 #include "catalog/user_object_lookup.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/builtin_objects.h"
-#include "sql/system/domain_catalogs.h"
-#include "sql/system/object_definitions.h"
 #include "sql/system/role_catalogs.h"
 #include "sql/system/system_catalog.h"
 #include "types/object_reference.h"
-#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -27,8 +24,8 @@ constexpr std::string_view kTypeColumns = R"(
     typcategory char, typispreferred bool, typisdefined bool t, typdelim char \054, typrelid oid,
     typsubscript regproc -, typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc,
     typsend regproc, typmodin regproc -, typmodout regproc -, typanalyze regproc -, typalign char, typstorage char,
-    typnotnull bool, typbasetype oid, typtypmod int4, typndims int4, typcollation oid,
-    typdefaultbin pg_node_tree, typdefault text, typacl _aclitem NULL)";
+    typnotnull bool f, typbasetype oid 0, typtypmod int4 -1, typndims int4 0, typcollation oid,
+    typdefaultbin pg_node_tree NULL, typdefault text NULL, typacl _aclitem NULL)";
 
 struct TypeIdentity {
   uint32_t oid = 0;
@@ -38,8 +35,6 @@ struct TypeIdentity {
   char category = 'U';
   uint32_t relation_oid = 0;
   uint32_t owner_oid = kAdministratorRole.value;
-  const DomainType* domain = nullptr;
-  std::optional<std::string> default_text;
 };
 
 // The other properties are those of type.
@@ -49,51 +44,23 @@ void add_type_row(const TypeIdentity& identity, TypeId type, SystemRowSink add_r
     return make_object_reference({get_procedure_oid(function), function.name});
   };
   const TypeProperties properties = get_type_properties(type);
-  const bool is_domain = identity.domain != nullptr;
-  const SqlType base_type = is_domain ? get_declared_type(identity.domain->base_type) : SqlType();
-  add_row({identity.oid,
-           identity.name,
-           identity.schema_oid,
-           identity.owner_oid,
-           get_type_size(type),
-           properties.is_by_value,
-           identity.kind,
-           identity.category,
-           !is_domain && is_preferred_type(type),
-           identity.relation_oid,
-           is_domain               ? TypeId::kUnspecified
-           : type == TypeId::kName ? TypeId::kInternalChar
-                                   : get_element_type(type),
-           identity.relation_oid == 0 && !is_domain ? get_array_type(type) : TypeId::kUnspecified,
-           refer_to_function("in"),
-           refer_to_function("out"),
-           refer_to_function("recv"),
-           refer_to_function("send"),
-           properties.alignment,
-           properties.storage,
-           is_domain && identity.domain->not_null,
-           base_type.id,
-           base_type.modifier,
-           is_array_type(base_type.id) ? 1 : 0,
-           properties.collation,
-           identity.default_text ? make_expression_reference(identity.oid) : Value(),
-           identity.default_text ? Value::make_string(*identity.default_text) : Value()});
+  add_row({identity.oid, identity.name, identity.schema_oid, identity.owner_oid, get_type_size(type),
+           properties.is_by_value, identity.kind, identity.category, is_preferred_type(type), identity.relation_oid,
+           type == TypeId::kName ? TypeId::kInternalChar : get_element_type(type),
+           identity.relation_oid == 0 ? get_array_type(type) : TypeId::kUnspecified, refer_to_function("in"),
+           refer_to_function("out"), refer_to_function("recv"), refer_to_function("send"), properties.alignment,
+           properties.storage, properties.collation});
 }
 
 void add_user_types(const SystemCatalog& catalog, SystemRowSink add_row) {
   for (const auto& [id, object] : catalog.get_catalog().user_objects) {
     if (!object->is_type()) continue;
-    const DomainType* domain = object->get_domain();
-    const TypeId type = domain != nullptr ? domain->base_type.id : get_type_id(*object);
-    const uint32_t oid = get_object_oid(*object);
+    const TypeId type = get_type_id(*object);
     const uint32_t schema_oid = catalog.find_schema(object->schema_name)->oid;
     const uint32_t owner_oid = get_owner_oid(catalog, describe_object(*object));
-    const char kind = domain != nullptr ? 'd' : is_enum_type(type) ? 'e' : 'b';
-    add_type_row({oid, object->name, schema_oid, kind, static_cast<char>(get_type_category(type)), 0, owner_oid, domain,
-                  domain != nullptr ? format_domain_expression(catalog, oid, false) : std::nullopt},
-                 type, add_row);
-    if (domain != nullptr) continue;
-    add_type_row({oid + 1, "_" + object->name, schema_oid, 'b', 'A', 0, owner_oid}, get_array_type(type), add_row);
+    add_type_row({compute_oid(id), object->name, schema_oid, 'e', 'E', 0, owner_oid}, type, add_row);
+    add_type_row({compute_oid(id) + 1, "_" + object->name, schema_oid, 'b', 'A', 0, owner_oid}, get_array_type(type),
+                 add_row);
   }
 }
 

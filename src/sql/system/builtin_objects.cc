@@ -33,7 +33,6 @@ constexpr OperatorClass kOperatorClasses[] = {{1978, kInteger},
                                               {10015, kInet},
                                               {10069, kAnyEnum},
                                               {10088, kJsonb},
-                                              {16002, kCitext},
                                               // Under the C collation they order strings as the default classes do.
                                               {4217, kText, "text_pattern_ops"},
                                               {4218, kText, "varchar_pattern_ops"},
@@ -45,8 +44,7 @@ bool is_plain_array_type(TypeId type) { return is_array_type(type) && !is_vector
 bool is_callable_by_name(const Function& function) {
   const bool is_implemented = function.compute != nullptr || function.compute_asynchronously != nullptr ||
                               function.aggregate || function.set_returning;
-  return is_implemented && !function.is_unicode_variant() &&
-         std::ranges::count(function.parameter_types, kCitext) == 0 && absl::ascii_islower(function.name.front());
+  return is_implemented && !function.is_unicode_variant() && absl::ascii_islower(function.name.front());
 }
 
 }  // namespace
@@ -96,7 +94,6 @@ std::span<const Function> list_procedures() {
       std::ranges::copy_if(overloads, std::back_inserter(result), is_callable_by_name);
     std::vector<TypeId> types = list_types();
     types.push_back(static_cast<TypeId>(kFirstUserOid));  // for all enums
-    types.push_back(kCitext);
     for (const TypeId type : types) {
       const auto add_conversion = [&](std::string_view suffix, TypeId source, TypeId target) {
         const auto [name, is_new] = conversion_names.insert(get_conversion_function_name(type, suffix));

@@ -5,7 +5,6 @@
 #include "sql/parser/quoting.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/catalog_functions.h"
-#include "sql/system/domain_catalogs.h"
 #include "sql/system/object_definitions.h"
 #include "sql/system/object_lookup.h"
 #include "sql/system/relation_sizes.h"
@@ -51,7 +50,7 @@ Result<Value> get_index_definition(const FunctionCall& call) {
 Result<Value> get_constraint_definition(const FunctionCall& call) {
   const SystemCatalog& catalog = get_system_catalog(call.context);
   const ConstraintEntry* constraint = catalog.find_constraint(call.get_integer(0));
-  if (constraint == nullptr) return format_domain_constraint(catalog, call.get_integer(0), is_pretty(call));
+  if (constraint == nullptr) return Value();
   return Value::make_string(format_constraint_definition(catalog, *constraint, is_pretty(call)));
 }
 
@@ -140,7 +139,7 @@ Result<Value> get_object_comment(const FunctionCall& call) {
   if (const RelationEntry* relation = catalog.find_relation(oid)) return get_comment(relation, "pg_class");
   if (const SchemaEntry* schema = catalog.find_schema(oid)) return get_comment(schema, "pg_namespace");
   if (const UserObjectPointer object = find_user_object(catalog.get_catalog(), oid);
-      object && get_object_oid(*object) == oid)
+      object && compute_oid(object->id) == oid)
     return get_comment(object.get(), object->is_type()                  ? "pg_type"
                                      : object->get_routine() != nullptr ? "pg_proc"
                                                                         : "pg_extension");

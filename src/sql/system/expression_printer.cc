@@ -29,7 +29,6 @@ struct Fragment {
   TypeId type = kUnspecified;
   Precedence precedence = Precedence::kAtom;
   bool is_array_comparison = false;  // PostgreSQL encloses these even in AND and OR
-  bool is_domain = false;            // over type
 };
 
 // PostgreSQL has operators for these pairs of different types, where SideDB converts an operand.
@@ -84,7 +83,7 @@ class ExpressionPrinter {
     if (fragment.type == kUnknown) {
       SIDEDB_ASSIGN(const Value value, parse_text_value(type.id, fragment.text));
       fragment = print_constant(type, value);
-    } else if (SqlType{fragment.type} != type || fragment.is_domain) {
+    } else if (SqlType{fragment.type} != type) {
       const bool is_bare = is_pretty_ && fragment.precedence == Precedence::kAtom;
       const std::string operand = is_pretty_ ? fragment.text : enclose_operand(fragment, Precedence::kAtom);
       // PostgreSQL treats a conversion of text like its operand.
@@ -120,7 +119,6 @@ class ExpressionPrinter {
                   expressions_.bind_expression(catalog_.get_catalog(), node, "DEFAULT", {}));
     SIDEDB_ASSIGN(Fragment fragment, print_bound_node(node, *bound));
     fragment.type = bound->type.id;
-    fragment.is_domain = bound->type.is_domain();
     return fragment;
   }
 
@@ -133,7 +131,6 @@ class ExpressionPrinter {
       case PG_QUERY__NODE__NODE_COLUMN_REF:
         return Fragment{quote_identifier(get_string(*node.column_ref->fields[0]))};
       case PG_QUERY__NODE__NODE_TYPE_CAST: {
-        if (bound.type.is_domain()) return make_unsupported_error(node);
         if (const ParseNode& operand = *node.type_cast->arg;
             operand.node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && operand.a_array_expr->n_elements == 0)
           return Fragment{"ARRAY[]::" + format_type_with_modifier(bound.type)};
@@ -203,9 +200,6 @@ class ExpressionPrinter {
   static Result<std::vector<TypeId>> resolve_parameter_types(std::string_view name, const std::vector<TypeId>& types,
                                                              CallSyntax syntax) {
     if (syntax == CallSyntax::kOperator && has_mixed_operator(name, types.front(), types.back())) return types;
-    // A cast to text would make the match case-sensitive.
-    if (types.size() == 2 && types[0] == kCitext && (name.starts_with('~') || name.starts_with("!~")))
-      return std::vector{kCitext, types[1] == kUnknown || types[1] == kCitext ? kCitext : kText};
     SIDEDB_ASSIGN(const Function* function, resolve_overload(FunctionRegistry::get_instance(), name, types, syntax));
     std::vector<TypeId> result;
     for (size_t i = 0; i < types.size(); ++i) {

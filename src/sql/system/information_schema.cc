@@ -27,28 +27,26 @@ FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind IN
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
        attnum::int AS ordinal_position,
        CASE attgenerated WHEN '' THEN pg_get_expr(adbin, adrelid) END::varchar AS column_default,
-       CASE WHEN attnotnull OR domain_not_null THEN 'NO' ELSE 'YES' END::varchar(3) AS is_nullable,
-       CASE WHEN typcategory = 'A' AND typtype <> 'd' THEN 'ARRAY' WHEN typnamespace <> 11 THEN 'USER-DEFINED'
-            ELSE format_type(pg_type.oid, NULL) END::varchar AS data_type,
-       CASE WHEN typcategory = 'S' AND coalesce(base_modifier, atttypmod) >= 0 THEN coalesce(base_modifier, atttypmod) - 4 END AS character_maximum_length,
-       CASE WHEN typname NOT IN ('text', 'varchar', 'bpchar') THEN NULL WHEN coalesce(base_modifier, atttypmod) >= 0 THEN (coalesce(base_modifier, atttypmod) - 4) * 4
+       CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar(3) AS is_nullable,
+       CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END::varchar AS data_type,
+       CASE WHEN typcategory = 'S' AND atttypmod >= 0 THEN atttypmod - 4 END AS character_maximum_length,
+       CASE WHEN typcategory <> 'S' OR typname = 'name' THEN NULL WHEN atttypmod >= 0 THEN (atttypmod - 4) * 4
             ELSE 1 << 30 END AS character_octet_length,
        CASE WHEN typname IN ('int2', 'int4', 'int8') THEN typlen * 8 WHEN typname = 'float4' THEN 24
-            WHEN typname = 'float8' THEN 53 WHEN typname = 'numeric' AND coalesce(base_modifier, atttypmod) >= 0 THEN (coalesce(base_modifier, atttypmod) - 4) >> 16
+            WHEN typname = 'float8' THEN 53 WHEN typname = 'numeric' AND atttypmod >= 0 THEN (atttypmod - 4) >> 16
        END AS numeric_precision,
        CASE WHEN typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2 WHEN typname = 'numeric' THEN 10
        END AS numeric_precision_radix,
        CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0
-            WHEN typname = 'numeric' AND coalesce(base_modifier, atttypmod) >= 0 THEN (coalesce(base_modifier, atttypmod) - 4) % 65536 END AS numeric_scale,
-       CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(coalesce(base_modifier, atttypmod), -1), 6)
+            WHEN typname = 'numeric' AND atttypmod >= 0 THEN (atttypmod - 4) % 65536 END AS numeric_scale,
+       CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6)
        END AS datetime_precision,
        NULL::varchar AS interval_type, NULL::int AS interval_precision, NULL::name AS character_set_catalog,
        NULL::name AS character_set_schema, NULL::name AS character_set_name,
        CASE attcollation WHEN 950 THEN current_database() END AS collation_catalog,
        CASE attcollation WHEN 950 THEN 'pg_catalog'::name END AS collation_schema,
-       CASE attcollation WHEN 950 THEN 'C'::name END AS collation_name,
-       CASE WHEN domain_name IS NOT NULL THEN current_database() END AS domain_catalog,
-       (SELECT nspname FROM pg_namespace WHERE oid = domain_namespace) AS domain_schema, domain_name, current_database() AS udt_catalog,
+       CASE attcollation WHEN 950 THEN 'C'::name END AS collation_name, NULL::name AS domain_catalog,
+       NULL::name AS domain_schema, NULL::name AS domain_name, current_database() AS udt_catalog,
        (SELECT nspname FROM pg_namespace WHERE oid = typnamespace) AS udt_schema, typname AS udt_name, NULL::name AS scope_catalog, NULL::name AS scope_schema,
        NULL::name AS scope_name, NULL::int AS maximum_cardinality, attnum::name AS dtd_identifier,
        'NO'::varchar(3) AS is_self_referencing,
@@ -60,11 +58,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        CASE attgenerated WHEN 's' THEN pg_get_expr(adbin, adrelid) END::varchar AS generation_expression,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar(3) AS is_updatable
 FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace JOIN pg_attribute ON attrelid = pg_class.oid
-     LEFT JOIN (SELECT oid, typname, typnamespace, typnotnull, typbasetype, typtypmod FROM pg_type WHERE typtype = 'd')
-            domains (domain_oid, domain_name, domain_namespace, domain_not_null, base_oid, base_modifier)
-            ON domain_oid = atttypid
-     JOIN pg_type ON pg_type.oid = coalesce(base_oid, atttypid)
-     LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+     JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
      LEFT JOIN (pg_sequence JOIN pg_depend ON objid = seqrelid AND deptype = 'i')
             ON refobjid = attrelid AND refobjsubid = attnum
 WHERE relkind IN ('r', 'v') AND attnum > 0 AND NOT pg_is_other_temp_schema(relnamespace)

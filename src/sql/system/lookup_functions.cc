@@ -60,7 +60,7 @@ Result<Value> find_named_object(const FunctionCall& call) {
 Result<Value> format_type(const FunctionCall& call) {
   if (call.arguments[0].is_null()) return Value();
   const auto type = static_cast<TypeId>(call.get_integer(0));
-  if (is_supported_type(type) && call.get_integer(0) < static_cast<int64_t>(kCitext) && !call.arguments[1].is_null())
+  if (is_supported_type(type) && call.get_integer(0) < kFirstUserOid && !call.arguments[1].is_null())
     return Value::make_string(format_type_with_modifier({type, static_cast<int32_t>(call.get_integer(1))}));
   const std::string name = format_object_name(get_system_catalog(call.context), kRegtype, call.get_integer(0));
   return Value::make_string(type == kUnspecified ? "-" : name.empty() ? "???" : name);

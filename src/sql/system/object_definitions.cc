@@ -6,7 +6,6 @@
 
 #include "sql/parser/expression_text.h"
 #include "sql/parser/quoting.h"
-#include "sql/system/domain_catalogs.h"
 #include "sql/system/expression_printer.h"
 
 namespace sidedb {
@@ -117,9 +116,9 @@ std::string format_constraint_definition(const SystemCatalog& catalog, const Con
 bool has_default_expression(const Column& column) {
   const ColumnDefault& value = column.default_value;
   // PostgreSQL keeps DEFAULT NULL if it has to convert the NULL.
-  const bool keeps_null = (column.type.is_domain() || column.type.modifier >= 0) && !value.expression.empty();
-  return column.is_generated() || ((value.kind != DefaultKind::kNone || keeps_null) && !value.is_from_domain &&
-                                   column.identity == IdentityKind::kNone);
+  const bool keeps_null = column.type.modifier >= 0 && !value.expression.empty();
+  return column.is_generated() ||
+         ((value.kind != DefaultKind::kNone || keeps_null) && column.identity == IdentityKind::kNone);
 }
 
 Value make_expression_reference(uint32_t oid, ColumnId column) {
@@ -134,8 +133,7 @@ std::optional<std::string> format_referenced_expression(const SystemCatalog& cat
   if (!absl::SimpleAtoi(parts.first, &oid) || !absl::SimpleAtoi(parts.second, &column_number)) return std::nullopt;
   if (column_number == 0) {
     const ConstraintEntry* constraint = catalog.find_constraint(oid);
-    if (constraint == nullptr) return format_domain_expression(catalog, oid, is_pretty);
-    if (constraint->check == nullptr) return std::nullopt;
+    if (constraint == nullptr || constraint->check == nullptr) return std::nullopt;
     return print_check(catalog, *constraint->table, *constraint->check, is_pretty);
   }
   if (const RelationEntry* index = catalog.find_relation(oid); index != nullptr && index->index != nullptr) {

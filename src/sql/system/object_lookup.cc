@@ -60,7 +60,7 @@ Result<uint32_t> resolve_type_text(const SystemCatalog& catalog, std::string_vie
   SIDEDB_ASSIGN(const auto tree, parse_object_name("TYPE", text));
   const PgQuery__TypeName& type_name = *tree->get_statement(0).drop_stmt->objects[0]->type_name;
   const Result<SqlType> type = resolve_type(type_name, catalog.get_catalog(), catalog.get_search_path());
-  if (type) return static_cast<uint32_t>(get_declared_type(*type).id);
+  if (type) return static_cast<uint32_t>(type->id);
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(type_name, names)));
   const RelationEntry* relation = catalog.find_relation(name.schema_name, name.name);
   if (relation != nullptr && relation->get_row_type_oid() != 0) {
@@ -111,8 +111,7 @@ std::string format_type_oid(const SystemCatalog& catalog, int64_t oid) {
   if (const UserObjectPointer object = find_user_type(catalog.get_catalog(), type))
     return format_user_object_name(catalog.get_catalog(), catalog.get_search_path(), *object) +
            (is_array_type(type) ? "[]" : "");
-  if ((is_supported_type(type) && !is_user_type(get_scalar_type(type)) && oid < kFirstUserOid) || type == kVoid)
-    return format_type_name(type);
+  if ((is_supported_type(type) && oid < kFirstUserOid) || type == kVoid) return format_type_name(type);
   for (const auto& [pseudo_type, name] : kPseudoTypeNames) {
     if (get_signature_type_oid(pseudo_type) == oid) return std::string(name);
   }
@@ -175,7 +174,7 @@ std::string format_object_name(const SystemCatalog& catalog, TypeId reference_ty
     if (reference_type == kRegproc) return name;
     Function signature;
     for (const RoutineParameter& parameter : object->get_routine()->parameters) {
-      if (parameter.is_input()) signature.parameter_types.push_back(get_declared_type(parameter.type).id);
+      if (parameter.is_input()) signature.parameter_types.push_back(get_external_type(parameter.type).id);
     }
     return fmt::format("{}({})", name, format_parameter_types(catalog, signature, ","));
   }

@@ -4,7 +4,6 @@
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/user_object_usage.h"
 #include "sql/system/builtin_objects.h"
-#include "sql/system/domain_catalogs.h"
 #include "sql/system/object_definitions.h"
 #include "sql/system/role_catalogs.h"
 #include "sql/system/routine_catalogs.h"
@@ -46,8 +45,7 @@ void generate_class(const SystemCatalog& catalog, const RelationEntry& relation,
            : relation.table != nullptr && relation.table->is_unlogged ? 'u'
                                                                       : 'p',
            table.is_materialized_view() ? 'm' : static_cast<char>(relation.kind),
-           is_table ? table.last_column_id.value : relation.list_columns().size(),
-           std::ranges::count(table.checks, false, &CheckConstraint::is_from_domain),
+           is_table ? table.last_column_id.value : relation.list_columns().size(), table.checks.size(),
            relation.kind == ClassKind::kView || table.is_materialized_view(), has_triggers, table.is_populated,
            is_table ? table.replica_identity : 'n',
            make_access_list(catalog, relation.kind == ClassKind::kIndex ? std::nullopt : object),
@@ -72,11 +70,11 @@ uint32_t get_collation_oid(const Column& column) {
 void add_column_row(const RelationEntry& relation, const Column& column, SystemRowSink add_row) {
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
   const TypeId type = column.type.id;
-  const SqlType external_type = get_declared_type(column.type);
+  const SqlType external_type = get_external_type(column.type);
   const TypeProperties properties = get_type_properties(type);
   const ColumnHints& hints = column.hints;
   add_row({relation.oid, column.name, external_type.id, get_type_size(type), column.id.value, external_type.modifier,
-           is_array_type(external_type.id) && relation.kind != ClassKind::kView ? 1 : 0, properties.is_by_value,
+           is_array_type(type) && relation.kind != ClassKind::kView ? 1 : 0, properties.is_by_value,
            properties.alignment, hints.storage != 0 ? hints.storage : properties.storage, hints.compression,
            column.is_not_null, has_default_expression(column), kIdentityCodes[static_cast<size_t>(column.identity)],
            column.is_generated() ? 's' : '\0', false, get_collation_oid(column),
@@ -173,7 +171,7 @@ void generate_indexes(const SystemCatalog& catalog, const RelationEntry& relatio
 
 constexpr std::string_view kConstraintColumns = R"(
     oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, convalidated bool,
-    conrelid oid, contypid oid, conindid oid, conparentid oid 0, confrelid oid, confupdtype char, confdeltype char,
+    conrelid oid, contypid oid 0, conindid oid, conparentid oid 0, confrelid oid, confupdtype char, confdeltype char,
     confmatchtype char, conislocal bool t, coninhcount int2 0, connoinherit bool, conkey _int2, confkey _int2,
     conpfeqop _oid NULL, conppeqop _oid NULL, conffeqop _oid NULL, confdelsetcols _int2 NULL, conexclop _oid NULL,
     conbin pg_node_tree)";
@@ -192,7 +190,7 @@ void generate_constraints(const SystemCatalog& catalog, const RelationEntry& rel
     const ForeignKey& key = is_foreign ? *constraint.foreign_key : empty_key;
     const auto get_key_code = [&](auto code) { return is_foreign ? static_cast<char>(code) : ' '; };
     add_row({constraint.oid, constraint.name, catalog.find_schema(relation.schema_name)->oid, constraint.type,
-             key.is_deferrable, key.is_initially_deferred, constraint.is_validated(), relation.oid, 0,
+             key.is_deferrable, key.is_initially_deferred, constraint.is_validated(), relation.oid,
              constraint.index_oid, is_foreign ? compute_oid(key.referenced_table) : 0, get_key_code(key.on_update),
              get_key_code(key.on_delete), get_key_code(key.is_match_full ? 'f' : 's'),
              constraint.check == nullptr || constraint.check->is_no_inherit,
@@ -294,15 +292,12 @@ void add_user_object_dependencies(const Catalog& catalog, const RelationEntry& r
   const Table& table = *relation.table;
   for (const Column& column : table.columns) {
     add_usage_dependencies(catalog, kPgClassOid, relation.oid, column.id.value, list_used_objects(column), add_row);
-    if (column.default_value.is_from_domain) continue;
     add_usage_dependencies(catalog, kPgAttrdefOid, compute_default_oid(table, column), 0,
                            list_named_oids(column.default_value.expression), add_row);
   }
-  for (const CheckConstraint& check : table.checks) {
-    if (check.is_from_domain) continue;
+  for (const CheckConstraint& check : table.checks)
     add_usage_dependencies(catalog, kPgConstraintOid, compute_oid(check.id), 0, list_named_oids(check.expression),
                            add_row);
-  }
   for (const Trigger& trigger : table.triggers) {
     add_row({kPgTriggerOid, compute_oid(trigger.id), 0, kPgClassOid, relation.oid, 0, 'a'});
     add_usage_dependencies(catalog, kPgTriggerOid, compute_oid(trigger.id), 0, list_used_objects(trigger), add_row);
@@ -342,8 +337,7 @@ std::vector<SystemRelation> define_relation_catalogs() {
       {kPgAttrdefOid, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree", nullptr, generate_defaults,
        "adrelid"},
       {2610, "pg_index", kIndexColumns, nullptr, generate_indexes, "indrelid"},
-      {kPgConstraintOid, "pg_constraint", kConstraintColumns, generate_domain_constraints, generate_constraints,
-       "conrelid"},
+      {kPgConstraintOid, "pg_constraint", kConstraintColumns, nullptr, generate_constraints, "conrelid"},
       {2224, "pg_sequence", kSequenceColumns, nullptr, generate_sequence, "seqrelid"},
       {kPgRewriteOid, "pg_rewrite", kRuleColumns, nullptr, generate_rule, "ev_class"},
       {2609, "pg_description", "objoid oid, classoid oid, objsubid int4, description text", generate_schema_comments,

@@ -64,7 +64,7 @@ void add_user_procedure(const SystemCatalog& catalog, const UserObject& object, 
   size_t default_count = 0;
   TypeId variadic_type = TypeId::kUnspecified;
   for (const RoutineParameter& parameter : routine.parameters) {
-    all_types.push_back(static_cast<uint32_t>(get_declared_type(parameter.type).id));
+    all_types.push_back(static_cast<uint32_t>(get_external_type(parameter.type).id));
     if (parameter.is_input()) input_types.push_back(all_types.back());
     if (parameter.mode == ParameterMode::kVariadic)
       variadic_type =
@@ -95,7 +95,7 @@ void add_user_procedure(const SystemCatalog& catalog, const UserObject& object, 
            routine.parallel_safety,
            input_types.size(),
            default_count,
-           get_declared_type(routine.result_type).id,
+           get_external_type(routine.result_type).id,
            make_integer_array(TypeId::kOidVector, input_types),
            has_modes ? make_integer_array(TypeId::kOidArray, all_types) : Value(),
            has_modes ? *modes.build_array() : Value(),

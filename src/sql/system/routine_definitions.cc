@@ -13,7 +13,7 @@ namespace sidedb {
 namespace {
 
 std::string format_routine_type(const SystemCatalog& catalog, SqlType type) {
-  return format_object_name(catalog, TypeId::kRegtype, static_cast<uint32_t>(get_declared_type(type).id));
+  return format_object_name(catalog, TypeId::kRegtype, static_cast<uint32_t>(get_external_type(type).id));
 }
 
 std::string format_named_type(const SystemCatalog& catalog, const RoutineParameter& parameter) {

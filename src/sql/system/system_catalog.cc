@@ -116,7 +116,6 @@ std::vector<ConstraintEntry> list_constraints(const Table& table) {
                            list_column_ids(index.columns), compute_oid(id), &table, &index});
   }
   for (const CheckConstraint& check : table.checks) {
-    if (check.is_from_domain) continue;
     constraints.push_back({compute_oid(check.id), 'c', check.name, check.comment, check.columns, 0, &table});
     constraints.back().check = &check;
   }

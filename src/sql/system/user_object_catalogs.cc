@@ -59,18 +59,17 @@ std::vector<SystemRelation> define_user_object_catalogs() {
 
 void generate_user_object_comments(const SystemCatalog& catalog, SystemRowSink add_row) {
   for (const auto& [id, object] : catalog.get_catalog().user_objects) {
-    if (!object->comment.empty()) add_row({get_object_oid(*object), get_class_oid(*object), 0, object->comment});
+    if (!object->comment.empty()) add_row({compute_oid(id), get_class_oid(*object), 0, object->comment});
   }
 }
 
 void generate_user_object_dependencies(const SystemCatalog& catalog, SystemRowSink add_row) {
   for (const auto& [id, object] : catalog.get_catalog().user_objects) {
-    const uint32_t oid = get_object_oid(*object);
+    const uint32_t oid = compute_oid(id);
     const uint32_t class_oid = get_class_oid(*object);
     add_row({class_oid, oid, 0, kPgNamespaceOid, catalog.find_schema(object->schema_name)->oid, 0, 'n'});
     if (object->extension) add_row({class_oid, oid, 0, kPgExtensionOid, compute_oid(object->extension), 0, 'e'});
-    if (object->is_type() && object->get_domain() == nullptr)
-      add_row({kPgTypeOid, get_array_type(get_type_id(*object)), 0, kPgTypeOid, oid, 0, 'i'});
+    if (object->is_type()) add_row({kPgTypeOid, get_array_type(get_type_id(*object)), 0, kPgTypeOid, oid, 0, 'i'});
     add_usage_dependencies(catalog.get_catalog(), class_oid, oid, 0, list_used_objects(*object), add_row);
   }
 }

@@ -41,7 +41,7 @@ Result<std::string> qualify_names_with_oids(const SessionState& session, std::st
   BindOptions options{.search_path = &session.connection.get_settings().get_search_path(),
                       .definition_kind = DefinitionKind::kStored};
   options.observe_object_name = [&](int32_t location, const UserObject& object) {
-    oids_by_offset[location - text_offset] = get_object_oid(object);
+    oids_by_offset[location - text_offset] = compute_oid(object.id);
   };
   SIDEDB_TRY(bind_text(options));
   if (oids_by_offset.empty()) return text;
