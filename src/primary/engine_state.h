@@ -3,7 +3,6 @@
 
 #include "common/settings.h"
 #include "primary/durability_queue.h"
-#include "primary/exported_snapshots.h"
 #include "primary/locks/table_locks.h"
 #include "primary/notifications/notification_hub.h"
 #include "primary/page_server_health.h"
@@ -45,7 +44,6 @@ struct SharedState {
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
   NotificationHub notifications;
-  ExportedSnapshots exported_snapshots;
   WriteThrottle write_throttle{settings.memory_bytes};
   BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all
   std::atomic<uint64_t> hidden_key_count = 0;

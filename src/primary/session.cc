@@ -384,7 +384,6 @@ void Session::end_transaction() {
   // It starts tasks, which a DetachableSection must not. Those who get the locks see which indexes it has abandoned.
   offload_ = nullptr;
   bulk_ddl_ = nullptr;
-  shared_snapshots_ = nullptr;
   if (notifications_) notifications_->undo_actions(0);
   release_transaction_resources();
   transaction_.observe_lsn(hidden_lsn_);

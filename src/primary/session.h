@@ -12,8 +12,6 @@
 
 namespace sidedb {
 
-class SessionSnapshots;
-
 class SessionOffload;
 
 // A snapshot includes commits that are not yet durable, because their locks are already released. The session records
@@ -72,7 +70,6 @@ class Session final : public EngineSession {
   Task<Result<MapSizes>> read_map_sizes() override;
   BulkDdlService* get_bulk_ddl_service() override;
   OffloadService* get_offload_service() override;
-  SnapshotSharing* get_snapshot_sharing() override;
   NotificationAccess* open_notifications() override;
   NotificationAccess* find_notifications() override { return notifications_.get(); }
 
@@ -120,7 +117,6 @@ class Session final : public EngineSession {
 
  private:
   friend class SessionOffload;
-  friend class SessionSnapshots;
 
   struct Savepoint {
     size_t undo_entry_count = 0;
@@ -190,7 +186,6 @@ class Session final : public EngineSession {
   std::unique_ptr<SessionOffload> offload_;              // too
   std::unique_ptr<StatementViews> views_;                // null before the transaction's first
   std::unique_ptr<SessionNotifications> notifications_;  // null before the session needs it
-  std::shared_ptr<SessionSnapshots> shared_snapshots_;   // null before the transaction needs it
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
   WriteDebt write_debt_{shared_.write_throttle};

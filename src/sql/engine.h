@@ -19,7 +19,6 @@ namespace sidedb {
 
 class BulkDdlService;
 class NotificationAccess;
-class SnapshotSharing;
 class OffloadService;
 struct TableStatistics;
 
@@ -284,8 +283,6 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   virtual BulkDdlService* get_bulk_ddl_service() { return nullptr; }
   virtual OffloadService* get_offload_service() { return nullptr; }
 
-  // Null if the engine cannot share its snapshots.
-  virtual SnapshotSharing* get_snapshot_sharing() { return nullptr; }
   // Null if the engine has no notifications.
   virtual NotificationAccess* open_notifications() { return nullptr; }
   // Also null before the first open_notifications().

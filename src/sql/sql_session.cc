@@ -11,7 +11,6 @@
 #include "sql/session/lock_statement.h"
 #include "sql/session/notification_statements.h"
 #include "sql/session/plan_execution.h"
-#include "sql/session/snapshot_sharing.h"
 #include "sql/session/transaction_effects.h"
 
 namespace sidedb {
@@ -296,7 +295,6 @@ class SqlSession final : public BaseSession, public RestorableSession {
     state_.forget_rolled_back_sequences();
   }
   void release_savepoint(size_t index) override { engine_->release_savepoint(index); }
-  Status import_snapshot(std::string_view identifier) override { return set_transaction_snapshot(state_, identifier); }
   void release_advisory_locks() override { engine_->release_advisory_locks(); }
   Status unlisten(std::string_view channel) override {
     NotificationAccess* access = engine_->find_notifications();

@@ -26,23 +26,17 @@ INSERT INTO freight.bookings (customer_id, price) SELECT 1, n FROM generate_seri
 """
 
 
-def list_script_lines(script):
-    return [line for line in script.splitlines() if line and not line.startswith(("--", "\\restrict", "\\unrestrict"))]
-
-
 def dump_database(url):
-    return list_script_lines(run_program("pg_dump", url, "--no-owner").stdout)
+    output = run_program("pg_dump", url, "--no-owner").stdout
+    return [line for line in output.splitlines() if line and not line.startswith(("--", "\\restrict", "\\unrestrict"))]
 
 
-def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postgres, tmp_path):
+def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postgres):
     url = cluster.get_status()["primary_url"]
     with postgres.connect() as reference:
         for connection in (administrator, reference):
             connection.execute(SCHEMA)
         assert dump_database(url) == dump_database(postgres.url)
-        run_program("pg_dump", url, "--jobs=3", "--format=directory", "--file", tmp_path / "dump")
-        restored_script = run_program("pg_restore", "--no-owner", "--file=-", tmp_path / "dump").stdout
-        assert list_script_lines(restored_script) == dump_database(url)
         administrator.execute("CREATE VIEW freight.totals AS SELECT sum(gross) FROM freight.bookings")
         reference.execute("DROP SCHEMA freight CASCADE")
         run_program("psql", postgres.url, "-v", "ON_ERROR_STOP=1", input="\n".join(dump_database(url)))

@@ -2,7 +2,6 @@
 #include "sql/functions/enum_functions.h"
 #include "sql/functions/extensions.h"
 #include "sql/functions/record_functions.h"
-#include "sql/session/snapshot_sharing.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/session_activity.h"
 #include "types/input_error.h"
@@ -36,7 +35,6 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
   static const FunctionRegistry instance = [] {
     FunctionRegistry registry;
     register_activity_functions(registry);
-    register_snapshot_functions(registry);
     register_advisory_lock_functions(registry);
     register_notification_functions(registry);
     register_aggregate_functions(registry);

@@ -234,12 +234,6 @@ Result<std::string_view> BaseSession::execute_command(const ParseNode& node) {
 }
 
 Result<std::string_view> BaseSession::execute_set(const PgQuery__VariableSetStmt& statement) {
-  if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI &&
-      std::string_view(statement.name) == "TRANSACTION SNAPSHOT") {
-    SIDEDB_ASSIGN(const std::string identifier, get_constant_text(*statement.args[0]));
-    SIDEDB_TRY(import_snapshot(identifier));
-    return "SET";
-  }
   SIDEDB_ASSIGN(const TransactionOptions options, apply_set_statement(statement, connection_.get_settings()));
   SIDEDB_TRY(transaction_.apply_options(options));
   const bool is_transaction_scoped =

@@ -49,9 +49,6 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   virtual Task<Status> start_portal(Portal& /*portal*/) { co_return Ok{}; }
   // Gives the session's SessionAuthorization the newest roles.
   virtual Task<Status> refresh_authorization() = 0;
-  virtual Status import_snapshot(std::string_view /*identifier*/) {
-    return make_unsupported_error("SET TRANSACTION SNAPSHOT on the scan endpoint");
-  }
   virtual void discard_sequence_values() {}
   virtual void release_advisory_locks() {}
   // An empty channel stands for all.
