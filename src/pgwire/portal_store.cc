@@ -1,9 +1,7 @@
 #include "pgwire/portal_store.h"
 
 #include "common/memory_prefetch.h"
-#include "runtime/environment.h"
 #include "types/binary_format.h"
-#include "types/datetime.h"
 
 namespace sidedb {
 namespace {
@@ -67,26 +65,14 @@ Status PortalStore::reserve_statement_name(std::string_view name) {
   return Ok{};
 }
 
-Status PortalStore::add_statement(std::string_view name, WireStatementPointer statement, std::string_view shown_text,
-                                  StatementOrigin origin) {
+Status PortalStore::add_statement(std::string_view name, WireStatementPointer statement, std::string_view shown_text) {
   StoredStatement stored(std::move(statement));
   stored.shown_text = shown_text;
-  stored.origin = origin;
-  if (!name.empty()) stored.creation_timestamp = convert_wall_time_to_timestamp(get_environment().get_wall_time());
   SIDEDB_TRY(stored.memory.add_bytes(control_.get_memory(), std::exchange(stored.statement->uncounted_bytes, 0)));
   SIDEDB_TRY(stored.name_memory.add_bytes(control_.get_memory(), name.size() + shown_text.size()));
   statements_.emplace(name, std::move(stored));
   if (records_changes_) changed_names_.emplace_back(name);
   return Ok{};
-}
-
-std::vector<StatementSummary> PortalStore::list_named_statements() const {
-  std::vector<StatementSummary> summaries;
-  for (const auto& [name, stored] : statements_) {
-    if (!name.empty())
-      summaries.push_back({name, stored.statement.get(), stored.shown_text, stored.origin, stored.creation_timestamp});
-  }
-  return summaries;
 }
 
 void PortalStore::close_statement(std::string_view name) {
@@ -151,7 +137,6 @@ Result<BoundPortal*> PortalStore::allocate_portal(std::string_view name) {
   BoundPortal& bound = named_portals_[std::string(name)];
   bound.name_memory = std::move(name_memory);
   bound.number = ++last_portal_number_;
-  bound.creation_timestamp = convert_wall_time_to_timestamp(get_environment().get_wall_time());
   return &bound;
 }
 

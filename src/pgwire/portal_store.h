@@ -9,17 +9,6 @@ namespace sidedb {
 
 enum class PortalLifetime : uint8_t { kTransaction, kSessionIfCommitted, kSession };
 
-enum class StatementOrigin : uint8_t { kProtocol, kSql };
-
-// For pg_prepared_statements. It views the PortalStore.
-struct StatementSummary {
-  std::string_view name;
-  const WireStatement* statement = nullptr;
-  std::string_view shown_text;
-  StatementOrigin origin = StatementOrigin::kProtocol;
-  int64_t creation_timestamp = 0;
-};
-
 struct BoundPortal {
   Portal portal;                                 // without a statement if it is closed
   std::vector<WireFormat> result_formats;        // one per column
@@ -31,9 +20,6 @@ struct BoundPortal {
   std::unique_ptr<PortalState> cursor_state;  // the handler's, for FETCH
   uint64_t executed_row_count = 0;            // by Execute messages, since the last FETCH
   MemoryCharge name_memory;
-  // For pg_cursors.
-  int64_t creation_timestamp = 0;
-  WireStatementPointer declaration;  // null for a portal of a Bind message
 };
 
 // The unnamed statement and the unnamed portal have the empty name. Opening them replaces their predecessors, and
@@ -46,9 +32,7 @@ class PortalStore {
   // Frees name for add_statement(), or fails if it is in use.
   Status reserve_statement_name(std::string_view name);
   // kOutOfMemory if the session's memory account cannot hold the statement.
-  Status add_statement(std::string_view name, WireStatementPointer statement, std::string_view shown_text = {},
-                       StatementOrigin origin = StatementOrigin::kProtocol);
-  std::vector<StatementSummary> list_named_statements() const;
+  Status add_statement(std::string_view name, WireStatementPointer statement, std::string_view shown_text = {});
   // For pg_stat_activity. The statement exists.
   std::string_view get_shown_text(std::string_view name) const { return statements_.at(name).shown_text; }
   Result<const WireStatementPointer*> get_statement(std::string_view name) const;
@@ -74,7 +58,6 @@ class PortalStore {
     return !named_portals_.empty() || (unnamed_portal_.is_runnable && !unnamed_portal_.is_executing);
   }
   bool has_held_cursor() const;
-  const std::map<std::string, BoundPortal, std::less<>>& get_named_portals() const { return named_portals_; }
   // The number of the newest named portal so far.
   uint64_t get_last_portal_number() const { return last_portal_number_; }
   // Closes the named portals with greater numbers, except for one that is executing.
@@ -101,8 +84,6 @@ class PortalStore {
 
     WireStatementPointer statement;
     std::string shown_text;
-    StatementOrigin origin = StatementOrigin::kProtocol;
-    int64_t creation_timestamp = 0;
     MemoryCharge memory;
     MemoryCharge name_memory;
   };

@@ -28,14 +28,13 @@ def test_script_matches_postgres(cluster, postgres, script):
     assert not differences, "\n".join(differences)
 
 
-@pytest.mark.parametrize("name", ["session_commands", "session_views"])
 @pytest.mark.parametrize("endpoint", ["primary", "scan"])
-def test_session_commands_match_postgres(cluster, postgres, endpoint, name):
+def test_session_commands_match_postgres(cluster, postgres, endpoint):
     rows = ", ".join(f"({i}, 'name {i}')" for i in range(1, 11))
     with postgres.connect() as reference, cluster.connect_primary() as primary, cluster.connect_scan() as scan:
         for connection in (reference, primary):
             connection.execute("CREATE TABLE IF NOT EXISTS ordinals (id int PRIMARY KEY, name text)")
             connection.execute(f"INSERT INTO ordinals VALUES {rows} ON CONFLICT DO NOTHING")
-        script = Path(__file__).parent / f"sessions/{name}.sql"
+        script = Path(__file__).parent / "sessions/session_commands.sql"
         differences = list_script_differences(script, reference, primary if endpoint == "primary" else scan)
     assert not differences, "\n".join(differences)

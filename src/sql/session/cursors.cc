@@ -220,7 +220,6 @@ void describe_fetch(PortalStore& portals, ParsedStatement& statement) {
   }
 }
 
-bool is_scrollable(const PgQuery__DeclareCursorStmt& declaration) { return (declaration.options & kScrollOption) != 0; }
 bool is_holdable(const PgQuery__DeclareCursorStmt& declaration) { return (declaration.options & kHoldOption) != 0; }
 
 Task<Result<ExecutionResult>> declare_cursor(SessionHandler& session, PortalStore& portals, const Portal& portal,
@@ -230,7 +229,6 @@ Task<Result<ExecutionResult>> declare_cursor(SessionHandler& session, PortalStor
   SIDEDB_CO_ASSIGN(BoundPortal* const cursor,
                    portals.open_cursor(declaration.portalname,
                                        {statement.cursor_query, portal.parameters, nullptr, is_holdable(declaration)}));
-  cursor->declaration = portal.statement;
   cursor->is_executing = true;
   const Status status = co_await start_query(session, *cursor, declaration.options, settings, writer);
   cursor->is_executing = false;

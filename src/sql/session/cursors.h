@@ -15,7 +15,6 @@ void describe_fetch(PortalStore& portals, ParsedStatement& statement);
 
 // Whether the cursor outlives its transaction.
 bool is_holdable(const PgQuery__DeclareCursorStmt& declaration);
-bool is_scrollable(const PgQuery__DeclareCursorStmt& declaration);
 
 // portal is that of the DECLARE, or of the FETCH or MOVE.
 Task<Result<ExecutionResult>> declare_cursor(SessionHandler& session, PortalStore& portals, const Portal& portal,

@@ -96,8 +96,7 @@ Task<Result<ExecutionResult>> prepare_named_statement(SessionHandler& session, P
   SIDEDB_CO_ASSIGN(const std::string_view query, get_inner_query_text(statement));
   SIDEDB_CO_ASSIGN(WireStatementPointer prepared, co_await session.prepare_statement(query, parameter_types));
   SIDEDB_CO_TRY(portals.reserve_statement_name(preparation.name));
-  SIDEDB_CO_TRY(portals.add_statement(preparation.name, std::move(prepared), statement.tree->get_statement_text(0),
-                                      StatementOrigin::kSql));
+  SIDEDB_CO_TRY(portals.add_statement(preparation.name, std::move(prepared)));
   co_return ExecutionResult{"PREPARE"};
 }
 

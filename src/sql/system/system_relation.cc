@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 
-#include "sql/system/portal_catalogs.h"
 #include "sql/system/role_catalogs.h"
 #include "sql/system/routine_catalogs.h"
 #include "sql/system/session_activity.h"
@@ -30,7 +29,7 @@ std::span<const SystemRelation> list_system_relations() {
     for (const auto define_relations :
          {define_builtin_catalogs, define_routine_catalogs, define_user_object_catalogs, define_relation_catalogs,
           define_role_catalogs, define_empty_catalogs, define_system_views, define_information_schema_views,
-          define_client_catalogs, define_activity_catalogs, define_portal_catalogs})
+          define_client_catalogs, define_activity_catalogs})
       std::ranges::move(define_relations(), std::back_inserter(result));
     uint32_t next_oid = 12000;  // in the range from which PostgreSQL numbers its views
     for (SystemRelation& relation : result) {
