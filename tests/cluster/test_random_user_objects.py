@@ -57,7 +57,6 @@ STATEMENTS = [
     f"UPDATE orders SET stage = '{{label}}', history = history || stage WHERE {RANGE} AND stage < '{{other_label}}'",
     f"UPDATE orders SET weight = (weight + {{value}}) % 100, owner = upper(owner) WHERE {RANGE}",
     f"UPDATE orders SET weight = weight + {{value}} / 4 WHERE {RANGE}",
-    f"BEGIN; ALTER TABLE orders ALTER owner SET DEFAULT 'Ö{{value}}'; UPDATE orders SET weight = id % 99 WHERE {RANGE}",
     f"DELETE FROM orders WHERE {RANGE} AND owner < 'ö{{value}}' AND stage = '{{label}}'",
     f"UPDATE notes SET stage = choose_stage(id + {{value}}) WHERE {NOTE_RANGE}",
     f"DELETE FROM notes WHERE {NOTE_RANGE} AND stage >= '{{label}}'",

@@ -28,9 +28,6 @@ class SessionLocks {
                                   TimePoint deadline = TimePoint::max());
 
   bool has_strong_table_lock() const;
-  bool has_exclusive_lock(MapId table) const {
-    return transaction_locks_.contains({table, TableLockMode::kAccessExclusive});
-  }
   Mark get_mark() const { return {owner_.get_weak_locks().size(), transaction_locks_.size()}; }
   // Releases the locks of transaction scope that were acquired after mark.
   void release_transaction_locks(const Mark& mark);

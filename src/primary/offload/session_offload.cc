@@ -76,13 +76,6 @@ Status SessionOffload::check_may_prepare_load() const {
                "a large write needs a transaction without other writes, DDL, LOCK or row locks, below SERIALIZABLE"};
 }
 
-bool SessionOffload::is_locked_by_ddl(MapId table) const {
-  // No other transaction knows a map that this one has taken over.
-  const std::shared_ptr<const Table> committed = session_.shared_.sequencer.get_catalog().catalog->find_table(table);
-  return !load_ && session_.catalog_.has_changes() && session_.locks_.has_exclusive_lock(kSchemaLockTable) &&
-         committed && (committed->is_staging || session_.locks_.has_exclusive_lock(table));
-}
-
 Status SessionOffload::begin_row_rechecks(const Plan& plan, const TableReference& target,
                                           const ExecutionContext& context) {
   SIDEDB_ASSIGN(std::unique_ptr<RowRecheck> recheck, RowRecheck::create(plan, target, context));

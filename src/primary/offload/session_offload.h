@@ -20,7 +20,6 @@ class SessionOffload final : public OffloadService {
   Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) override;
   Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) override;
   Status check_may_prepare_load() const override;
-  bool is_locked_by_ddl(MapId table) const override;
   Status begin_row_rechecks(const Plan& plan, const TableReference& target, const ExecutionContext& context) override;
   std::shared_ptr<const std::atomic<uint64_t>> get_excluded_row_count() const override;
 

@@ -40,6 +40,24 @@ Task<Status> check_value_is_unique(ReadAccess& engine, const Table& table, const
   co_return Ok{};
 }
 
+// index has the map that loaders have built for table. Concurrent writers check their values against it.
+Task<Status> check_index_is_unique(DdlContext& context, const Table& table, const Index& index) {
+  const KeyCodec codec(table, index.name, index.columns);
+  std::vector<KeyPartFormat> parts;
+  for (const KeyCodec::Part& part : codec.get_parts()) parts.push_back(part.format);
+  std::string first_key;
+  do {
+    SIDEDB_CO_ASSIGN(const auto entry_key, co_await get_service(context).find_duplicate_entry(
+                                               index.id, parts, index.are_nulls_distinct, first_key));
+    if (!entry_key) break;
+    SIDEDB_CO_ASSIGN(const std::string_view key, codec.get_key_suffix(*entry_key));
+    const std::string prefix = entry_key->substr(0, entry_key->size() - key.size());
+    SIDEDB_CO_TRY(co_await check_value_is_unique(context.get_session().engine, table, index, prefix));
+    first_key = make_prefix_range(prefix).end;
+  } while (!first_key.empty());
+  co_return Ok{};
+}
+
 class OnlineIndexBuild {
  public:
   OnlineIndexBuild(DdlContext& context, std::shared_ptr<const Table> table, Index index)
@@ -136,23 +154,6 @@ class OnlineIndexBuild {
 };
 
 }  // namespace
-
-Task<Status> check_index_is_unique(DdlContext& context, const Table& table, const Index& index) {
-  const KeyCodec codec(table, index.name, index.columns);
-  std::vector<KeyPartFormat> parts;
-  for (const KeyCodec::Part& part : codec.get_parts()) parts.push_back(part.format);
-  std::string first_key;
-  do {
-    SIDEDB_CO_ASSIGN(const auto entry_key, co_await get_service(context).find_duplicate_entry(
-                                               index.id, parts, index.are_nulls_distinct, first_key));
-    if (!entry_key) break;
-    SIDEDB_CO_ASSIGN(const std::string_view key, codec.get_key_suffix(*entry_key));
-    const std::string prefix = entry_key->substr(0, entry_key->size() - key.size());
-    SIDEDB_CO_TRY(co_await check_value_is_unique(context.get_session().engine, table, index, prefix));
-    first_key = make_prefix_range(prefix).end;
-  } while (!first_key.empty());
-  co_return Ok{};
-}
 
 Task<Result<bool>> is_large_table(DdlContext& context, const Table& table) {
   if (context.get_session().engine.get_bulk_ddl_service() == nullptr) co_return false;

@@ -9,9 +9,6 @@ namespace sidedb {
 // False if the engine has no BulkDdlService.
 Task<Result<bool>> is_large_table(DdlContext& context, const Table& table);
 
-// index has the map that loaders have built for table. Concurrent writers check their values against it.
-Task<Status> check_index_is_unique(DdlContext& context, const Table& table, const Index& index);
-
 // For these two, the table is locked against writes, and the transaction has not written to it. The schema is locked.
 // Returns the filled map of index.
 Task<Result<MapId>> stage_index(DdlContext& context, std::shared_ptr<const Table> table, Index index);

@@ -1,6 +1,5 @@
 #include "sql/offload/large_write.h"
 
-#include "sql/offload/locked_table_write.h"
 #include "sql/offload/query_offloader.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
@@ -132,21 +131,14 @@ Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan
   QueryOffloader offloader(plan, context);
   SIDEDB_CO_TRY(offloader.check_is_possible(plan.command_tag));
   if (plan.returns_rows) co_return make_offload_refusal("a large write cannot have RETURNING");
+  SIDEDB_CO_TRY(offloader.get_service().check_may_prepare_load());
   const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
-  const bool is_rewrite = statement.node_case != PG_QUERY__NODE__NODE_INSERT_STMT &&
-                          offloader.get_service().is_locked_by_ddl(target.table->id);
-  if (!is_rewrite) SIDEDB_CO_TRY(offloader.get_service().check_may_prepare_load());
   // The load would wait for the index, and the index for this transaction.
   if (!target.table->pending_indexes.empty()) co_return make_offload_refusal("an index of its table is being built");
   SIDEDB_CO_ASSIGN(LoadColumns columns, list_load_columns(statement, target));
   SIDEDB_CO_TRY(check_has_no_referential_action(*context.get_engine().get_catalog(), *target.table, columns));
   SIDEDB_CO_TRY(offloader.check_can_load(columns.names.size()));
   PrepareQueryLoad request{.table = *target.table, .column_names = std::move(columns.names), .mode = columns.mode};
-  if (is_rewrite) {
-    LockedTableWrite write{std::move(request), columns.assigned_count, std::move(columns.select_list),
-                           std::move(columns.types)};
-    co_return co_await write_locked_table(*context.session, offloader, *target.table, std::move(write));
-  }
   OffloadService& service = offloader.get_service();
   const IsolationLevel level = context.session->transaction.isolation_level;
   if (columns.mode != LoadMode::kUpsert &&

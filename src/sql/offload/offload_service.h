@@ -27,8 +27,6 @@ class OffloadService {
   virtual Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) = 0;
   // kFeatureNotSupported with the obstacle, unless one publish can be the whole commit of the transaction.
   virtual Status check_may_prepare_load() const = 0;
-  // Whether the transaction's DDL holds the schema lock, and keeps all other transactions from using table.
-  virtual bool is_locked_by_ddl(MapId table) const = 0;
   // Precedes the export_view() of an UPDATE or DELETE under READ COMMITTED, and may advance its snapshot. If the
   // statement allows it, its load then takes account of concurrent writes instead of failing.
   virtual Status begin_row_rechecks(const Plan& plan, const TableReference& target,
