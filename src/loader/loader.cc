@@ -130,8 +130,7 @@ class Loader : public Node {
 
   Task<Result<uint64_t>> digest_file(DigestImportFile request) {
     co_return co_await run_blocking(resources_.compute_pool, [&]() -> Result<uint64_t> {
-      SIDEDB_ASSIGN(const auto file,
-                    open_loader_input(*request.file, resources_.spill_directory, config_.import_directories));
+      SIDEDB_ASSIGN(const auto file, open_import_file(file_system_, *request.file, config_.import_directories));
       return read_range_digest(*file, request.begin, request.end, request.file->get_digested_bytes());
     });
   }

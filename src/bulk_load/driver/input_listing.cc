@@ -2,10 +2,9 @@
 
 #include <filesystem>
 
-#include "bulk_load/driver/object_inputs.h"
+#include "bulk_load/driver/object_download.h"
 #include "bulk_load/input/file_description.h"
 #include "bulk_load/input/file_listing.h"
-#include "bulk_load/input/object_file.h"
 #include "runtime/node.h"
 #include "runtime/rpc.h"
 
@@ -193,16 +192,8 @@ Task<Status> add_spooled_file(LoadContext& context, const std::string& name, con
 
 Task<Status> add_objects(LoadContext& context, const std::string& table, const ListImportFiles& request,
                          std::vector<ListedFile>& listed_files) {
-  if (context.options.is_on_workers) {
-    std::vector<NodeName> readers;
-    for (const NodeConfig* loader : context.resources.clients.get_cluster().list_active_nodes(Role::kLoader))
-      readers.push_back(loader->name);
-    if (readers.empty()) co_return make_error(ErrorCode::kConfigFileError, "--on-workers needs a loader");
-    SIDEDB_CO_ASSIGN(Files files, co_await describe_objects(context, request.pattern, request.options));
-    for (InputFile& file : files)
-      listed_files.push_back({table, std::make_shared<InputFile>(std::move(file)), readers});
-    co_return Ok{};
-  }
+  if (context.options.is_on_workers)
+    co_return make_error(ErrorCode::kInvalidParameterValue, "--on-workers cannot read s3:// URLs");
   SIDEDB_CO_ASSIGN(const auto objects, co_await download_objects(context, request.pattern));
   for (const DownloadedObject& object : objects) {
     const ListedFile listed{
@@ -240,6 +231,9 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
   const ClusterConfig& cluster = context.resources.clients.get_cluster();
   std::vector<ListedFile> files;
   std::vector<LoaderGroup> groups;
+  if (options.is_on_workers) {
+    SIDEDB_CO_ASSIGN(groups, co_await group_loaders(context));
+  }
   for (size_t i = 0; i < options.inputs.size(); ++i) {
     const LoadInput& input = options.inputs[i];
     if (streams[i]) {
@@ -254,9 +248,6 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
       if (pattern.starts_with(kS3UrlPrefix)) {
         SIDEDB_CO_TRY(co_await add_objects(context, input.table, request, files));
         continue;
-      }
-      if (options.is_on_workers && groups.empty()) {
-        SIDEDB_CO_ASSIGN(groups, co_await group_loaders(context));
       }
       Task<Status> listing = options.is_on_workers
                                  ? add_imported_files(cluster, groups, input.table, request, files)

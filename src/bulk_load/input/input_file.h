@@ -50,13 +50,11 @@ struct InputFile {
   uint64_t header_line = 0;         // zero if no line holds them
   bool lacks_header = false;        // it needs one, but its text is empty
 
-  std::optional<CsvEscape> escape;            // of the file; its text has doubled quotes instead
-  std::optional<std::string> object_version;  // set if loaders read path as an s3:// object
+  std::optional<CsvEscape> escape;  // of the file; its text has doubled quotes instead
 
   bool needs_decoding() const {
     return compression != Compression::kNone || !encoding.empty() || parquet_rows || escape;
   }
-  bool has_text_in_object() const { return object_version && !needs_decoding(); }
   // The digest of a plain text leaves out a final marker, which content_hash covers.
   uint64_t get_digested_bytes() const { return needs_decoding() ? size_bytes : data_end; }
   uint64_t get_first_row() const { return parquet_rows ? parquet_rows->first_row : 0; }

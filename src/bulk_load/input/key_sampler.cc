@@ -8,8 +8,6 @@ namespace {
 
 // Few records per probe and many probes also represent input that is in key order.
 constexpr uint64_t kRecordsPerProbe = 4;
-// Each probe of an object is a request, so this many are merged into one.
-constexpr uint32_t kProbesPerObjectRequest = 8;
 // Bounds the bytes that a probe reads after a wrong guess of its quote state.
 constexpr uint64_t kMaximumLookaheadRecords = 64;
 // Bounds the sample of rows that padding or defaults make much larger than their text.
@@ -20,17 +18,15 @@ constexpr uint64_t kMaximumRowBytesPerTextByte = 4;
 Result<SplitSample> sample_split(File& file, const FileSplit& split, SampleSize size) {
   const SplitRange& range = split.range;
   const uint64_t record_bytes = std::max<uint64_t>(split.file->estimated_record_bytes, 1);
-  const uint32_t merged_count = split.file->has_text_in_object() ? kProbesPerObjectRequest : 1;
-  const uint64_t probe_count = (uint64_t{size.probe_count} + merged_count - 1) / merged_count;
-  const uint64_t stride_bytes = (range.end - range.begin) / std::max<uint64_t>(probe_count, 1);
-  const uint64_t probe_bytes = std::min(merged_count * kRecordsPerProbe * record_bytes, stride_bytes);
+  const uint64_t stride_bytes = (range.end - range.begin) / std::max<uint32_t>(size.probe_count, 1);
+  const uint64_t probe_bytes = std::min(kRecordsPerProbe * record_bytes, stride_bytes);
   SplitSample sample;
   sample.keys.resize(1 + split.layout.table->indexes.size());
   if (probe_bytes == 0) return sample;
 
   SIDEDB_ASSIGN(RecordEncoder encoder, RecordEncoder::create(*split.file, split.layout));
   const auto scale_to_split = [&](uint64_t amount) { return amount * stride_bytes / probe_bytes; };
-  for (uint64_t probe = 0; probe < probe_count; ++probe) {
+  for (uint64_t probe = 0; probe < size.probe_count; ++probe) {
     const uint64_t offset = probe * stride_bytes + (stride_bytes - probe_bytes) / 2;
     const SplitRange probe_range{range.begin + offset, range.begin + offset + probe_bytes, range.data_end};
     SIDEDB_ASSIGN(SplitText text,

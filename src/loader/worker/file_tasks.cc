@@ -2,7 +2,6 @@
 
 #include "bulk_load/input/file_listing.h"
 #include "bulk_load/input/key_sampler.h"
-#include "bulk_load/input/object_file.h"
 #include "common/serialization.h"
 #include "loader/request_checks.h"
 #include "loader/worker/map_task.h"
@@ -10,20 +9,12 @@
 
 namespace sidedb {
 
-Result<std::unique_ptr<File>> open_loader_input(const InputFile& file, SpillDirectory& directory,
-                                                std::span<const std::string> import_directories) {
-  if (file.object_version) return open_cached_object(file, directory);
-  return open_import_file(directory.file_system, file, import_directories);
-}
-
 Task<Result<DecodedFile>> FileTasks::open_text(std::shared_ptr<const InputFile> file) {
   const auto open_or_decode = [&]() -> Result<DecodedFile> {
     SpillDirectory& directory = resources_.spill_directory;
-    SIDEDB_ASSIGN(std::unique_ptr<File> opened, file->has_text_in_object()
-                                                    ? open_input_object(*file)
-                                                    : open_loader_input(*file, directory, import_directories_));
-    if (!file->needs_decoding()) return DecodedFile{std::move(opened), file};
-    return decode_file(*opened, *file, directory, is_canceled_);
+    SIDEDB_ASSIGN(const std::shared_ptr<File> opened,
+                  open_import_file(directory.file_system, *file, import_directories_));
+    return file->needs_decoding() ? decode_file(*opened, *file, directory, is_canceled_) : DecodedFile{opened, file};
   };
   if (!file->needs_decoding()) co_return co_await run_blocking(resources_.compute_pool, open_or_decode);
   CacheEntry& entry = decoded_files_[{file->driver_token, file->path, serialize(file->parquet_rows)}];
@@ -70,10 +61,6 @@ Task<Result<MapOutput>> FileTasks::map_input(const MapSplit& request, const Tabl
   const uint64_t request_bytes = split.text ? input_bytes : 0;
   SIDEDB_CO_ASSIGN(const Semaphore::Permit memory,
                    co_await resources_.admit_task(request.load, request_bytes, input_bytes * kMapBytesPerInputByte));
-  // One request reads the whole split, where a task would make one for each window.
-  if (file.text && split.file->has_text_in_object()) {
-    SIDEDB_CO_ASSIGN(split.text, co_await read_decoded_split(split, resources_.compute_pool));
-  }
   if (fetches_text) {
     SIDEDB_CO_ASSIGN(split.text, co_await fetch_text(request.load, split));
     SIDEDB_CO_TRY(check_map_request(request, plan, split));

@@ -7,10 +7,6 @@
 
 namespace sidedb {
 
-// Blocks. Opens an imported file or an object, for reads of any size.
-Result<std::unique_ptr<File>> open_loader_input(const InputFile& file, SpillDirectory& directory,
-                                                std::span<const std::string> import_directories);
-
 // Belongs to the loader's bulk loop. One object serves one load, and keeps the decoded text of its imported files.
 class FileTasks {
  public:
