@@ -6,7 +6,6 @@
 #include "bulk_load/driver/planning_stage.h"
 #include "bulk_load/driver/publish_stage.h"
 #include "bulk_load/driver/resumption.h"
-#include "bulk_load/driver/staged_load.h"
 #include "bulk_load/input/value_spelling.h"
 #include "runtime/wall_clock.h"
 
@@ -57,7 +56,6 @@ Status check_options(const LoadOptions& options) {
 }
 
 Task<Result<LoadResult>> run_stages(std::shared_ptr<LoadContext> context) {
-  if (context->staged_load) co_return co_await run_staged_load(context);
   SIDEDB_CO_ASSIGN(const std::optional<LoadResult> earlier_result, co_await open_load(*context));
   if (earlier_result) co_return *earlier_result;
   spawn(renew_load_lease(context));
@@ -141,12 +139,9 @@ Task<Result<bool>> has_changed_table(LoadContext& context) {
   });
 }
 
-// Closes a load that is not known to be published. An abort excludes a publish that is still under way, and so
-// does the return of a staged load to that state.
+// Closes a load that is not known to be published. An abort excludes a publish that is still under way.
 Task<Result<LoadResult>> abort_unless_published(LoadContext& context, Result<LoadResult> result) {
-  CatalogChange change = AbortLoad{context.load};
-  if (context.staged_load) change = StageLoad{context.load, context.driver_token};
-  const Result<ProposalResult> abort = co_await context.resources.clients.propose_change(std::move(change));
+  const Result<ProposalResult> abort = co_await context.resources.clients.propose_change(AbortLoad{context.load});
   if (abort || result) co_return result;
   if (abort.has_error(ErrorCode::kLoadAborted) && !is_retryable(result.get_error().code)) {
     const Result<bool> is_changed = co_await has_changed_table(context);
@@ -157,7 +152,7 @@ Task<Result<LoadResult>> abort_unless_published(LoadContext& context, Result<Loa
 }
 
 Task<Result<LoadResult>> run_to_outcome(std::shared_ptr<LoadContext> context) {
-  if (!context->source && !context->staged_load) {
+  if (!context->source) {
     SIDEDB_CO_ASSIGN(context->source, co_await create_file_source(*context));
   }
   spawn(run_stages_to_end(context));
@@ -167,7 +162,7 @@ Task<Result<LoadResult>> run_to_outcome(std::shared_ptr<LoadContext> context) {
     co_return result;
   }
   if (context->loaders) co_await release_loaders(*context);
-  if (!context->load || (result && result->state == LoadState::kStaged)) co_return result;
+  if (!context->load) co_return result;
   if (!result || result->state != LoadState::kPublished) {
     co_return co_await abort_unless_published(*context, std::move(result));
   }
@@ -203,30 +198,8 @@ class ClusterLoadDriver : public LoadDriver {
     const auto context = std::make_shared<LoadContext>(resources_, std::move(options));
     SIDEDB_CO_TRY(co_await record_default_position(*context));
     Result<LoadResult> result = co_await run_to_outcome(context);
-    if (result && result->state != LoadState::kStaged) co_await forget_default_position(*context, result->state);
+    if (result) co_await forget_default_position(*context, result->state);
     co_return result;
-  }
-
-  Task<Result<LoadResult>> publish_staged_load(LoadOptions options) override {
-    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await read_latest_catalog());
-    if (const OpenLoad* load = catalog->find_open_load(options.label)) {
-      if (!load->staged_until) {
-        co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "load \"{}\" is running, and is not staged",
-                             options.label);
-      }
-      const auto context = std::make_shared<LoadContext>(resources_, add_staged_options(options, *load));
-      context->staged_load = load->id;
-      const Result<LoadResult> result = co_await run_to_outcome(context);
-      if (result) co_await forget_default_position(*context, result->state);
-      // Otherwise another command may have published or aborted the load first.
-      if (context->load || resources_.clients.get_cached_catalog()->find_open_load(load->id)) co_return result;
-    }
-    SIDEDB_CO_ASSIGN(const LabelPage labels, co_await resources_.clients.read_labels(options.label, 1));
-    if (const PublishedLoad* published = labels.find_load(options.label))
-      co_return LoadResult{LoadState::kAlreadyPublished, published->row_count, published->publish_lsn};
-    Error error = make_error(ErrorCode::kUndefinedObject, "no staged load has label \"{}\"", options.label);
-    error.detail = "A staged load is aborted when it expires, and by a change of the definition of one of its tables.";
-    co_return error;
   }
 
   Task<Result<CatalogPointer>> read_latest_catalog() override { return resources_.clients.read_latest_catalog(); }

@@ -77,9 +77,6 @@ struct LoadOptions {
   // If the driver dies, a run of the same command reuses its work until this long after its lease has lapsed.
   std::chrono::milliseconds resume_window{0};
 
-  // If nonzero, the load is staged for this long instead of being published.
-  std::chrono::seconds stage_lifetime{0};
-
   // Optional. Called on the driver's loop, several times a second and at every change of phase.
   std::function<void(const LoadProgress&)> report_progress;
   // Optional. Called on the driver's loop, with a sentence for the user.
@@ -106,12 +103,12 @@ struct LoadOptions {
   }
 };
 
-enum class LoadState : uint8_t { kPublished, kAlreadyPublished, kValidated /* a dry run */, kStaged };
+enum class LoadState : uint8_t { kPublished, kAlreadyPublished, kValidated /* a dry run */ };
 
 struct LoadResult {
   LoadState state = LoadState::kPublished;
   uint64_t row_count = 0;
-  Lsn publish_lsn;  // zero for kValidated and kStaged
+  Lsn publish_lsn;  // zero for kValidated
 };
 
 // Belongs to the event loop that created it and lives as long as its node, like cluster. Loads may run concurrently.
@@ -127,9 +124,6 @@ class LoadDriver {
   // After an error nothing of the load is visible and its label can be used again, except after kOutcomeUnknown, which
   // a second run under the same label resolves. is_retryable() tells whether a second run may succeed.
   virtual Task<Result<LoadResult>> run_load(LoadOptions options) = 0;
-  // Repeats the checks of the staged load options.label, and publishes it. Of the other options, it uses only the
-  // callbacks and is_canceled. After an error the load stays staged. kUndefinedObject if the label is unknown.
-  virtual Task<Result<LoadResult>> publish_staged_load(LoadOptions options) = 0;
 
   // A catalog that includes every change acknowledged before this call.
   virtual Task<Result<CatalogPointer>> read_latest_catalog() = 0;

@@ -22,11 +22,8 @@ struct OpenLoad {
   Lsn seal_lsn;     // zero while the load is not sealed
   SealLoad seal;
   uint32_t resume_count = 0;
-  Lsn extract_lsn;                      // since_lsn as it was proposed
-  std::optional<int64_t> staged_until;  // StageLoad::expiry_unix_microseconds; it stays while a driver publishes
+  Lsn extract_lsn;  // since_lsn as it was proposed
 
-  // False for a staged load, except during an attempt to publish it.
-  bool has_driver() const { return !staged_until || begin.driver_token != 0; }
   // The stamp of the load's versions in map if it is published at publish_lsn.
   VersionStamp get_stamp(MapId map, Lsn publish_lsn) const;
 };

@@ -231,7 +231,6 @@ class ChangeApplier {
   Status apply(const ResumeLoad& change) { return apply_load_change(catalog_, change); }
   Status apply(const SealLoad& change) { return apply_load_change(catalog_, change); }
   Status apply(const PublishLoad& change) { return apply_load_change(catalog_, change); }
-  Status apply(const StageLoad& change) { return apply_load_change(catalog_, change); }
   Status apply(const AbortLoad& change) { return apply_load_change(catalog_, change); }
   Status apply(const ChangeBackup& change) { return apply_backup_change(catalog_, change); }
   Status apply(const RestoreCatalog& change) { return apply_backup_change(catalog_, change); }

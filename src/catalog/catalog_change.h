@@ -222,18 +222,6 @@ struct PublishLoad {
   bool keeps_seals = false;  // set by the primary, which then checks these rows against the other loads itself
 };
 
-// Removes a load's seal and its driver, but keeps its files on the page servers. To publish it, a later driver proposes
-// ResumeLoad with a previous_driver_token of zero, and seals the same manifest again. kObjectInUse if the load has a
-// driver other than driver_token.
-struct StageLoad {
-  static constexpr ClusterVersion kRequiredVersion = kClusterVersion1;
-  LoadId load;
-  uint64_t driver_token = 0;
-  // These two apply only to the first StageLoad of a load.
-  Lsn seal_lsn;                          // kLoadNotSealed unless it is the current seal
-  int64_t expiry_unix_microseconds = 0;  // the controller then aborts the load
-};
-
 // kLoadAborted if the load is not open, whether it was aborted or published.
 struct AbortLoad {
   LoadId load;
@@ -250,6 +238,6 @@ using CatalogChange =
                  SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
                  DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess, RaiseClusterVersion,
                  RecordDefaultPosition, CreateHold, ReleaseHold, OverrideSetting, ChangeReplicaCount, ChangeBackup,
-                 RestoreCatalog, PutUserObject, DropUserObject, StageLoad>;
+                 RestoreCatalog, PutUserObject, DropUserObject>;
 
 }  // namespace sidedb

@@ -13,8 +13,6 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumOpenLoads = 128;
-// Staged loads stay open for hours, so they must leave room for the others.
-constexpr ptrdiff_t kMaximumStagedLoads = kMaximumOpenLoads / 2;
 
 constexpr int64_t kTombstoneRetentionMicroseconds = std::chrono::microseconds(std::chrono::hours(48)).count();
 
@@ -179,8 +177,6 @@ Status apply_load_change(Catalog& catalog, const ResumeLoad& change) {
 
 Status apply_load_change(Catalog& catalog, const SealLoad& change) {
   SIDEDB_ASSIGN(OpenLoad * load, get_open_load(catalog, change.load));
-  if (load->staged_until && (!load->has_driver() || load->seal.manifest_hash != change.manifest_hash))
-    return make_error(ErrorCode::kLoadAborted, "load \"{}\" has been staged", load->begin.label);
   for (const auto& [id, map] : catalog.maps) {
     if (!loads_table(*load, map->table)) continue;
     if (map->placement_lsn > change.prepared_lsn && !has_seals_by_shard(catalog)) {
@@ -221,25 +217,6 @@ Status apply_load_change(Catalog& catalog, const PublishLoad& change) {
       if (other.begin.policy == ConflictPolicy::kFail && loads_table(other, table)) other.seal_lsn = {};
     }
   }
-  return Ok{};
-}
-
-Status apply_load_change(Catalog& catalog, const StageLoad& change) {
-  SIDEDB_ASSIGN(OpenLoad * load, get_open_load(catalog, change.load));
-  if (load->has_driver() && load->begin.driver_token != change.driver_token)
-    return make_error(ErrorCode::kObjectInUse, "another driver has resumed load \"{}\"", load->begin.label);
-  if (!load->staged_until) {
-    if (!load->seal_lsn || load->seal_lsn != change.seal_lsn)
-      return make_error(ErrorCode::kLoadNotSealed, "load {} has no valid seal at {}", change.load, change.seal_lsn);
-    const auto is_staged = [](const auto& entry) { return entry.second.staged_until.has_value(); };
-    if (std::ranges::count_if(catalog.open_loads, is_staged) >= kMaximumStagedLoads) {
-      return make_error(ErrorCode::kProgramLimitExceeded, "{} loads are staged, which is the maximum",
-                        kMaximumStagedLoads);
-    }
-    load->staged_until = change.expiry_unix_microseconds;
-  }
-  load->begin.driver_token = 0;
-  load->seal_lsn = {};
   return Ok{};
 }
 

@@ -11,7 +11,6 @@ Status apply_load_change(Catalog& catalog, const BeginLoad& change);
 Status apply_load_change(Catalog& catalog, const ResumeLoad& change);
 Status apply_load_change(Catalog& catalog, const SealLoad& change);
 Status apply_load_change(Catalog& catalog, const PublishLoad& change);
-Status apply_load_change(Catalog& catalog, const StageLoad& change);
 Status apply_load_change(Catalog& catalog, const AbortLoad& change);
 
 inline bool loads_table(const OpenLoad& load, MapId table) { return std::ranges::count(load.begin.tables, table) > 0; }

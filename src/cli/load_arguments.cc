@@ -13,9 +13,6 @@
 namespace sidedb {
 namespace {
 
-// Below kGeneratedLabelRetention, so that a generated label is still known after the publish.
-constexpr std::chrono::days kMaximumStageLifetime{5};
-
 const std::map<std::string, ConflictPolicy> kPoliciesByName = {
     {"fail", ConflictPolicy::kFail}, {"replace", ConflictPolicy::kReplace}, {"keep-newer", ConflictPolicy::kKeepNewer}};
 const std::map<std::string, AmbiguityPolicy> kAmbiguityPoliciesByName = {{"keep", AmbiguityPolicy::kKeep},
@@ -208,11 +205,6 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
       ->type_name("N");
   rejects->needs("--max-errors");
   command.add_flag("--dry-run", arguments.options.is_dry_run, "Run every check, but publish nothing");
-  command.add_flag("--stage", arguments.is_staged, "Run every check, and keep the load for `sidedb loads publish`")
-      ->excludes("--dry-run");
-  add_duration_option(command, "--stage-expires", arguments.stage_lifetime_seconds,
-                      "How long a staged load is kept: 1d by default")
-      ->needs("--stage");
   command.add_flag("--json", arguments.is_json, "Print the result as a JSON object");
   add_input_options(command, arguments);
   // An empty value usually comes from an unset variable, and the parser would take it for an absent option.
@@ -232,14 +224,6 @@ Result<LoadOptions> make_load_options(const LoadArguments& arguments, const std:
       kPoliciesByName.at(arguments.policy.value_or(options.mode == LoadMode::kUpsert ? "fail" : "replace"));
   options.keeps_last_duplicate = arguments.duplicates == "last";
   options.resume_window = std::chrono::seconds(arguments.resume_window_seconds);
-  if (arguments.is_staged) {
-    options.stage_lifetime = std::chrono::seconds(arguments.stage_lifetime_seconds);
-    if (options.stage_lifetime == 0s || options.stage_lifetime > kMaximumStageLifetime) {
-      return make_error(ErrorCode::kInvalidParameterValue,
-                        "--stage-expires is {} s; it must be between 1 s and {} days", arguments.stage_lifetime_seconds,
-                        kMaximumStageLifetime.count());
-    }
-  }
   if (arguments.rejects_path) {
     SIDEDB_TRY(check_rejects_path(*arguments.rejects_path));
     options.report_rejected_records = std::bind_front(write_rejects_file, *arguments.rejects_path);

@@ -21,8 +21,6 @@ struct LoadArguments {
   std::optional<std::string> delimiter;
   std::vector<std::string> null_texts;  // at most one; the parser would take an empty optional string for none
   uint32_t resume_window_seconds = 15;
-  bool is_staged = false;
-  uint32_t stage_lifetime_seconds = 86'400;
   bool has_no_header = false;
   bool is_json = false;
   LoadOptions options;  // the fields that need no conversion

@@ -15,12 +15,13 @@ namespace {
 std::atomic<bool> is_interrupted = false;
 
 void print_json_result(const std::string& label, const LoadResult& result) {
-  constexpr std::array kStateNames{"published", "already_published", "validated", "staged"};
+  const char* state = result.state == LoadState::kPublished ? "published" : "already_published";
+  const bool is_dry_run = result.state == LoadState::kValidated;
   const nlohmann::ordered_json object = {
       {"label", label},
-      {"state", kStateNames.at(static_cast<size_t>(result.state))},
+      {"state", is_dry_run ? "validated" : state},
       {"rows", result.row_count},
-      {"lsn", !result.publish_lsn ? nlohmann::ordered_json() : nlohmann::ordered_json(result.publish_lsn.value)}};
+      {"lsn", is_dry_run ? nlohmann::ordered_json() : nlohmann::ordered_json(result.publish_lsn.value)}};
   print_output("{}\n", object.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace));
 }
 
@@ -28,8 +29,6 @@ void print_text_result(const std::string& label, const LoadResult& result, std::
   const auto row_count = fmt::group_digits(result.row_count);
   if (result.state == LoadState::kValidated) {
     print_output("validated {} rows; nothing was published\n", row_count);
-  } else if (result.state == LoadState::kStaged) {
-    print_output("staged {}: {} rows; nothing is visible before `sidedb loads publish`\n", label, row_count);
   } else if (result.state == LoadState::kAlreadyPublished) {
     print_output("{} was already published: {} rows at LSN {}\n", label, row_count, result.publish_lsn);
   } else {
@@ -60,10 +59,11 @@ std::string get_marker_directory() {
          "/sidedb/load-runs";
 }
 
-// Calls a method of the driver, and prints its progress and its result.
-Task<Status> run_driver(const ClusterConfig& cluster, Task<Result<LoadResult>> (LoadDriver::*method)(LoadOptions),
-                        LoadOptions options, bool is_json) {
-  const std::string label = options.label;
+Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments& arguments) {
+  SIDEDB_CO_ASSIGN(LoadOptions options, make_load_options(arguments, is_interrupted));
+  const std::string label = arguments.label.value_or(generate_load_label());
+  if (!arguments.label) print_diagnostic("label: {}\n", label);
+  options.label = label;
   LoadProgressDisplay display;
   options.report_progress = [&](const LoadProgress& progress) { display.show_progress(progress); };
   options.report_notice = [&](std::string_view notice) {
@@ -75,24 +75,17 @@ Task<Status> run_driver(const ClusterConfig& cluster, Task<Result<LoadResult>> (
 
   const ConflictPolicy policy = options.policy;
   const TimePoint start_time = get_monotonic_time();
-  const Result<LoadResult> result = co_await (get_load_driver(cluster).*method)(std::move(options));
+  const Result<LoadResult> result = co_await get_load_driver(cluster).run_load(std::move(options));
   display.clear_line();
   if (!result && has_reason(result.get_error(), kLogHistoryChanged))
     co_return explain_lost_history(result.get_error(), policy);
   SIDEDB_CO_TRY(result);
-  if (is_json) {
+  if (arguments.is_json) {
     print_json_result(label, *result);
   } else {
     print_text_result(label, *result, get_monotonic_time() - start_time);
   }
   co_return Ok{};
-}
-
-Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments& arguments) {
-  SIDEDB_CO_ASSIGN(LoadOptions options, make_load_options(arguments, is_interrupted));
-  options.label = arguments.label.value_or(generate_load_label());
-  if (!arguments.label) print_diagnostic("label: {}\n", options.label);
-  co_return co_await run_driver(cluster, &LoadDriver::run_load, std::move(options), arguments.is_json);
 }
 
 }  // namespace
@@ -119,18 +112,6 @@ void add_load_command(CLI::App& application) {
   add_load_options(*command, *arguments);
   set_cluster_action(*command, [arguments](const ClusterConfig& cluster) {
     return run_synchronously(get_main_loop(), [&] { return run_load_command(cluster, *arguments); });
-  });
-}
-
-void add_publish_command(CLI::App& loads_command) {
-  CLI::App* command = loads_command.add_subcommand("publish", "Check a staged load again, and publish it");
-  const CLI::Option* label = command->add_option("LABEL", "The load's label")->required();
-  const CLI::Option* json = command->add_flag("--json", "Print the result as a JSON object");
-  set_cluster_action(*command, [label, json](const ClusterConfig& cluster) {
-    const LoadOptions options{.label = label->as<std::string>(), .is_canceled = &is_interrupted};
-    return run_synchronously(get_main_loop(), [&] {
-      return run_driver(cluster, &LoadDriver::publish_staged_load, options, static_cast<bool>(*json));
-    });
   });
 }
 

@@ -1,4 +1,4 @@
-// The `sidedb load` and `sidedb loads publish` commands.
+// The `sidedb load` command.
 #pragma once
 
 #include "bulk_load/load_driver.h"
@@ -7,7 +7,6 @@
 namespace sidedb {
 
 void add_load_command(CLI::App& application);
-void add_publish_command(CLI::App& loads_command);
 
 // SIGINT and SIGTERM then set the result. A second signal ends the process, and its loads abort when their leases
 // expire.

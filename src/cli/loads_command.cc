@@ -49,19 +49,15 @@ Json describe_loads(const Catalog& catalog, const std::map<std::string, Publishe
   }
   for (const auto& [id, load] : catalog.open_loads) {
     if (loads.contains({id, load.begin.label})) continue;  // it was published after catalog was read
-    const bool has_row_count = load.seal_lsn || load.staged_until;
     loads[{id, load.begin.label}] = {
         {"label", load.begin.label},
-        {"state", !load.has_driver() ? "staged"
-                  : has_row_count    ? "sealed"
-                                     : "open"},
-        {"rows", has_row_count ? Json(load.seal.row_count) : Json()},
+        {"state", load.seal_lsn ? "sealed" : "open"},
+        {"rows", load.seal_lsn ? Json(load.seal.row_count) : Json()},
         {"lsn", Json()},
         {"tables", list_table_names(catalog, load.begin.tables)},
         {"time", Json()},
         {"mode", load.begin.reverted_label.empty() ? get_load_mode_name(load.begin.mode) : "revert"},
         {"revert", Json()}};
-    if (load.staged_until) loads[{id, load.begin.label}]["expires"] = format_archive_time(*load.staged_until);
   }
   Json descriptions = Json::array();
   for (auto& [id, load] : loads) {
@@ -111,7 +107,7 @@ void add_list_command(CLI::App& parent) {
 }
 
 void add_abort_command(CLI::App& parent) {
-  CLI::App* command = parent.add_subcommand("abort", "Abort an open or staged load");
+  CLI::App* command = parent.add_subcommand("abort", "Abort an open load");
   const CLI::Option* label = command->add_option("LABEL", "The load's label")->required();
   set_cluster_action(*command, [label](const ClusterConfig& cluster) -> Status {
     const auto label_text = label->as<std::string>();
@@ -124,10 +120,9 @@ void add_abort_command(CLI::App& parent) {
 }  // namespace
 
 void add_loads_command(CLI::App& application) {
-  CLI::App* command = application.add_subcommand("loads", "List, publish, abort or revert loads");
+  CLI::App* command = application.add_subcommand("loads", "List, abort or revert loads");
   command->require_subcommand(1);
   add_list_command(*command);
-  add_publish_command(*command);
   add_abort_command(*command);
   add_revert_command(*command);
 }

@@ -223,7 +223,6 @@ Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node
     const bool is_draining = cluster_.get_state(node.name) == MemberState::kDraining;
     const auto member = catalog_->members->find(node.name);
     for (const auto& [id, load] : catalog_->open_loads) {
-      if (!load.has_driver()) continue;
       if (is_draining && member != catalog_->members->end() && id.value > member->second->version.value) continue;
       co_return fmt::format("may run tasks of the open load \"{}\"", load.begin.label);
     }

@@ -5,7 +5,6 @@
 #include "controller/load_leases.h"
 #include "controller/load_splits.h"
 #include "controller/page_server_monitor.h"
-#include "controller/staged_load_repair.h"
 #include "holds/hold_enforcement.h"
 #include "log_client/log_reader.h"
 #include "placement/dropped_shards.h"
@@ -79,7 +78,6 @@ class Controller final : public Node {
     spawn(run_rounds());
     spawn(watch_lagging_servers());
     spawn(enforce_hold_limits(cluster_, [this] { return is_active() ? catalog_ : nullptr; }));
-    spawn(repair_staged_loads(cluster_, [this] { return is_active() ? catalog_ : nullptr; }));
     return Ok{};
   }
 

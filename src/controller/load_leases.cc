@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "runtime/wall_clock.h"
-
 namespace sidedb {
 namespace {
 
@@ -48,20 +46,9 @@ std::vector<CatalogChange> LoadLeases::plan_aborts(const Catalog& catalog) {
   std::erase_if(leases_, [&](const auto& entry) { return is_closed(catalog, entry.first); });
   std::vector<CatalogChange> changes;
   for (const auto& [id, load] : catalog.open_loads) {
-    if (!load.has_driver()) {
-      leases_.erase(id);
-      if (*load.staged_until > get_unix_microseconds()) continue;
-      spdlog::warn("aborting staged load \"{}\": it has expired", load.begin.label);
-      changes.emplace_back(AbortLoad{id});
-      continue;
-    }
     const Lease& lease = leases_[id];
     const Duration overdue = get_monotonic_time() - lease.renewal_time - lease_duration_;
     if (overdue <= Duration::zero()) continue;
-    if (load.staged_until) {
-      changes.emplace_back(StageLoad{id, load.begin.driver_token});
-      continue;
-    }
     if (!lease.checkpoint.empty() && std::cmp_less(overdue / 1ms, load.begin.resume_window_ms)) continue;
     spdlog::warn("aborting load \"{}\": its lease expired", load.begin.label);
     changes.emplace_back(AbortLoad{id});

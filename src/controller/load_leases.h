@@ -19,8 +19,7 @@ class LoadLeases {
 
   // For a controller that may have missed renewals.
   void renew_all_leases();
-  // The aborts of the loads whose lease has lapsed and that cannot be resumed any longer, and of the expired staged
-  // loads. A staged load whose publishing driver has lost its lease is staged again instead.
+  // The aborts of the loads whose lease has lapsed and that cannot be resumed any longer.
   std::vector<CatalogChange> plan_aborts(const Catalog& catalog);
 
  private:

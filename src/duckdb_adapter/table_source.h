@@ -46,8 +46,6 @@ class TableSource {
   virtual ~TableSource() = default;
 
   virtual Lsn get_lsn() const = 0;
-  // If nonzero, the tables are read as if this staged load were published just after get_lsn().
-  virtual LoadId get_previewed_load() const { return {}; }
   virtual const Catalog& get_catalog() const = 0;
   virtual uint64_t estimate_row_count(MapId table) const = 0;
   // Null if the table has not been sampled in its definition at get_lsn().

@@ -267,7 +267,6 @@ class PageServer : public Node {
     add_method(bulk_server_, staging_, &LoadStaging::upload_part);
     add_method(bulk_server_, staging_, &LoadStaging::finish_upload);
     add_method(bulk_server_, staging_, &LoadStaging::prepare_load);
-    add_method(bulk_server_, staging_, &LoadStaging::get_manifest);
     add_method(bulk_server_, staging_, &LoadStaging::get_key_filters);
     add_method(bulk_server_, apply_loop, merge_receiver_, &MergeReceiver::begin_merge);
     add_method(bulk_server_, apply_loop, merge_receiver_, &MergeReceiver::write_output);

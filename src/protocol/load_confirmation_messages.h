@@ -7,7 +7,6 @@
 #include "common/error_reason.h"
 #include "common/ids.h"
 #include "common/key_range.h"
-#include "protocol/load_manifest.h"
 
 namespace sidedb {
 
@@ -25,14 +24,6 @@ struct ConfirmLoad {
   LoadId load;
   uint64_t manifest_hash = 0;
   Lsn minimum_lsn;
-};
-
-// On the bulk address. kUndefinedFile if the server has not prepared that manifest.
-struct GetLoadManifest {
-  static constexpr std::string_view kMethod = "page_server.get_load_manifest";
-  using Response = LoadManifest;
-  LoadId load;
-  uint64_t manifest_hash = 0;
 };
 
 }  // namespace sidedb

@@ -21,7 +21,6 @@ struct ExportRows {
   // If set, the result has the keys that this record has changed, each with its row or tombstone from before. A key
   // that was written again up to lsn has that write's stamp instead, and any row with its key. Only forward.
   Lsn reverted_lsn;
-  LoadId previewed_load;  // see ScanRequest
 };
 
 // It stands for about this many versions near its key.

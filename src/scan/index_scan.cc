@@ -33,12 +33,6 @@ struct IndexScan {
   std::atomic<bool> is_abandoned = false;
 };
 
-Task<Result<RangeReadResult>> export_range(const IndexScan& state, MapId map, KeyRange range, uint64_t row_limit) {
-  ExportRows request{map, std::move(range), state.scan.request.lsn, row_limit};
-  request.previewed_load = state.scan.request.previewed_load;
-  return state.context.page_client.export_rows(std::move(request));
-}
-
 // Returns nullopt if the range has more than maximum_count entries, or the table lacks the index.
 Task<Result<std::optional<PrimaryKeys>>> find_primary_keys(IndexScan& state, const Table& table, IndexRange index_range,
                                                            uint64_t maximum_count) {
@@ -48,8 +42,8 @@ Task<Result<std::optional<PrimaryKeys>>> find_primary_keys(IndexScan& state, con
   PrimaryKeys keys;
   uint64_t entry_count = 0;
   for (std::optional<KeyRange> range = std::move(index_range.range); range && !state.is_abandoned;) {
-    SIDEDB_CO_ASSIGN(RangeReadResult entries,
-                     co_await export_range(state, index->id, *range, maximum_count + 1 - entry_count));
+    const ExportRows request{index->id, *range, state.scan.request.lsn, maximum_count + 1 - entry_count};
+    SIDEDB_CO_ASSIGN(RangeReadResult entries, co_await state.context.page_client.export_rows(request));
     entry_count += entries.rows.size();
     if (entry_count > maximum_count) co_return std::nullopt;
     for (const KeyedVersion& entry : entries.rows) {
@@ -71,7 +65,8 @@ Task<Status> read_rows(std::shared_ptr<IndexScan> state, PrimaryKeys keys) {
     if (state->is_abandoned) break;
     std::vector<Task<Result<RangeReadResult>>> reads;
     for (; key != keys.end() && reads.size() < kRowsPerBatch; ++key) {
-      reads.push_back(export_range(*state, scan.table, {*key, make_next_key(*key)}, /*row_limit=*/1));
+      reads.push_back(state->context.page_client.export_rows(
+          {scan.table, {*key, make_next_key(*key)}, scan.request.lsn, /*row_limit=*/1}));
     }
     const std::vector<Result<RangeReadResult>> results = co_await wait_for_all(std::move(reads));
     ScanBatchWriter writer(scan.request, 0);

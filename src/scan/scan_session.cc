@@ -171,8 +171,6 @@ std::vector<SettingDefinition> list_scan_settings(const Settings& settings) {
                          "The time whose position statements read."});
   definitions.push_back({kSnapshotLoadSetting, "", validate_text_setting, /*is_reported=*/false,
                          "The label of the load before whose publish statements read."});
-  definitions.push_back({kPreviewSetting, "", validate_text_setting, /*is_reported=*/false,
-                         "The label of a staged load whose rows statements read as if it were published."});
   definitions.push_back(define_distribution_setting(settings));
   return definitions;
 }

@@ -22,13 +22,12 @@ Task<Result<SnapshotPointer>> SnapshotManager::acquire_snapshot() {
   transaction.snapshot_object_id = snapshot->get_catalog().last_object_id;
   if (has_transaction_snapshot(transaction.isolation_level)) transaction_snapshot_ = snapshot;
   transaction_label_ = get_setting(kSnapshotLoadSetting);
-  transaction_preview_ = get_setting(kPreviewSetting);
   co_return snapshot;
 }
 
 bool SnapshotManager::reads_latest_position() const {
   return !transaction_snapshot_ && get_setting(kSnapshotSetting) == "0" && get_setting(kSnapshotTimeSetting).empty() &&
-         get_setting(kSnapshotLoadSetting).empty() && get_setting(kPreviewSetting).empty();
+         get_setting(kSnapshotLoadSetting).empty();
 }
 
 std::string SnapshotManager::get_setting(std::string_view name) const {
@@ -41,11 +40,9 @@ Task<Result<Lsn>> SnapshotManager::resolve_selected_lsn() {
   std::ignore = absl::SimpleAtoi(get_setting(kSnapshotSetting), &lsn.value);
   const std::string time = get_setting(kSnapshotTimeSetting);
   const std::string label = get_setting(kSnapshotLoadSetting);
-  if ((lsn ? 1 : 0) + (time.empty() ? 0 : 1) + (label.empty() ? 0 : 1) +
-          (get_setting(kPreviewSetting).empty() ? 0 : 1) >
-      1) {
-    co_return make_error(ErrorCode::kInvalidParameterValue, "only one of {}, {}, {} and {} can be set",
-                         kSnapshotSetting, kSnapshotTimeSetting, kSnapshotLoadSetting, kPreviewSetting);
+  if ((lsn ? 1 : 0) + (time.empty() ? 0 : 1) + (label.empty() ? 0 : 1) > 1) {
+    co_return make_error(ErrorCode::kInvalidParameterValue, "only one of {}, {} and {} can be set", kSnapshotSetting,
+                         kSnapshotTimeSetting, kSnapshotLoadSetting);
   }
   if (!time.empty()) co_return co_await resolve_time(time);
   if (label.empty()) co_return lsn;
@@ -105,13 +102,10 @@ Task<Result<SnapshotPointer>> SnapshotManager::pin_position() {
         find_database_id(context_.get_authorization().get_access(), context_.connection.get_startup_request().database);
   }
   SIDEDB_CO_ASSIGN(const Lsn lsn, co_await resolve_selected_lsn());
-  const std::string preview_label = get_setting(kPreviewSetting);
   if (transaction_snapshot_) {
-    const bool has_same_preview = preview_label == transaction_preview_;
-    if (has_same_preview && (!lsn || lsn == transaction_snapshot_->get_lsn())) co_return transaction_snapshot_;
+    if (!lsn || lsn == transaction_snapshot_->get_lsn()) co_return transaction_snapshot_;
     co_return make_error(ErrorCode::kActiveSqlTransaction,
-                         "{} cannot change after the first query of a REPEATABLE READ transaction",
-                         has_same_preview ? kSnapshotSetting : kPreviewSetting);
+                         "{} cannot change after the first query of a REPEATABLE READ transaction", kSnapshotSetting);
   }
   SIDEDB_CO_ASSIGN(Lsn latest_lsn, co_await context_.run_interruptibly(context_.services.snapshots.read_latest_lsn()));
   while (latest_lsn < lsn) {
@@ -122,13 +116,7 @@ Task<Result<SnapshotPointer>> SnapshotManager::pin_position() {
                    co_await context_.run_interruptibly(context_.services.snapshots.pin_snapshot(
                        lsn ? lsn : latest_lsn, /*is_recent=*/!lsn, database_)));
   if (!held_tables_.empty()) co_return create_unindexed_snapshot(snapshot, held_tables_);
-  if (preview_label.empty()) co_return snapshot;
-  const OpenLoad* load = snapshot->get_catalog().find_open_load(preview_label);
-  if (load == nullptr || !load->staged_until) {
-    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is \"{}\", but no staged load has that label",
-                         kPreviewSetting, preview_label);
-  }
-  co_return create_preview_snapshot(snapshot, load->id);
+  co_return snapshot;
 }
 
 void SnapshotManager::update_access(AccessPointer access) {

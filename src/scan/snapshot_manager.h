@@ -8,7 +8,6 @@ namespace sidedb {
 constexpr std::string_view kSnapshotSetting = "sidedb.snapshot_lsn";
 constexpr std::string_view kSnapshotTimeSetting = "sidedb.snapshot_time";
 constexpr std::string_view kSnapshotLoadSetting = "sidedb.snapshot_before_load";
-constexpr std::string_view kPreviewSetting = "sidedb.preview_load";
 
 class SnapshotManager {
  public:
@@ -39,7 +38,6 @@ class SnapshotManager {
   std::optional<ObjectId> database_;  // set by the first statement, because an earlier position may lack the database
   SnapshotPointer transaction_snapshot_;  // if has_transaction_snapshot(), after the first query
   std::string transaction_label_;         // the kSnapshotLoadSetting that has selected it
-  std::string transaction_preview_;       // the kPreviewSetting that it has
   std::vector<MapId> held_tables_;        // of the load that resolve_selected_lsn() has found last
   // The last time that was resolved. Log nodes know older times less exactly, so it keeps its position.
   std::optional<std::pair<int64_t, Lsn>> resolved_time_;

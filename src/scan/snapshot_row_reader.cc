@@ -41,7 +41,6 @@ Task<Result<RowBatch>> SnapshotRowReader::fetch_rows(ExportRows request) {
   const auto* transaction_tables = dynamic_cast<const TransactionTables*>(snapshot_.get());
   if (transaction_tables != nullptr && !transaction_tables->is_map_stored(request.map))
     co_return transaction_tables->complete_batch(request, {});
-  request.previewed_load = snapshot_->get_previewed_load();
   pending_response_ = start_task(page_client_.export_rows(request));
   SIDEDB_CO_ASSIGN(RangeReadResult response, co_await pending_response_);
   pacer_.end_wait();

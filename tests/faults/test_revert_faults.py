@@ -1,11 +1,10 @@
-"""Loads, staged loads and reverts beside transactions while nodes fail, compared with a model of the clients' requests.
+"""Loads and reverts beside transactions while nodes fail, compared with a model of the clients' requests.
 
 Each writer numbers its transactions, and stores the number in table `progress`. A hold with a window keeps that table
 alone readable at every position, which orders the transactions with the publishes.
 """
 
 import contextlib
-import copy
 import dataclasses
 import itertools
 import json
@@ -15,13 +14,11 @@ import shutil
 import subprocess
 import time
 
-import psycopg
 from support.backups import (
     SHORT_HISTORY,
     assert_states_are_restored,
     execute_sql,
     query_rows,
-    run_json_command,
     wait_until_restorable,
 )
 from support.cluster import wait_until
@@ -32,7 +29,7 @@ KEY_COUNT = 3000
 WRITER_COUNT = 2
 RETRYABLE_EXIT_CODE = 75
 REVERTIBLE_LOAD_COUNT = 8  # a table keeps the holds of at least this many recent loads
-MINIMUM_COUNTS = {"load": 3, "publish": 3, "revert": 3, "preview": 3, "scan": 3}
+MINIMUM_COUNTS = {"load": 6, "revert": 3, "scan": 6}
 
 
 @dataclasses.dataclass
@@ -92,7 +89,6 @@ class Clients:
         self.acknowledged_counts = [0] * WRITER_COUNT
         # By writer and number: the LSN just before a DELETE whose last attempt found no row, and otherwise infinity.
         self.empty_delete_lsns = {}
-        self.staged_loads = {}
         self.publishes = {}  # the loads by LSN
         self.publish_bounds = {}  # by LSN: the writes acknowledged before the command, and those sent until its end
         self.scans = []
@@ -146,9 +142,6 @@ class Clients:
             label = generator.choice(revertible_labels)
             revert = Load(f"revert:{label}", reverted_label=label)
             self.publish_load(cluster, generator, revert, "loads revert", label)
-        elif choice < 0.55 and self.staged_loads:
-            load = self.staged_loads.pop(generator.choice(list(self.staged_loads)))
-            self.publish_load(cluster, generator, load, "loads publish", load.label)
         else:
             self.start_load(cluster, generator)
 
@@ -163,33 +156,22 @@ class Clients:
         if mode == "upsert" and generator.random() < 0.5:
             load.since_lsn = query_rows(cluster, "SELECT sidedb_current_lsn()")[0][0]
             arguments[3:4] = ["--on-conflict=keep-newer", f"--since={load.since_lsn}"]
-        if generator.random() < 0.4:
-            self.publish_load(cluster, generator, load, "load", *arguments)
-        else:
-            assert self.run_until_done(cluster, generator, "load", "--stage", *arguments)["state"] == "staged"
-            self.staged_loads[load.label] = load
+        self.publish_load(cluster, generator, load, "load", *arguments)
 
     def scan_table(self, cluster, generator):
-        previewed_load = generator.choice([None, *self.staged_loads.values()])
         minimum_lsn = max(self.publishes, default=0)
-        options = f"-c sidedb.preview_load={previewed_load.label if previewed_load else ''}"
-        try:
-            with cluster.connect_scan(options=options) as connection, connection.transaction():
-                connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
-                lsn = connection.execute("SELECT sidedb_snapshot_lsn()").fetchone()[0]
-                self.scans.append((lsn, previewed_load, dict(connection.execute("TABLE items").fetchall())))
-        except psycopg.errors.ObjectNotInPrerequisiteState:
-            assert previewed_load.label not in self.staged_loads
-            return
+        with cluster.connect_scan() as connection, connection.transaction():
+            connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            lsn = connection.execute("SELECT sidedb_snapshot_lsn()").fetchone()[0]
+            self.scans.append((lsn, dict(connection.execute("TABLE items").fetchall())))
         assert lsn >= minimum_lsn
-        self.counts["preview" if previewed_load else "scan"] += 1
+        self.counts["scan"] += 1
         time.sleep(0.1)
 
 
 def check_history(cluster, clients):
-    """Returns, by position, the tables that the model has at each scan without a preview."""
-    loads = [*clients.publishes.values(), *clients.staged_loads.values()]
-    since_lsns = {load.since_lsn for load in loads if load.since_lsn}
+    """Returns, by position, the tables that the model has at each scan."""
+    since_lsns = {load.since_lsn for load in clients.publishes.values() if load.since_lsn}
     model, applied_counts, states = TableModel(), [0] * WRITER_COUNT, {}
     # A DELETE that finds no row locks none, so a load may insert that key before the transaction commits.
     overtaken_deletes = set()
@@ -210,12 +192,8 @@ def check_history(cluster, clients):
                     if has_found_no_row and clients.writes[writer][number][0] not in model.get_rows():
                         overtaken_deletes.add((writer, number))
                 model.apply_load(clients.publishes[lsn], lsn)
-            for _, previewed_load, rows in (scan for scan in clients.scans if scan[0] == lsn):
-                expected = TableModel()
-                expected.versions = copy.copy(model.versions)
-                if previewed_load:
-                    expected.apply_load(previewed_load, lsn + 1)
-                assert rows == expected.get_rows(), f"LSN {lsn}, preview {previewed_load and previewed_load.label}"
+            for _, rows in (scan for scan in clients.scans if scan[0] == lsn):
+                assert rows == model.get_rows(), f"LSN {lsn}"
                 states[lsn] = {
                     "public.items": sorted(model.get_rows().items(), key=repr),
                     "public.progress": list(enumerate(counts)),
@@ -253,9 +231,6 @@ def test_loads_and_reverts_match_the_model(create_cluster, tmp_path):
             cluster.start_node(name)
             wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "all shards have their replicas")
         wait_until(lambda: all(clients.counts[kind] >= n for kind, n in MINIMUM_COUNTS.items()), "each action has run")
-    assert {load["label"] for load in run_json_command(cluster, "loads list") if load["state"] == "staged"} == set(
-        clients.staged_loads
-    )
     clients.scan_table(cluster, generator)
     states = check_history(cluster, clients)
     print(clients.counts, clients.acknowledged_counts)

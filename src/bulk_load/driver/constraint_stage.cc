@@ -1,7 +1,6 @@
 #include "bulk_load/driver/constraint_stage.h"
 
 #include "bulk_load/constraints/constraint_messages.h"
-#include "bulk_load/constraints/preview_reader.h"
 #include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/input/input_errors.h"
 #include "sql/constraints/table_constraints.h"
@@ -9,29 +8,23 @@
 namespace sidedb {
 namespace {
 
-// Only the rows of a staged load tell which columns it updates.
-Task<Result<UpdatedColumns>> list_updated_columns(LoadContext& context, const Catalog& catalog) {
+UpdatedColumns list_updated_columns(const LoadContext& context) {
   UpdatedColumns columns;
-  if (context.options.mode != LoadMode::kUpdate) co_return columns;
-  if (context.staged_load) {
-    co_return co_await read_updated_columns(context.resources.clients.get_page_client(), catalog,
-                                            *catalog.find_open_load(context.load));
-  }
+  if (context.options.mode != LoadMode::kUpdate) return columns;
   for (const PlannedTable& planned : context.plan.tables) {
     for (const Column& column : planned.table->columns) columns[planned.table->id].push_back(column.id);
   }
-  co_return columns;
+  return columns;
 }
 
 class ConstraintStage {
  public:
   // catalog is at or after seal_lsn, and has the load.
-  ConstraintStage(LoadContext& context, const Catalog& catalog, Lsn seal_lsn, UpdatedColumns updated_columns)
+  ConstraintStage(LoadContext& context, const Catalog& catalog, Lsn seal_lsn)
       : context_(context),
         catalog_(catalog),
         seal_lsn_(seal_lsn),
-        updated_columns_(std::move(updated_columns)),
-        constraints_(catalog, catalog.find_open_load(context.load)->begin, updated_columns_) {}
+        constraints_(catalog, catalog.find_open_load(context.load)->begin, list_updated_columns(context)) {}
 
   Task<Status> run() {
     std::vector<Task<Ok>> tasks;
@@ -55,7 +48,7 @@ class ConstraintStage {
 
  private:
   Task<Ok> run_task(MapId map, KeyRange range, ObjectId scanned_foreign_key) {
-    const CheckConstraints request{context_.load, seal_lsn_,        updated_columns_,
+    const CheckConstraints request{context_.load, seal_lsn_,        list_updated_columns(context_),
                                    map,           std::move(range), scanned_foreign_key};
     const Status status = co_await repeat_attempts(request);
     if (status_) status_ = status;
@@ -82,7 +75,6 @@ class ConstraintStage {
   LoadContext& context_;
   const Catalog& catalog_;
   const Lsn seal_lsn_;
-  const UpdatedColumns updated_columns_;
   const LoadConstraints constraints_;
   std::set<ObjectId> unscanned_keys_;
   Status status_ = Ok{};
@@ -98,18 +90,17 @@ Task<Status> check_constraints(LoadContext& context, Lsn seal_lsn) {
 
   SIDEDB_CO_ASSIGN(catalog, co_await context.resources.clients.read_latest_catalog());
   SIDEDB_CO_TRY(context.check_is_open(*catalog));
-  SIDEDB_CO_ASSIGN(UpdatedColumns updated_columns, co_await list_updated_columns(context, *catalog));
-  ConstraintStage stage(context, *catalog, seal_lsn, std::move(updated_columns));
+  ConstraintStage stage(context, *catalog, seal_lsn);
   co_return co_await run_check_at_seal(context, seal_lsn, stage.run());
 }
 
-Task<Error> locate_violation(BuildStage* build_stage, Error error) {
+Task<Error> locate_violation(BuildStage& build_stage, Error error) {
   std::vector<std::string> locations;
   for (const auto& [code, value] : error.fields) {
-    if (code != kViolatingRowField || build_stage == nullptr) continue;
+    if (code != kViolatingRowField) continue;
     const Result<ViolatingRow> row = deserialize<ViolatingRow>(value);
     if (!row) continue;
-    const Result<std::string> location = co_await build_stage->locate_record(row->table, row->key);
+    const Result<std::string> location = co_await build_stage.locate_record(row->table, row->key);
     if (location && !location->empty()) locations.push_back(*location);
   }
   std::erase_if(error.fields, [](const auto& field) { return field.first == kViolatingRowField; });

@@ -9,7 +9,6 @@ namespace sidedb {
 Task<Status> check_constraints(LoadContext& context, Lsn seal_lsn);
 
 // If error is a violation, from a loader or the primary, adds the file and line of the records that take part in it.
-// build_stage is null if the input is no longer available.
-Task<Error> locate_violation(BuildStage* build_stage, Error error);
+Task<Error> locate_violation(BuildStage& build_stage, Error error);
 
 }  // namespace sidedb

@@ -26,8 +26,7 @@ struct LoadContext {
   const LoadOptions options;
   std::shared_ptr<InputSource> source = options.source;
   LoadProgress progress;
-  LoadId load;         // zero until the load is open
-  LoadId staged_load;  // if set, this driver only publishes that load, and has no source
+  LoadId load;  // zero until the load is open
   // Both are zero except for kKeepNewer without --since.
   Lsn start_lsn;                                            // the end of the log before this run read any input
   Lsn default_since_lsn;                                    // the least start_lsn among the known runs under the label
@@ -70,8 +69,7 @@ struct LoadContext {
     if (auto logged_outcome = find_logged_outcome(catalog)) end_load(*std::move(logged_outcome));
     if (const OpenLoad* open = catalog.find_open_load(load);
         open != nullptr && open->begin.driver_token != driver_token) {
-      is_taken_over = options.stage_lifetime == 0s || !open->staged_until || open->seal.identity != identity;
-      if (!is_taken_over) end_load(LoadResult{LoadState::kStaged, open->seal.row_count});
+      is_taken_over = true;
       end_load(make_error(ErrorCode::kOutcomeUnknown, "another run has taken over load \"{}\"", options.label));
     }
     return check_is_running();

@@ -110,12 +110,6 @@ LoadIdentity compute_load_identity(const LoadOptions& options, std::span<const L
 Task<Status> check_load_identity(LoadContext& context, std::span<const ListedFile> files, const FileTables& tables,
                                  const PublishedLoad& published) {
   const auto make_reuse_error = [&](std::string_view difference) {
-    if (!published.publish_lsn) {
-      Error error = make_error(ErrorCode::kDuplicateObject, "label \"{}\" was already staged {}", context.options.label,
-                               difference);
-      error.hint = "Abort that load with `sidedb loads abort`, or give this one a new label.";
-      return error;
-    }
     Error error = make_error(ErrorCode::kDuplicateObject, "label \"{}\" was already published at LSN {}, {}",
                              context.options.label, published.publish_lsn, difference);
     error.hint = "A label applies only once. Give this load a new label.";

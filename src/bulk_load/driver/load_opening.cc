@@ -69,21 +69,6 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, const LabelPage
   co_return result;
 }
 
-// For a label that is already staged. Only a repetition of the command that has staged it succeeds.
-Task<Result<std::optional<LoadResult>>> check_staged_load(LoadContext& context, const Catalog& catalog,
-                                                          const OpenLoad& load) {
-  const SealLoad& seal = load.seal;
-  if (context.options.stage_lifetime == 0s) {
-    Error error = make_error(ErrorCode::kDuplicateObject, "label \"{}\" belongs to a staged load", load.begin.label);
-    error.hint = "Use `sidedb loads publish` or `sidedb loads abort`.";
-    co_return error;
-  }
-  // A publish_lsn of zero marks it as staged.
-  const PublishedLoad staged{load.id, Lsn(), seal.row_count, seal.input_fingerprint, load.begin.tables, seal.identity};
-  SIDEDB_CO_TRY(co_await context.source->check_published_load(context, catalog, staged));
-  co_return LoadResult{LoadState::kStaged, seal.row_count};
-}
-
 // If the lease of another driver's load has lapsed, proposes to resume it, or to abort it if it is of another command.
 // The next catalog shows whether that has succeeded.
 Task<> take_over_if_lapsed(LoadContext& context, const OpenLoad& open) {
@@ -125,7 +110,6 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       SIDEDB_CO_TRY(co_await context.source->check_published_load(context, *catalog, *published));
       co_return LoadResult{LoadState::kAlreadyPublished, published->row_count, published->publish_lsn};
     }
-    if (open != nullptr && open->staged_until) co_return co_await check_staged_load(context, *catalog, *open);
     SIDEDB_CO_TRY(check_label_is_not_expired(options.label, labels));
     SIDEDB_CO_TRY(context.check_is_running());
     const bool is_own_load = open != nullptr && open->begin.driver_token == context.driver_token;

@@ -7,7 +7,7 @@ namespace sidedb {
 
 // Lists and checks the input, waits while another driver has the label open, and sets context's load and tables. If
 // that driver's lease lapses, it takes the load over, with an earlier_checkpoint if its work may be reused.
-// If the label has been published or staged from the same input, it returns that result instead.
+// If the label has been published from the same input, it returns that result instead.
 Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context);
 
 // These run until the load has ended.

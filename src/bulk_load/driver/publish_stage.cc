@@ -8,7 +8,6 @@
 #include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/driver/constraint_stage.h"
 #include "runtime/retry.h"
-#include "runtime/wall_clock.h"
 
 namespace sidedb {
 namespace {
@@ -85,18 +84,12 @@ Task<Confirmations> request_confirmations(ClusterClients& clients, std::set<Node
 
 class PublishStage {
  public:
-  // Either build_stage produces the manifest, or it is null.
-  PublishStage(LoadContext& context, BuildStage* build_stage, LoadManifest manifest)
-      : context_(context),
-        clients_(context.resources.clients),
-        build_stage_(build_stage),
-        manifest_(std::move(manifest)) {}
+  PublishStage(LoadContext& context, BuildStage& build_stage)
+      : context_(context), clients_(context.resources.clients), build_stage_(build_stage) {}
 
   Task<Result<LoadResult>> run() {
     for (Backoff backoff({kRetryInterval, kRetryInterval});; co_await backoff.wait_for_retry()) {
-      if (build_stage_ != nullptr) {
-        SIDEDB_CO_ASSIGN(manifest_, co_await build_stage_->run());
-      }
+      SIDEDB_CO_ASSIGN(manifest_, co_await build_stage_.run());
       const Result<LoadResult> result = co_await try_to_publish();
       if (result) co_return result;
       const Error& error = result.get_error();
@@ -134,7 +127,6 @@ class PublishStage {
       checked_seal_lsn_ = sealed.lsn;
     }
     if (context_.options.is_dry_run) co_return LoadResult{LoadState::kValidated, row_count};
-    if (context_.options.stage_lifetime > 0s) co_return co_await stage_load(row_count);
     if (context_.options.confirm_publish) SIDEDB_CO_TRY(co_await context_.options.confirm_publish(row_count));
 
     if (get_monotonic_time() > confirmation_time_ + kConfirmationInterval) {
@@ -158,13 +150,6 @@ class PublishStage {
       co_return add_policy_explanation(published.get_error());
     }
     co_return published.get_error();
-  }
-
-  Task<Result<LoadResult>> stage_load(uint64_t row_count) {
-    const StageLoad change{context_.load, context_.driver_token, checked_seal_lsn_,
-                           get_unix_microseconds() + context_.options.stage_lifetime / 1us};
-    SIDEDB_CO_TRY(track_availability(co_await clients_.propose_change(change), true));
-    co_return LoadResult{LoadState::kStaged, row_count};
   }
 
   // A replica that lacks the objects of a seal counts as incomplete, so its dead peer is not replaced. If those objects
@@ -249,14 +234,9 @@ class PublishStage {
     const Confirmations confirmations = co_await start_confirmations(catalog, skips_unreachable_servers);
     Status result = Ok{};
     for (const auto& [server, status] : confirmations) {
-      if (status.has_error(ErrorCode::kUndefinedFile) && build_stage_ == nullptr) {
-        co_return Error{
-            ErrorCode::kUndefinedFile, status.get_error().message, "",
-            "If a page server is down, start it and publish again. Otherwise abort the load, and repeat it."};
-      }
       if (status.has_error(ErrorCode::kUndefinedFile)) {
         uint32_t task = 0;
-        if (absl::SimpleAtoi(status.get_error().detail, &task)) build_stage_->discard_objects(task);
+        if (absl::SimpleAtoi(status.get_error().detail, &task)) build_stage_.discard_objects(task);
         checked_seal_lsn_ = {};
         result = Error{ErrorCode::kLoadNotSealed, status.get_error().message};
       } else if (!status) {
@@ -270,7 +250,7 @@ class PublishStage {
 
   LoadContext& context_;
   ClusterClients& clients_;
-  BuildStage* const build_stage_;
+  BuildStage& build_stage_;
   LoadManifest manifest_;
   uint64_t manifest_hash_ = 0;
   std::string last_notice_;
@@ -283,12 +263,7 @@ class PublishStage {
 }  // namespace
 
 Task<Result<LoadResult>> build_and_publish(LoadContext& context, BuildStage& build_stage) {
-  PublishStage stage(context, &build_stage, {});
-  co_return co_await stage.run();
-}
-
-Task<Result<LoadResult>> publish_manifest(LoadContext& context, LoadManifest manifest) {
-  PublishStage stage(context, nullptr, std::move(manifest));
+  PublishStage stage(context, build_stage);
   co_return co_await stage.run();
 }
 

@@ -29,9 +29,8 @@ constexpr uint64_t kSampledEstimatePercent = 150;
 constexpr size_t kMaximumCachedEstimates = 8;
 
 bool has_open_load(const Catalog& catalog, MapId table) {
-  return std::ranges::any_of(catalog.open_loads, [&](const auto& entry) {
-    return entry.second.has_driver() && std::ranges::count(entry.second.begin.tables, table) > 0;
-  });
+  return std::ranges::any_of(
+      catalog.open_loads, [&](const auto& entry) { return std::ranges::count(entry.second.begin.tables, table) > 0; });
 }
 
 bool has_load_hold(const Catalog& catalog, MapId map) {

@@ -17,15 +17,10 @@ bool is_single_key(const KeyRange& range) {
   return range.end.size() == range.begin.size() + 1 && range.end.back() == '\0' && range.end.starts_with(range.begin);
 }
 
-void add_published_runs(ShardView& view, const OpenLoad& load, MapId map, const SortedRun& staged, Lsn publish_lsn) {
-  for (SortedRun& run : list_published_runs(load, map, staged, publish_lsn))
-    view.runs.insert(view.runs.begin(), std::make_shared<SortedRun>(std::move(run)));
-}
-
 class BatchReader {
  public:
   BatchReader(const ShardView& contents, const OpenLoad& load, const RunPointer& staged_run, const PreviewLoad& request)
-      : request_(request), view_(contents), lsn_(get_preview_lsn(request.source.lsn)) {
+      : request_(request), view_(contents), lsn_(request.source.lsn.value + 1) {
     ShardView staged_view{contents.range};
     if (staged_run) staged_view.runs = {staged_run};
     const bool keeps_staged_rows =
@@ -37,7 +32,9 @@ class BatchReader {
     }
     if (rows == PreviewRows::kLoadedKeys || rows == PreviewRows::kReplaced) key_view_ = std::move(staged_view);
     if (!staged_run || rows == PreviewRows::kWithoutLoad || rows == PreviewRows::kReplaced) return;
-    add_published_runs(view_, load, request.map, *staged_run, lsn_);
+    for (SortedRun& run : list_published_runs(load, request.map, *staged_run, lsn_)) {
+      view_.runs.insert(view_.runs.begin(), std::make_shared<SortedRun>(std::move(run)));
+    }
   }
 
   Result<PreviewBatch> read_batch() {
@@ -115,7 +112,7 @@ class BatchReader {
   const PreviewLoad& request_;
   ShardView view_;
   std::optional<ShardView> key_view_;  // if set, only its keys are read from view_
-  const Lsn lsn_;                      // of the assumed publish
+  const Lsn lsn_;                      // of the assumed publish; no record has it, because records are longer
   ReadaheadPageLoader page_loader_;
   PreviewBatch batch_;
   uint64_t size_bytes_ = 0;
@@ -141,21 +138,6 @@ std::vector<SortedRun> list_published_runs(const OpenLoad& load, MapId map, Sort
   }
   runs.push_back(std::move(staged));
   return runs;
-}
-
-Result<ShardView> add_previewed_runs(ShardView contents, const Catalog& catalog, const PreparedLoads& prepared_loads,
-                                     LoadId load, MapId map, Lsn lsn) {
-  const OpenLoad* open = catalog.find_open_load(load);
-  if (open == nullptr || !open->staged_until)
-    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "the previewed load has been published or aborted");
-  // A map that was dropped after lsn is not one of the load's, because a change of its tables aborts a load.
-  const ShardMap* shard_map = catalog.find_map(map);
-  if (shard_map == nullptr || std::ranges::count(open->begin.tables, shard_map->table) == 0) return contents;
-  const Result<RunPointer> staged_run = prepared_loads.make_staged_run(catalog, load, map, contents.range);
-  // The client then asks another replica.
-  if (!staged_run) return Error{ErrorCode::kReplicaBehind, staged_run.get_error().message};
-  add_published_runs(contents, *open, map, **staged_run, get_preview_lsn(lsn));
-  return contents;
 }
 
 Task<Result<PreviewBatch>> serve_preview(ReplicaStore& store, const PreparedLoads& prepared_loads, Executor& pool,

@@ -292,12 +292,6 @@ Task<Status> LoadStaging::check_updated_rows(const LoadManifest& manifest, const
   });
 }
 
-Task<Result<LoadManifest>> LoadStaging::get_manifest(GetLoadManifest request) {
-  if (const PreparedLoadPointer prepared = prepared_loads_.find_manifest(request.load, request.manifest_hash))
-    co_return prepared->manifest;
-  co_return make_error(ErrorCode::kUndefinedFile, "load {} is not prepared on this page server", request.load);
-}
-
 Task<Result<GetLoadKeyFilters::Response>> LoadStaging::get_key_filters(GetLoadKeyFilters request) {
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.seal_lsn, kApplyTimeout));
   const CatalogPointer catalog = store_.get_view()->catalog;

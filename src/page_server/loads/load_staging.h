@@ -5,7 +5,6 @@
 #include "page_server/loads/prepared_loads.h"
 #include "page_server/persistence/checkpointer.h"
 #include "page_server/transfer/file_transfer.h"
-#include "protocol/load_confirmation_messages.h"
 #include "protocol/load_preview_messages.h"
 #include "runtime/memory_quota.h"
 
@@ -28,7 +27,6 @@ class LoadStaging {
   Task<Status> upload_part(UploadPart request);
   Task<Status> finish_upload(FinishUpload request);
   Task<Status> prepare_load(PrepareLoad request);
-  Task<Result<LoadManifest>> get_manifest(GetLoadManifest request);
   Task<Result<GetLoadKeyFilters::Response>> get_key_filters(GetLoadKeyFilters request);
 
   std::vector<SegmentPointer> list_segments() const;

@@ -65,8 +65,7 @@ Result<PreparedLoadPointer> PreparedLoads::find_load(LoadId load, const OpenLoad
     if (const auto found = entries_.find(load); found != entries_.end()) {
       const Entry& entry = found->second;
       std::optional<uint64_t> hash = entry.published_hash;
-      if (!hash && open_load)
-        hash = open_load->seal_lsn || open_load->staged_until ? open_load->seal.manifest_hash : entry.latest_hash;
+      if (!hash && open_load) hash = open_load->seal_lsn ? open_load->seal.manifest_hash : entry.latest_hash;
       if (hash && entry.by_manifest_hash.contains(*hash)) return entry.by_manifest_hash.at(*hash);
     }
   }

@@ -34,14 +34,7 @@ Result<ScanService::BatchSource> ScanService::choose_batch_source(const ScanRang
   const ReadSnapshot snapshot(store_);
   SIDEDB_ASSIGN(const ShardView* contents,
                 snapshot.get_contents(scan.map, request.range.begin, request.lsn, request.lsn));
-  BatchSource source{*contents, {}, request.lsn};
-  if (request.previewed_load) {
-    SIDEDB_ASSIGN(source.contents, add_previewed_runs(*contents, snapshot.get_catalog(), prepared_loads_,
-                                                      request.previewed_load, scan.map, request.lsn));
-    source.lsn = request.lsn = get_preview_lsn(request.lsn);
-  }
-  source.extent = find_batch_extent(source.contents, request);
-  return source;
+  return BatchSource{*contents, find_batch_extent(*contents, request)};
 }
 
 Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
@@ -60,7 +53,6 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
     if (source.extent.read_bytes == 0) disk_slot.reset();  // another batch has read the columns
   }
   const KeyRange requested_range = std::exchange(request.range, source.extent.range);
-  request.lsn = source.lsn;
   const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
   Result<ScanResponse> response =
       co_await run_blocking(pool_, [&] { return sidedb::scan_range(source.contents, request, recent_columns); });
@@ -112,17 +104,10 @@ Task<Result<typename Request::Response>> ScanService::serve_export(Request reque
   SIDEDB_CO_ASSIGN(const ShardView* contents,
                    is_forward ? snapshot.get_contents(request.map, request.range.begin, request.lsn, request.lsn)
                               : snapshot.get_contents_before(request.map, request.range.end, request.lsn, request.lsn));
-  ShardView previewed_contents;
   if constexpr (std::same_as<Request, ExportRows>) {
     for (uint64_t distance = 0; request.reverted_lsn && distance < 2; ++distance)
       SIDEDB_CO_TRY(snapshot.get_contents(request.map, request.range.begin, Lsn(request.reverted_lsn.value - distance),
                                           request.lsn));
-    if (request.previewed_load) {
-      SIDEDB_CO_ASSIGN(previewed_contents, add_previewed_runs(*contents, snapshot.get_catalog(), prepared_loads_,
-                                                              request.previewed_load, request.map, request.lsn));
-      contents = &previewed_contents;
-      request.lsn = get_preview_lsn(request.lsn);
-    }
   }
   auto response = co_await run_blocking(pool_, [&] { return answer_request(*contents, request); });
   if (!response) co_return store_.report_read_error(response.get_error());

@@ -37,7 +37,6 @@ class ScanService {
   struct BatchSource {
     ShardView contents;
     BatchExtent extent;
-    Lsn lsn;  // at which contents is read
   };
 
   // Waits until lsn is applied. Refuses the request if too many are queued.

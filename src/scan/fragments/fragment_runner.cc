@@ -1,7 +1,5 @@
 #include "scan/fragments/fragment_runner.h"
 
-#include "scan/load_snapshots.h"
-
 namespace sidedb {
 namespace {
 
@@ -88,7 +86,6 @@ Task<Status> FragmentRunner::execute_plan(const RunFragment& request, SnapshotPo
                                           std::shared_ptr<Execution> execution, bool spills_early) {
   if (!snapshot && request.lsn) {
     SIDEDB_CO_ASSIGN(snapshot, co_await snapshots_.borrow_snapshot(request.lsn, request.catalog_lsn));
-    if (request.previewed_load) snapshot = create_preview_snapshot(std::move(snapshot), request.previewed_load);
   }
   const Semaphore::Permit thread = co_await threads_.acquire();
   if (execution->early_result) co_return Ok{};

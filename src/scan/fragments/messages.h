@@ -55,7 +55,6 @@ struct RunFragment {
   std::vector<std::vector<KeyRange>> scan_ranges;
   std::vector<FragmentInput> inputs;
   bool is_backup = false;  // another worker has the same work, so a busy one refuses it
-  LoadId previewed_load;   // see TableSource
 };
 
 // The receiver asks for each part of an output when it has room, which is the exchange's flow control.

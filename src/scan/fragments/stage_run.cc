@@ -93,7 +93,6 @@ class StageRun {
       request.id = get_environment().draw_random();
       request.is_backup = is_backup;
       if (stage_.stage.reads_tables) request.lsn = query_->snapshot->get_lsn();
-      request.previewed_load = query_->snapshot->get_previewed_load();
       request.catalog_lsn = query_->snapshot->get_catalog().lsn;
       const TimePoint now = get_monotonic_time();
       attempts_.push_back({request.id, worker, std::move(its_items), is_backup, now, now});

@@ -51,9 +51,6 @@ struct ScanRequest {
   std::vector<uint64_t> known_dictionaries;
   // The chunks that the caller has cached, ascending by id: these are not sent either.
   std::vector<KnownColumn> known_columns;
-  // If set, the page server answers as if this staged load were published just after lsn.
-  // kObjectNotInPrerequisiteState once the load is closed.
-  LoadId previewed_load;
 
   // Whether known_columns has the pages [begin_page, end_page) of the column.
   bool has_known_pages(const SegmentColumnId& id, size_t begin_page, size_t end_page) const {
