@@ -71,7 +71,7 @@ def main() -> None:
     measured_cluster.BASE_PORT = arguments.base_port
     archive = arguments.directory.resolve() / "archive"
     try:
-        with start_cluster(arguments.directory / "source", arguments.loaders, []) as source:
+        with start_cluster(arguments.directory / "source", arguments.loaders, ["load_revert_seconds=86400"]) as source:
             expected_sums = measure_source(source, arguments, archive)
         with start_cluster(arguments.directory / "target", arguments.loaders, []) as target:
             usage = measure_action(target, lambda: target.run_command("restore", f"--from=file://{archive}"))

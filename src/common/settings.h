@@ -46,7 +46,10 @@ struct Settings {
   // always overlap on rows that it changes. Off because transactions take precedence over loads; set it above the
   // duration of those transactions if loads keep naming them. See journal/publish-protocol.md.
   OnlineSetting publish_long_hold_ms = 0;
-  OnlineSetting load_revert_seconds = 86'400;  // a load can be reverted for this long; see journal/load-revert.md
+  // A load can be reverted for this long. Off because its hold keeps the replaced rows, which took a series of
+  // refreshes from 283 to 349 bytes per row; set it to 86400 where a bad load must be undone quickly. See
+  // journal/load-revert.md.
+  OnlineSetting load_revert_seconds = 0;
 
   // Page servers.
   uint64_t read_lease_ms = 10'000;

@@ -64,7 +64,9 @@ def load_items(cluster, keys, generation, *options):
 @pytest.fixture
 def source(tmp_path):
     """A cluster with a table of several shards, and a backup whose URL is its attribute `url`."""
-    with run_cluster(tmp_path / "source", *SOURCE_OPTIONS, settings=SHORT_HISTORY) as cluster:
+    with run_cluster(
+        tmp_path / "source", *SOURCE_OPTIONS, settings=[*SHORT_HISTORY, "load_revert_seconds=600"]
+    ) as cluster:
         execute_sql(cluster, "CREATE TABLE items (k int PRIMARY KEY, v int, note text); CREATE INDEX ON items (v)")
         load_items(cluster, range(30_000), 1)
         cluster.url = f"file://{tmp_path}/archive"
@@ -81,8 +83,7 @@ def test_restore_has_all_objects_and_rows(tmp_path):
         load_csv(source, "events", "kind,value", [("later", 3)] * 2, "--label=after")
         execute_sql(source, "DELETE FROM orders WHERE id > 40; UPDATE events SET value = 4 WHERE kind = 'later'")
         assert run_json_command(source, "backup stop")["state"] == "off"
-        holds = run_json_command(source, "holds list")["holds"]
-        assert sorted(hold["name"] for hold in holds) == ["sidedb:load:after", "sidedb:load:before"]
+        assert run_json_command(source, "holds list")["holds"] == []
         expected_tables, expected_schema = read_all_tables(source)[1], dump_schema(source)
     assert run_archive_command("verify", url)[0] == 0
 
@@ -255,7 +256,7 @@ def test_table_of_many_partitions_keeps_every_value(tmp_path):
         path.write_text(run_program(SIDEDB, "bench", "generate", table, *arguments).stdout)
         source.run_command("load", f"--table={table}", *options, path)
 
-    with run_cluster(tmp_path / "source", *SMALL_CLUSTER) as source:
+    with run_cluster(tmp_path / "source", *SMALL_CLUSTER, settings=["load_revert_seconds=600"]) as source:
         execute_sql(source, (WORKLOAD_DIRECTORY / "schema.sql").read_text())
         load_generated_rows("voyages")
         load_generated_rows("shipments", "200000", "0", "0", "1")

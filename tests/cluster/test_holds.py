@@ -14,7 +14,6 @@ SETTINGS = [
     "flush_interval_ms=200",
     "minimum_shard_bytes=65536",
     "log_file_bytes=1048576",
-    "load_revert_seconds=0",  # only the holds that a test creates may keep its rows
 ]
 ROW_COUNT = 2000
 SNAPSHOT_TOO_OLD = "72000"

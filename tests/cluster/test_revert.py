@@ -16,8 +16,9 @@ ROW_COUNT = 20_000
 
 @pytest.fixture(scope="module")
 def source(tmp_path_factory):
+    settings = [*SHORT_HISTORY, "load_revert_seconds=86400"]
     options = ["--loaders=2", "--scan-workers=1", "--standbys=0"]
-    with run_cluster(tmp_path_factory.mktemp("revert"), *options, settings=SHORT_HISTORY) as cluster:
+    with run_cluster(tmp_path_factory.mktemp("revert"), *options, settings=settings) as cluster:
         execute_sql(cluster, "CREATE TABLE ticks (k int)")
         yield cluster
 
@@ -265,7 +266,9 @@ def test_holds_of_loads_are_bounded(source, table):
 
 
 def test_budget_keeps_the_latest_refresh_and_frees_the_earlier_rows(create_cluster):
-    cluster = create_cluster(*SMALL_CLUSTER, settings=[*SHORT_HISTORY[:3], "minimum_shard_bytes=268435456"])
+    cluster = create_cluster(
+        *SMALL_CLUSTER, settings=[*SHORT_HISTORY[:3], "minimum_shard_bytes=268435456", "load_revert_seconds=86400"]
+    )
     execute_sql(cluster, "CREATE TABLE blobs (k int PRIMARY KEY, v int, value bytea)")
     row_count, value_bytes = 2000, 50_000  # incompressible, so that two refreshes exceed the minimum budget
 

@@ -4,7 +4,7 @@ import hashlib
 import random
 
 from support.cluster import wait_until
-from support.loading import release_load_holds, run_load, write_csv
+from support.loading import run_load, write_csv
 
 # Incompressible rows that fill more than one segment of 64 MiB.
 ROW_COUNT = 1_500
@@ -28,7 +28,6 @@ def test_receiver_serves_an_output_of_several_segments(create_cluster):
         connection.execute("CREATE TABLE blobs (id integer PRIMARY KEY, value bytea)")
     load_values(cluster, range(ROW_COUNT), 0)
     load_values(cluster, range(0, ROW_COUNT, 2), 1)
-    release_load_holds(cluster)
 
     def find_receiver():
         return next(

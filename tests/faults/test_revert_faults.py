@@ -207,7 +207,7 @@ def check_history(cluster, clients):
 def test_loads_and_reverts_match_the_model(create_cluster, tmp_path):
     url = f"file://{tmp_path}/archive"
     options = ["--loaders=2", "--scan-workers=1", "--page-servers=3"]
-    cluster = create_cluster(*options, settings=[*SHORT_HISTORY, "load_lease_ms=2000"])
+    cluster = create_cluster(*options, settings=[*SHORT_HISTORY, "load_lease_ms=2000", "load_revert_seconds=86400"])
     execute_sql(
         cluster,
         "CREATE TABLE items (k int PRIMARY KEY, v int); CREATE INDEX ON items (v);"

@@ -87,12 +87,3 @@ def lock_row(cluster, table, item_id):
     with cluster.connect_primary(autocommit=False) as connection:
         assert connection.execute(f"SELECT id FROM {table} WHERE id = %s FOR UPDATE", [item_id]).fetchone()
         yield connection
-
-
-def release_load_holds(cluster):
-    """Lets merges free the rows that the published loads have replaced."""
-    for hold in json.loads(cluster.run_command("holds list", "--json").stdout)["holds"]:
-        if hold["name"].startswith("sidedb:load:"):
-            # The controller may release one first, for its budget.
-            result = cluster.run_command("holds release", hold["name"], check=False)
-            assert result.returncode == 0 or "does not exist" in result.stderr, result.stderr
