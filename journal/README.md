@@ -26,6 +26,7 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [CPU, stalls and disk reads of a transaction](transaction-cpu.md)
 - [Cursors, portals and the other known differences](statement-views.md)
 - [DDL on large tables](online-ddl.md)
+- [Deferred features](deferred-features.md)
 - [Distributed queries](distributed-queries.md)
 - [Disturbances beside the bookings](disturbances.md)
 - [Encoding large results in parallel](parallel-exports.md)
