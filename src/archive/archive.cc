@@ -143,6 +143,14 @@ Result<std::vector<ChunkName>> Timeline::list_chunks() const {
   return names;
 }
 
+Result<ChunkName> Timeline::find_chunk_after(std::span<const ChunkName> chunks, Lsn lsn) const {
+  const auto next = std::ranges::upper_bound(chunks, lsn, {}, &ChunkName::begin_lsn);
+  for (auto chunk = std::reverse_iterator(next); chunk != chunks.rend(); ++chunk) {
+    if (chunk->end_lsn > lsn) return *chunk;
+  }
+  return archive.make_damage_error(fmt::format("{}/{:020}-*", format_directory("log"), lsn.value), "is missing");
+}
+
 Result<std::map<LayerId, std::vector<std::string>>> Timeline::list_layer_objects() const {
   std::map<LayerId, std::vector<std::string>> layers;
   const auto add_object = [&](const auto& numbers, const std::string& name) {

@@ -75,6 +75,8 @@ struct Timeline {
   // Both are in ascending order.
   Result<std::vector<CheckpointName>> list_checkpoints() const;
   Result<std::vector<ChunkName>> list_chunks() const;
+  // The one of chunks, a result of list_chunks(), that has the record after lsn.
+  Result<ChunkName> find_chunk_after(std::span<const ChunkName> chunks, Lsn lsn) const;
   // The names of the objects of each layer, including the layers that are not finished.
   Result<std::map<LayerId, std::vector<std::string>>> list_layer_objects() const;
 };

@@ -38,13 +38,8 @@ Status LogReplay::advance_to(ArchivePosition target) {
 }
 
 Result<LogChunk> LogReplay::read_next_chunk() const {
-  const Lsn lsn = state.position.lsn;
-  const auto next = std::ranges::upper_bound(chunks, lsn, {}, &ChunkName::begin_lsn);
-  for (auto chunk = std::reverse_iterator(next); chunk != chunks.rend(); ++chunk) {
-    if (chunk->end_lsn > lsn) return timeline.archive.read_value<LogChunk>(timeline.format_name(*chunk));
-  }
-  return timeline.archive.make_damage_error(fmt::format("{}/{:020}-*", timeline.format_directory("log"), lsn.value),
-                                            "is missing");
+  SIDEDB_ASSIGN(const ChunkName chunk, timeline.find_chunk_after(chunks, state.position.lsn));
+  return timeline.archive.read_value<LogChunk>(timeline.format_name(chunk));
 }
 
 Status LogReplay::apply_record(const ArchivedRecord& record) {

@@ -13,6 +13,15 @@ class TimelineVerifier {
 
   TimelineVerdict take_verdict() { return std::move(verdict_); }
 
+  Status verify_objects(const TimelineHead& head) {
+    SIDEDB_ASSIGN(chunks_, timeline_.list_chunks());
+    if (head.is_restorable()) SIDEDB_TRY(verify_positions(head));
+    return verify_pending_objects(head);
+  }
+
+ private:
+  static Lsn get_checkpoint_lsn(const CheckpointName& name) { return name.position.lsn; }
+
   Status verify_positions(const TimelineHead& head) {
     SIDEDB_ASSIGN(std::vector<CheckpointName> checkpoints, timeline_.list_checkpoints());
     std::erase_if(checkpoints, [&](const CheckpointName& name) {
@@ -27,7 +36,6 @@ class TimelineVerifier {
       const std::string name = fmt::format("{}/{:020}-*", timeline_.format_directory("checkpoints"), lsn.value);
       SIDEDB_TRY(record_damage(timeline_.archive.make_damage_error(name, "is missing")));
     }
-    SIDEDB_ASSIGN(chunks_, timeline_.list_chunks());
     for (size_t i = 0; i < checkpoints.size(); ++i) {
       const bool is_last = i + 1 == checkpoints.size();
       SIDEDB_TRY(
@@ -37,14 +45,34 @@ class TimelineVerifier {
     if (verdict_.problems.empty()) return Ok{};
     for (const ChunkName& chunk : chunks_) {
       if (chunk.end_lsn <= head.first.lsn || chunk.begin_lsn >= head.last.lsn) continue;
-      const Result<LogChunk> contents = timeline_.archive.read_value<LogChunk>(timeline_.format_name(chunk));
-      if (!contents) SIDEDB_TRY(record_damage(contents.get_error()));
+      SIDEDB_TRY(verify_chunk(chunk));
     }
     return Ok{};
   }
 
- private:
-  static Lsn get_checkpoint_lsn(const CheckpointName& name) { return name.position.lsn; }
+  // The log and the finished layers that positions will need once the pending images are complete.
+  Status verify_pending_objects(const TimelineHead& head) {
+    if (!head.log_end.lsn) return Ok{};
+    Lsn lsn = head.is_restorable() || chunks_.empty() ? head.last.lsn : chunks_.front().begin_lsn;
+    while (lsn < head.log_end.lsn) {
+      const Result<ChunkName> chunk = timeline_.find_chunk_after(chunks_, lsn);
+      SIDEDB_TRY(chunk ? verify_chunk(*chunk) : record_damage(chunk.get_error()));
+      const auto next = std::ranges::upper_bound(chunks_, lsn, {}, &ChunkName::begin_lsn);
+      lsn = chunk ? chunk->end_lsn : next == chunks_.end() ? head.log_end.lsn : next->begin_lsn;
+    }
+    SIDEDB_ASSIGN(const auto layers, timeline_.list_layer_objects());
+    for (const auto& [layer, names] : layers) {
+      const bool is_finished = std::ranges::count(names, timeline_.format_index_name(layer)) > 0;
+      if (is_finished && layer.kind != LayerKind::kLog && layer.lsn > head.checkpoint_lsn)
+        SIDEDB_TRY(is_layer_intact(layer));
+    }
+    return Ok{};
+  }
+
+  Status verify_chunk(const ChunkName& chunk) {
+    const Result<LogChunk> contents = timeline_.archive.read_value<LogChunk>(timeline_.format_name(chunk));
+    return contents ? Ok{} : record_damage(contents.get_error());
+  }
 
   // Returns the other errors.
   Status record_damage(const Error& error) {
@@ -53,18 +81,23 @@ class TimelineVerifier {
     return Ok{};
   }
 
+  Result<bool> is_layer_intact(const LayerId& layer) {
+    const auto [entry, is_new] = intact_layers_.try_emplace(layer);
+    if (is_new) {
+      const Result<LayerSlice> slice = read_layer_index(timeline_, layer);
+      const Status status = slice ? verify_slice(timeline_.archive, *slice) : slice.get_error();
+      if (!status) SIDEDB_TRY(record_damage(status.get_error()));
+      entry->second = status.is_ok();
+    }
+    return entry->second;
+  }
+
   Result<bool> are_layers_intact(const ArchiveState& state) {
     bool are_intact = true;
     for (const auto& [table, layers] : state.layers) {
       for (const LayerReference& layer : layers) {
-        const auto [entry, is_new] = intact_layers_.try_emplace(layer.id);
-        if (is_new) {
-          const Result<LayerSlice> slice = read_layer_index(timeline_, layer.id);
-          const Status status = slice ? verify_slice(timeline_.archive, *slice) : slice.get_error();
-          if (!status) SIDEDB_TRY(record_damage(status.get_error()));
-          entry->second = status.is_ok();
-        }
-        are_intact &= entry->second;
+        SIDEDB_ASSIGN(const bool is_intact, is_layer_intact(layer.id));
+        are_intact &= is_intact;
       }
     }
     return are_intact;
@@ -110,7 +143,7 @@ Result<TimelineVerdict> verify_timeline(const Timeline& timeline) {
   while (true) {
     SIDEDB_TRY(head);
     TimelineVerifier verifier(timeline);
-    if (head->is_restorable()) SIDEDB_TRY(verifier.verify_positions(*head));
+    SIDEDB_TRY(verifier.verify_objects(*head));
     TimelineVerdict verdict = verifier.take_verdict();
     if (verdict.problems.empty()) return verdict;
     // The missing objects may have expired meanwhile. The same end keeps the next attempt shorter.

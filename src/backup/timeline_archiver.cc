@@ -156,6 +156,9 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
 
   Task<Status> archive_chunk() {
     SIDEDB_CO_ASSIGN(const ArchivePosition end, co_await fill_chunk());
+    // Shows that these records belong to the timeline, and so have requested their images. It precedes the upload, so
+    // that a stopped backup gets no chunk without a head.
+    SIDEDB_CO_TRY(co_await refresh_state());
     if (chunk_.end_lsn > chunk_.begin_lsn) {
       const std::string name = timeline_.format_name(ChunkName{chunk_.begin_lsn, chunk_.end_lsn});
       SIDEDB_CO_TRY(
@@ -166,8 +169,6 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     }
     if (!chunk_ends_.empty() && chunk_ends_.back().lsn == end.lsn) chunk_ends_.pop_back();
     chunk_ends_.push_back(end);
-    // Also shows that these records belong to the timeline, and so have requested their images.
-    SIDEDB_CO_TRY(co_await refresh_state());
     co_return co_await write_head();
   }
 
