@@ -21,7 +21,8 @@ uintptr_t compute_lowest_allowed_address() {
 Status check_stack_depth() {
   thread_local const uintptr_t lowest_allowed_address = compute_lowest_allowed_address();
   if (reinterpret_cast<uintptr_t>(__builtin_frame_address(0)) >= lowest_allowed_address) return Ok{};
-  return Error{ErrorCode::kStatementTooComplex, "stack depth limit exceeded by nested subqueries or views"};
+  return Error{ErrorCode::kStatementTooComplex,
+               "stack depth limit exceeded by nested subqueries, views or expressions"};
 }
 
 }  // namespace sidedb

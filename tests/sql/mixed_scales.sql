@@ -16,3 +16,9 @@ SELECT id, free / 3, 7 / free, free / nullif(price, 0), free / -0.00007, free * 
 SELECT count(*), sum(price / 3 * rate), sum(price * rate * price * 1.0000001 / 3 * 2), min(free / 9), max(free / 9) FROM scaled_prices WHERE price / 7 > 100;
 SELECT floor(price / 2000) AS bucket, count(*) FROM scaled_prices WHERE amount > 0 AND price / amount <> 0 GROUP BY 1 ORDER BY 1;
 SELECT count(*) FROM scaled_prices WHERE price / amount > 1; -- error 22012
+
+-- A parameter is NULL while its statement is described.
+SELECT sum(price * $1), avg(price * $1), sum(coalesce(price, 0) + $1), variance(price * $1) FROM scaled_prices \bind 1.21
+SELECT sum(price * $1), avg($1 - coalesce(price, 0)), sum(coalesce(price * $1, 0)), stddev(price * $1) FROM scaled_prices \bind NULL
+SELECT sum(NULL::numeric), avg(NULL::numeric), sum(price * NULL), var_pop(NULL::numeric), sum(CASE WHEN lane = 1 THEN NULL::numeric END) FROM scaled_prices;
+SELECT id, sum(price * $1) OVER (ORDER BY id), avg(NULL::numeric) OVER () FROM scaled_prices ORDER BY 1 LIMIT 5 \bind 1.21

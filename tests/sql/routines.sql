@@ -95,3 +95,15 @@ DROP TABLE wallets; -- error 2BP01
 DROP TABLE wallets CASCADE;
 SELECT * FROM rich_wallets(1); -- error 42883
 DROP FUNCTION lower(int);
+
+-- Built-in functions that are not plain scalar functions, and users' functions of their names.
+CALL sum(1); -- error 42809
+CALL generate_series(1, 2); -- error 42809
+CALL row_number(); -- error 42809
+CALL "ARRAY ELEMENT"(1); -- error 42883
+CREATE FUNCTION bit_or(text) RETURNS text LANGUAGE sql AS 'SELECT $1'; CREATE PROCEDURE take_number(int) LANGUAGE sql AS 'SELECT 1';
+CALL take_number(bit_or(1)); -- error 42803
+SELECT * FROM bit_or(1); -- error 42803
+CREATE FUNCTION "ARRAY ELEMENT"(text, text, text) RETURNS text LANGUAGE sql AS 'SELECT $1';
+SELECT "ARRAY ELEMENT"(1, 2); -- error 42883
+DROP FUNCTION bit_or(text), "ARRAY ELEMENT";

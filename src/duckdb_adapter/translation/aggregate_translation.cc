@@ -4,6 +4,7 @@
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/translation/expression_translator.h"
+#include "sql/stack_limit.h"
 
 namespace sidedb {
 namespace {
@@ -95,6 +96,7 @@ ExpressionTranslator::CallClauses ExpressionTranslator::translate_call_clauses(c
 
 ExpressionPointer ExpressionTranslator::make_aggregate(std::string_view name, ExpressionList arguments,
                                                        CallClauses clauses) {
+  get_or_throw(check_stack_depth());
   for (const auto& [synonym, canonical_name] : kSynonyms) {
     if (name == synonym) name = canonical_name;
   }
@@ -180,7 +182,8 @@ ExpressionPointer ExpressionTranslator::make_mixed_scale_sum(const ExpressionPoi
       context_.writer.write_expression(*argument).type != VectorType{kNumeric})
     return nullptr;
   const std::optional<ScaledValue> parts = separate_scale(argument);
-  if (!parts) return nullptr;
+  // A NULL stays as it is, and its sum would be rewritten again.
+  if (!parts || !context_.writer.write_expression(*parts->value).type.is_decimal()) return nullptr;
   return make_operation(
       "round", {make_aggregate("sum", {parts->value}, clauses), make_aggregate("max", {parts->scale}, clauses)});
 }

@@ -4,6 +4,7 @@
 #include "duckdb_adapter/functions/scan_functions.h"
 #include "duckdb_adapter/planning_guard.h"
 #include "sql/expression/partial_operations.h"
+#include "sql/stack_limit.h"
 
 namespace sidedb {
 namespace {
@@ -32,6 +33,7 @@ ExpressionPointer relabel_value(ExpressionPointer value, SqlType type) {
 ExpressionPointer ExpressionTranslator::translate_expression(const ExpressionPointer& bound) {
   if (!bound) return nullptr;
   PlanningGuard::count_step();
+  get_or_throw(check_stack_depth());
   if (bound->kind == ExpressionKind::kSlot) return relabel_value(translate_slot(bound->index), bound->type);
   const SubqueryFunction* subquery = find_subquery_function(*bound);
   if (subquery == nullptr) return translate_operation(bound);

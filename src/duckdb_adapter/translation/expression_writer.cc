@@ -10,6 +10,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/partial_operations.h"
 #include "sql/functions/set_returning_functions.h"
+#include "sql/stack_limit.h"
 #include "types/array.h"
 
 namespace sidedb {
@@ -189,6 +190,7 @@ void ExpressionWriter::add_setting_dependencies(const Expression& node) const {
 
 Fragment ExpressionWriter::write_expression(const Expression& expression) {
   PlanningGuard::count_step();
+  get_or_throw(check_stack_depth());
   return check_fragment_size(write_node(expression));
 }
 

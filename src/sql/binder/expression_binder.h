@@ -92,4 +92,14 @@ bool is_comparison_symbol(std::string_view symbol);
 // Calls a function that has one overload, with arguments of its types.
 ExpressionPointer make_builtin_call(std::string_view name, ExpressionList arguments);
 
+// The functions behind SQL syntax rely on the binder for their argument types, so no statement may name them.
+inline bool is_syntax_function(std::string_view name) {
+  return std::ranges::any_of(name, [](char character) { return character >= 'A' && character <= 'Z'; });
+}
+
+// The binder replaces the first argument of such a function by the id of a sequence.
+inline bool takes_sequence_argument(std::string_view name) {
+  return name == "nextval" || name == "currval" || name == "setval";
+}
+
 }  // namespace sidedb

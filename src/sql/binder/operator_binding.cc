@@ -81,6 +81,8 @@ Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, Ex
 Result<ExpressionPointer> ExpressionBinder::make_resolved_call(std::string_view name, ExpressionList arguments,
                                                                CallSyntax syntax) {
   SIDEDB_ASSIGN(const Function* function, resolve_call(name, arguments, syntax));
+  if (function->aggregate)
+    return make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}", scope_.clause_name);
   if (takes_enum_definition(name)) {
     SIDEDB_ASSIGN(ExpressionPointer definition, context_.bind_enum_definition(arguments[0]->type.id));
     arguments.push_back(std::move(definition));
@@ -223,7 +225,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
   SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(call, funcname)));
   if (is_aggregate_name(name))
     return make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}", scope_.clause_name);
-  const bool takes_sequence = name == "nextval" || name == "currval" || name == "setval";
+  const bool takes_sequence = takes_sequence_argument(name);
   ExpressionList arguments;
   SIDEDB_ASSIGN(const auto argument_nodes, order_arguments(name, SIDEDB_NODE_LIST(call, args)));
   for (const ParseNode* node : argument_nodes) {
@@ -234,8 +236,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
     const bool is_sequence = takes_sequence && arguments.empty();
     SIDEDB_ASSIGN(arguments.emplace_back(), is_sequence ? bind_sequence_argument(*node) : bind_expression(*node));
   }
-  // The functions behind SQL syntax rely on the binder for their argument types.
-  if (std::ranges::any_of(name, [](char character) { return character >= 'A' && character <= 'Z'; })) {
+  if (is_syntax_function(name)) {
     return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", name);
   }
   if (arguments.size() == 1) {

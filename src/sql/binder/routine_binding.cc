@@ -67,7 +67,7 @@ Result<std::optional<RoutineCandidate>> choose_candidate(const FunctionRegistry&
         {.name = name.name, .parameter_types = candidate.list_argument_types(), .aggregate = Aggregate()});
   // They replace the candidates with the same types, because pg_catalog is first in the search path.
   if (const auto* builtin_overloads = builtins.find_overloads(name.name);
-      builtin_overloads != nullptr && name.schema_name.empty() && !has_names) {
+      builtin_overloads != nullptr && name.schema_name.empty() && !has_names && !is_syntax_function(name.name)) {
     for (const Function& overload : *builtin_overloads) {
       if (!overload.is_unicode_variant()) overloads.add_function(overload);
     }
@@ -148,7 +148,12 @@ Result<ExpressionPointer> ExpressionBinder::bind_routine_call(const PgQuery__Fun
   SIDEDB_ASSIGN(const auto candidate,
                 choose_candidate(*context_.get_options().functions, name, candidates, list_expression_types(arguments),
                                  !names.empty() && !names.back().empty()));
-  if (!candidate) return make_resolved_call(name.name, std::move(arguments), CallSyntax::kFunction);
+  if (!candidate) {
+    if (use == RoutineUse::kProcedure) return make_error(ErrorCode::kWrongObjectType, "{} is not a procedure", name);
+    if (takes_sequence_argument(name.name))
+      return make_unsupported_error(fmt::format("built-in function {} beside a user's function of that name", name));
+    return make_resolved_call(name.name, std::move(arguments), CallSyntax::kFunction);
+  }
   const UserObject& object = *candidate->object;
   const UserRoutine& routine = *object.get_routine();
   if (routine.is_procedure != (use == RoutineUse::kProcedure))

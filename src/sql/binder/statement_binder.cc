@@ -78,8 +78,6 @@ ResultColumn describe_column(const Plan& plan, const std::string& name, const Ex
 Status fill_call_plan(BindContext& context, const PgQuery__FuncCall& call) {
   SIDEDB_ASSIGN(const ExpressionPointer expression,
                 ExpressionBinder(context, {"CALL"}).bind_routine_call(call, RoutineUse::kProcedure));
-  if (expression->function == nullptr || expression->function->name != kRoutineCallName)
-    return Error{ErrorCode::kWrongObjectType, "a built-in function is not a procedure"};
   Plan& plan = context.get_plan();
   plan.command_tag = "CALL";
   plan.columns = list_named_columns(*expression);

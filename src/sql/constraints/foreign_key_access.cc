@@ -82,7 +82,9 @@ Task<Result<std::optional<ForeignKeyAccess>>> ForeignKeyAccess::lock_tables(Sess
   if (definition == child->foreign_keys.end()) co_return std::nullopt;
   SIDEDB_CO_ASSIGN(const auto parent,
                    co_await lock_table(session, definition->referenced_table, TableLockMode::kRowShare));
-  SIDEDB_CHECK(parent != nullptr, "foreign key {} has no referenced table", definition->name);
+  if (!parent)
+    co_return make_error(ErrorCode::kUndefinedTable, "the referenced table of foreign key \"{}\" does not exist",
+                         definition->name);
   SIDEDB_CO_ASSIGN(auto child_constraints, TableConstraints::get_instance(session, child));
   SIDEDB_CO_ASSIGN(auto parent_constraints, TableConstraints::get_instance(session, parent));
   co_return ForeignKeyAccess(std::move(child_constraints), std::move(parent_constraints), *definition, writes_children);

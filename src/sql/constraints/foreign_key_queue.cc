@@ -136,6 +136,7 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
   for (const ObjectId child_id : table.referencing_tables) {
     if (!old_row.row) break;
     const std::shared_ptr<const Table> child = context.get_engine().get_catalog()->find_table(child_id);
+    if (!child) continue;  // a routine of the statement has dropped it
     for (const ForeignKey& foreign_key : child->foreign_keys) {
       if (foreign_key.referenced_table != table.get_object_id()) continue;
       Event event{new_row.row ? EventKind::kParentUpdated : EventKind::kParentDeleted,
@@ -148,7 +149,7 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
       if (std::ranges::equal(event.values, event.new_values, &Value::is_identical_to) ||
           std::ranges::any_of(event.values, &Value::is_null))
         continue;
-      SIDEDB_TRY(add_event(context, events_, std::move(event)));
+      SIDEDB_TRY(add_event(context, events_, foreign_key, std::move(event)));
     }
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
@@ -160,12 +161,17 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
     if (!needs_parent(foreign_key, values) && (old_row.row || !foreign_key.is_deferrable)) continue;
     Event event{EventKind::kChildWritten, table.get_object_id(), foreign_key.id, table.id, std::move(values)};
     event.child_key = new_row.key;
-    SIDEDB_TRY(add_event(context, keeps_values ? moved_child_events_ : events_, std::move(event)));
+    SIDEDB_TRY(add_event(context, keeps_values ? moved_child_events_ : events_, foreign_key, std::move(event)));
   }
   return Ok{};
 }
 
-Status ForeignKeyQueue::add_event(ExecutionContext& context, std::deque<Event>& events, Event event) {
+Status ForeignKeyQueue::add_event(ExecutionContext& context, std::deque<Event>& events, const ForeignKey& foreign_key,
+                                  Event event) {
+  if (RunningStatement* statement = context.session->running_statement) {
+    statement->add_reached_table(event.child_table);
+    statement->add_reached_table(foreign_key.referenced_table);
+  }
   return context.count_buffered_bytes(events.emplace_back(std::move(event)).estimate_memory_bytes());
 }
 

@@ -67,7 +67,8 @@ class ForeignKeyQueue {
   };
   using AccessCache = std::map<ObjectId, std::optional<ForeignKeyAccess>>;
 
-  static Status add_event(ExecutionContext& context, std::deque<Event>& events, Event event);
+  static Status add_event(ExecutionContext& context, std::deque<Event>& events, const ForeignKey& foreign_key,
+                          Event event);
   bool is_deferred(const ForeignKey& foreign_key) const;
   // For a statement of a routine, whose events are separate from those of the calling statement.
   Task<Status> run_nested_statement(const PlanNode& root, ExecutionContext& context, RowConsumer consume_row);

@@ -8,6 +8,7 @@
 
 #include "catalog/materialized_view.h"
 #include "catalog/user_object_lookup.h"
+#include "common/serialization.h"
 #include "pgwire/portal_store.h"
 #include "sql/access/access_statements.h"
 #include "sql/constraints/foreign_key_queue.h"
@@ -30,6 +31,29 @@ Error make_missing_schema_error(std::string_view name) {
   if (name == "pg_catalog" || name == "pg_toast" || name == "information_schema")
     return make_unsupported_error(fmt::format("this command on system schema \"{}\"", name));
   return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+}
+
+Error make_in_use_error(const Table& table) {
+  return make_error(ErrorCode::kObjectInUse,
+                    "cannot change table \"{}\" because it is being used by active queries in this session",
+                    table.name);
+}
+
+Status check_no_statement_uses(const SessionState& session, const Table& table) {
+  if (session.running_statement == nullptr || !session.running_statement->uses_table(table)) return Ok{};
+  return make_in_use_error(table);
+}
+
+// The present definition of the table that change replaces or drops; null if there is none. A statement
+// does not depend on the list of referencing tables being current, so a change of that alone does not count.
+std::shared_ptr<const Table> find_changed_table(const Catalog& catalog, const CatalogChange& change) {
+  if (const auto* drop = std::get_if<DropTable>(&change)) return catalog.find_table(drop->table);
+  const auto* put = std::get_if<PutTable>(&change);
+  std::shared_ptr<const Table> table = put != nullptr ? catalog.find_table(put->table.get_object_id()) : nullptr;
+  if (!table) return nullptr;
+  Table definition = put->table;
+  definition.referencing_tables = table->referencing_tables;
+  return serialize(definition) == serialize(*table) ? nullptr : table;
 }
 
 }  // namespace
@@ -89,19 +113,13 @@ Task<Status> DdlContext::begin_access_change(SchemaLockUse lock_use) {
 
 Status DdlContext::check_table_not_in_use(const Table& table) const {
   if (ignores_open_queries_) return Ok{};
-  const auto make_in_use_error = [&] {
-    return make_error(ErrorCode::kObjectInUse,
-                      "cannot change table \"{}\" because it is being used by active queries in this session",
-                      table.name);
-  };
-  if (session_.running_statement != nullptr && session_.running_statement->uses_table(table.id))
-    return make_in_use_error();
+  SIDEDB_TRY(check_no_statement_uses(session_, table));
   for (const BoundPortal* bound : session_.connection.get_portals().list_idle_portals()) {
     const auto* result = dynamic_cast<const PendingResult*>(bound->portal.state.get());
     const Plan* plan = result != nullptr ? result->find_running_plan() : nullptr;
     if (plan == nullptr) plan = static_cast<const SqlStatement&>(*bound->portal.statement).plan.get();
     if (plan == nullptr || plan->must_run_to_completion || !plan->reads_table(table.id)) continue;
-    return make_in_use_error();
+    return make_in_use_error(table);
   }
   const auto& queue = session_.transaction.foreign_key_queue;
   if (!queue || !queue->has_unchecked_events(table.id)) return Ok{};
@@ -186,6 +204,9 @@ std::shared_ptr<const Table> DdlContext::get_table(ObjectId table) const {
 }
 
 Status DdlContext::change_catalog(CatalogChange change) const {
+  if (const std::shared_ptr<const Table> table =
+          session_.call_depth > 0 ? find_changed_table(*get_catalog(), change) : nullptr)
+    SIDEDB_TRY(check_no_statement_uses(session_, *table));
   if (auto* put = std::get_if<PutTable>(&change)) {
     update_environment(*get_catalog(), put->table);
     if (!put->table.triggers.empty()) follow_column_renames(*get_table(put->table.get_object_id()), put->table);

@@ -72,6 +72,27 @@ Task<Status> finish_interrupted_drop(DdlContext& context, const QualifiedName& n
   co_return Ok{};
 }
 
+// The triggers can change the definition of none of tables.
+Task<Status> fire_truncate_triggers(DdlContext& context, std::span<const ObjectId> tables, bool is_before) {
+  SessionState& session = context.get_session();
+  ExecutionContext execution{.session = &session};
+  RunningStatement running(session, nullptr, &execution);
+  for (const ObjectId table : tables) running.add_reached_table(table);
+  const TableTriggers::ColumnSet no_columns;
+  std::deque<TriggerEvent> events;
+  for (const ObjectId id : tables) {
+    const std::shared_ptr<const Table> table = context.get_table(id);
+    if (!has_enabled_triggers(*table)) continue;
+    const auto triggers = std::make_shared<TableTriggers>(table);
+    if (!is_before) {
+      SIDEDB_CO_TRY(co_await triggers->add_events(execution, events, no_columns, kOnTruncate, {}, {}));
+      continue;
+    }
+    SIDEDB_CO_TRY(co_await triggers->fire_before_statement(session, no_columns, kOnTruncate));
+  }
+  co_return co_await TableTriggers::fire_events(execution, events);
+}
+
 }  // namespace
 
 Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statement) {
@@ -143,24 +164,18 @@ Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& s
       tables.push_back(child);
     }
   }
-  ExecutionContext execution{.session = &context.get_session()};
-  const RunningStatement running(context.get_session(), nullptr, &execution);
-  const TableTriggers::ColumnSet no_columns;
-  std::deque<TriggerEvent> events;
+  SIDEDB_CO_TRY(co_await fire_truncate_triggers(context, tables, /*is_before=*/true));
   for (const ObjectId id : tables) {
-    const std::shared_ptr<const Table> table = context.get_catalog()->find_table(id);
-    if (!table || !has_enabled_triggers(*table)) continue;
-    const auto triggers = std::make_shared<TableTriggers>(table);
-    SIDEDB_CO_TRY(co_await triggers->fire_before_statement(context.get_session(), no_columns, kOnTruncate));
-    SIDEDB_CO_TRY(co_await triggers->add_events(execution, events, no_columns, kOnTruncate, {}, {}));
+    const std::shared_ptr<const Table> table = context.get_table(id);
+    SIDEDB_CO_TRY(context.check_table_not_in_use(*table));  // a trigger may have left a deferred check
+    const auto is_truncated = [&](ObjectId child) { return std::ranges::count(tables, child) > 0; };
+    if (!std::ranges::all_of(table->referencing_tables, is_truncated))
+      co_return make_unsupported_error(
+          fmt::format("a foreign key to table \"{}\" that a TRUNCATE trigger adds", table->name));
   }
-  for (const ObjectId table : tables) {
-    if (!context.get_catalog()->find_table(table))
-      co_return Error{ErrorCode::kObjectInUse, "a trigger has dropped a table that is being truncated"};
-    SIDEDB_CO_TRY(context.check_table_not_in_use(*context.get_table(table)));
+  for (const ObjectId table : tables)
     SIDEDB_CO_TRY(co_await truncate_table(context, table, statement.restart_seqs != 0));
-  }
-  co_return co_await TableTriggers::fire_events(execution, events);
+  co_return co_await fire_truncate_triggers(context, tables, /*is_before=*/false);
 }
 
 }  // namespace sidedb

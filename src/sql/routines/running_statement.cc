@@ -4,8 +4,14 @@
 
 namespace sidedb {
 
-bool RunningStatement::uses_table(MapId table) const {
-  return (plan_ != nullptr && plan_->reads_table(table)) || (enclosing_ != nullptr && enclosing_->uses_table(table));
+void RunningStatement::add_reached_table(ObjectId table) {
+  if (std::ranges::count(reached_tables_, table) == 0) reached_tables_.push_back(table);
+}
+
+bool RunningStatement::uses_table(const Table& table) const {
+  return (plan_ != nullptr && plan_->reads_table(table.id)) ||
+         std::ranges::count(reached_tables_, table.get_object_id()) > 0 ||
+         (enclosing_ != nullptr && enclosing_->uses_table(table));
 }
 
 Status RunningStatement::hide_write(const TableReference& reference, std::string_view key,

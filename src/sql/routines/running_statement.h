@@ -17,8 +17,10 @@ class RunningStatement {
 
   ExecutionContext* get_context() const { return context_; }
   bool is_nested() const { return enclosing_ != nullptr; }
+  // For a table outside the plan whose definition the statement relies on until its end, as that of a foreign key.
+  void add_reached_table(ObjectId table);
   // Of this statement and of the enclosing ones.
-  bool uses_table(MapId table) const;
+  bool uses_table(const Table& table) const;
   // Precedes a write of this statement, which the scans of the enclosing ones must not see. old_row is null for an
   // insert.
   Status hide_write(const TableReference& reference, std::string_view key, const RowPointer& old_row) const;
@@ -30,6 +32,7 @@ class RunningStatement {
   const Plan* plan_;
   ExecutionContext* context_;
   RunningStatement* enclosing_;
+  absl::InlinedVector<ObjectId, 8> reached_tables_;
   MemoryCharge notice_memory_;
 };
 
