@@ -20,6 +20,17 @@ Error make_length_error(size_t size) {
   return make_error(ErrorCode::kProtocolViolation, "invalid length of startup packet: {}", size);
 }
 
+// The endpoint then expects the handshake between nodes.
+Task<Result<std::unique_ptr<Stream>>> open_gateway_stream(Address endpoint, Duration connect_timeout) {
+  Network& network = get_environment().get_network();
+  SIDEDB_CO_ASSIGN(std::unique_ptr<Stream> stream, co_await network.connect(std::move(endpoint), connect_timeout));
+  std::string packet;
+  append_big_endian<uint32_t>(packet, kStartupHeaderBytes);
+  append_big_endian(packet, kGatewayRequestCode);
+  SIDEDB_CO_TRY(co_await stream->write(packet));
+  co_return stream;
+}
+
 }  // namespace
 
 ClientStartup::ClientStartup(std::unique_ptr<Stream> stream, const EndpointCredentials* credentials, Duration timeout)
@@ -97,7 +108,7 @@ Task<Status> ClientStartup::answer_ssl_request() {
 Task<Result<StartupPacket>> ClientStartup::accept_gateway() {
   Executor* const pool = credentials_ == nullptr ? nullptr : &credentials_->gateway_handshake_pool;
   Network& network = get_environment().get_network();
-  SIDEDB_CO_ASSIGN(stream_, co_await network.authenticate_node(std::move(stream_), ConnectionSide::kServer, pool));
+  SIDEDB_CO_ASSIGN(stream_, co_await network.authenticate_node(std::move(stream_), ConnectionSide::kServer, pool, {}));
   SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kLengthBytes, kMaximumGatewayStartupBytes));
   SIDEDB_CO_ASSIGN(GatewayStartup startup, deserialize<GatewayStartup>(std::string_view(bytes).substr(kLengthBytes)));
   if (startup.packet.size() < kStartupHeaderBytes) co_return make_length_error(startup.packet.size());
@@ -108,14 +119,12 @@ Task<Result<StartupPacket>> ClientStartup::accept_gateway() {
 
 Task<Result<std::unique_ptr<Stream>>> connect_as_gateway(Address endpoint, GatewayStartup startup,
                                                          Duration connect_timeout) {
+  const StreamFactory connect = [endpoint, connect_timeout] { return open_gateway_stream(endpoint, connect_timeout); };
+  SIDEDB_CO_ASSIGN(std::unique_ptr<Stream> stream, co_await connect());
   Network& network = get_environment().get_network();
-  SIDEDB_CO_ASSIGN(std::unique_ptr<Stream> stream, co_await network.connect(std::move(endpoint), connect_timeout));
+  SIDEDB_CO_ASSIGN(stream,
+                   co_await network.authenticate_node(std::move(stream), ConnectionSide::kClient, nullptr, connect));
   std::string packet;
-  append_big_endian<uint32_t>(packet, kStartupHeaderBytes);
-  append_big_endian(packet, kGatewayRequestCode);
-  SIDEDB_CO_TRY(co_await stream->write(packet));
-  SIDEDB_CO_ASSIGN(stream, co_await network.authenticate_node(std::move(stream), ConnectionSide::kClient, nullptr));
-  packet.clear();
   const std::string body = serialize(startup);
   append_big_endian<uint32_t>(packet, kLengthBytes + body.size());
   SIDEDB_CO_TRY(co_await stream->write(packet.append(body)));

@@ -1,6 +1,7 @@
 // TCP byte streams. A Stream or Listener belongs to one event loop. Failures are kUnavailable.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -45,6 +46,7 @@ class Listener {
 };
 
 enum class ConnectionSide : uint8_t { kClient, kServer };
+using StreamFactory = std::function<Task<Result<std::unique_ptr<Stream>>>()>;
 
 // The results belong to the calling loop.
 class Network {
@@ -56,9 +58,10 @@ class Network {
   // Both ends of a new connection between nodes call it, and then use the returned stream, which is encrypted unless
   // stream is private. kInvalidAuthorization unless both have the cluster's credentials. Closing stream ends the call.
   // handshake_pool computes the handshake, unless it is null. A network without credentials returns stream.
+  // A client's reconnect opens another such stream to the same server; see runtime/node_authentication.h.
   virtual Task<Result<std::unique_ptr<Stream>>> authenticate_node(std::unique_ptr<Stream> stream,
-                                                                  ConnectionSide /*side*/,
-                                                                  Executor* /*handshake_pool*/) {
+                                                                  ConnectionSide /*side*/, Executor* /*handshake_pool*/,
+                                                                  StreamFactory /*reconnect*/) {
     co_return stream;
   }
 };

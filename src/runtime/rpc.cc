@@ -80,10 +80,11 @@ struct RpcChannel::Session {
   // Returns only with an error.
   Task<Status> receive_responses() {
     Network& network = get_environment().get_network();
-    SIDEDB_CO_ASSIGN(auto transport, co_await network.connect(address, kConnectTimeout));
+    const StreamFactory connect = [&network, address = address] { return network.connect(address, kConnectTimeout); };
+    SIDEDB_CO_ASSIGN(auto transport, co_await connect());
     if (connection->is_closed()) transport->close();
     handshake_stream = transport.get();
-    auto stream = co_await network.authenticate_node(std::move(transport), ConnectionSide::kClient, nullptr);
+    auto stream = co_await network.authenticate_node(std::move(transport), ConnectionSide::kClient, nullptr, connect);
     handshake_stream = nullptr;
     SIDEDB_CO_TRY(stream);
     connection->attach_stream(*std::move(stream));
@@ -193,8 +194,8 @@ Status RpcServer::listen(const Address& address, std::vector<EventLoop*> loops) 
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
-  Result<std::unique_ptr<Stream>> authenticated =
-      co_await get_environment().get_network().authenticate_node(std::move(stream), ConnectionSide::kServer, nullptr);
+  Result<std::unique_ptr<Stream>> authenticated = co_await get_environment().get_network().authenticate_node(
+      std::move(stream), ConnectionSide::kServer, nullptr, {});
   if (!authenticated) co_return;
   const auto connection = std::make_shared<FrameConnection>();
   const auto running_count = std::make_shared<size_t>();

@@ -15,9 +15,8 @@
 #include "runtime/credential_files.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/future.h"
+#include "runtime/node_authentication.h"
 #include "runtime/open_file_limit.h"
-#include "runtime/reloaded_files.h"
-#include "runtime/tls_stream.h"
 #include "runtime/watched_descriptor.h"
 
 namespace sidedb {
@@ -31,8 +30,6 @@ constexpr int kKeepaliveProbeCount = 5;
 // TCP_RTO_MAX_MS of Linux 6.15, which the build's headers lack. Older kernels probe a full peer up to 2 minutes apart.
 constexpr int kMaximumRetransmissionTimeoutOption = 44;
 constexpr int kMaximumRetransmissionTimeoutMilliseconds = 5000;
-// Generous, because a bulk thread at idle priority may perform the handshake.
-constexpr Duration kHandshakeTimeout = 30s;
 constexpr size_t kMaximumPendingLookups = 4096;  // per resolver thread
 
 // Threads use different counters, so that a write does not wait for a cache line of another core.
@@ -274,7 +271,7 @@ class SocketNetwork final : public Network {
  public:
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
     const Result<SocketAddress> resolved = resolve_address(address, AI_ADDRCONFIG);
-    if (resolved && !is_loopback(*resolved) && !tls_context_) {
+    if (resolved && !is_loopback(*resolved) && !authenticator_) {
       return Error{ErrorCode::kConfigFileError,
                    fmt::format("refusing to listen on {} without credentials: it is not a loopback address", address),
                    "", "Run \"sidedb credentials create --cluster FILE\"."};
@@ -295,22 +292,19 @@ class SocketNetwork final : public Network {
   }
 
   Task<Result<std::unique_ptr<Stream>>> authenticate_node(std::unique_ptr<Stream> stream, ConnectionSide side,
-                                                          Executor* handshake_pool) override {
-    if (!tls_context_) co_return stream;
-    const TlsOptions options{side, stream->is_private() ? TlsUsage::kHandshakeOnly : TlsUsage::kEncryption,
-                             handshake_pool};
-    const EventLoop::TimerId timer = get_current_loop().start_timer(get_monotonic_time() + kHandshakeTimeout,
-                                                                    [transport = stream.get()] { transport->close(); });
-    const std::shared_ptr<const TlsContext> context = tls_context_->get_value();
-    Result<std::unique_ptr<Stream>> result = co_await start_tls(std::move(stream), *context, options);
-    get_current_loop().cancel_timer(timer);
+                                                          Executor* handshake_pool, StreamFactory reconnect) override {
+    if (!authenticator_) co_return stream;
+    Result<std::unique_ptr<Stream>> result =
+        co_await authenticator_->authenticate_stream(std::move(stream), side, handshake_pool, std::move(reconnect));
     if (result.has_error(ErrorCode::kInvalidAuthorization)) report_refusal(result.get_error());
     co_return result;
   }
 
-  void set_tls_context(std::unique_ptr<ReloadedValue<TlsContext>> context) { tls_context_ = std::move(context); }
+  void set_tls_context(std::unique_ptr<ReloadedValue<TlsContext>> context) {
+    authenticator_ = context ? std::make_shared<NodeAuthenticator>(std::move(context)) : nullptr;
+  }
   std::vector<std::string> list_key_identities() const {
-    return tls_context_ ? tls_context_->get_value()->list_key_identities() : std::vector<std::string>();
+    return authenticator_ ? authenticator_->list_key_identities() : std::vector<std::string>();
   }
 
  private:
@@ -321,7 +315,7 @@ class SocketNetwork final : public Network {
     spdlog::warn("a peer does not have the same cluster secret as this process: {}", error.message);
   }
 
-  std::unique_ptr<ReloadedValue<TlsContext>> tls_context_;
+  std::shared_ptr<NodeAuthenticator> authenticator_;
   std::atomic<int64_t> reported_minute_ = -1;
 };
 

@@ -37,14 +37,16 @@ Result<PreSharedKey> read_pre_shared_key(const std::string& directory, std::stri
   return PreSharedKey{compute_sha256("identity " + key).substr(0, kKeyIdentityBytes), key};
 }
 
-const std::vector<PreSharedKey>& get_pre_shared_keys(SSL* connection) {
-  return *static_cast<const std::vector<PreSharedKey>*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
+std::vector<PreSharedKey>& get_pre_shared_keys(SSL* connection) {
+  return *static_cast<std::vector<PreSharedKey>*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
 }
 
 // OpenSSL takes an external pre-shared key in the form of a session, and frees that.
-SSL_SESSION* create_key_session(SSL* connection, const std::string& key) {
+SSL_SESSION* create_key_session(SSL* connection, PreSharedKey& key) {
+  SSL_set_app_data(connection, &key);
   SSL_SESSION* session = SSL_SESSION_new();
-  SIDEDB_CHECK(session != nullptr && SSL_SESSION_set1_master_key(session, get_bytes(key), key.size()) == 1 &&
+  SIDEDB_CHECK(session != nullptr &&
+               SSL_SESSION_set1_master_key(session, get_bytes(key.bytes), key.bytes.size()) == 1 &&
                SSL_SESSION_set_cipher(session, SSL_CIPHER_find(connection, kNodeCipherSuiteId.data())) == 1 &&
                SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
   return session;
@@ -52,19 +54,19 @@ SSL_SESSION* create_key_session(SSL* connection, const std::string& key) {
 
 int offer_key(SSL* connection, const EVP_MD*, const unsigned char** identity, size_t* identity_size,
               SSL_SESSION** session) {
-  const PreSharedKey& key = get_pre_shared_keys(connection).front();
+  PreSharedKey& key = get_pre_shared_keys(connection).front();
   *identity = get_bytes(key.identity);
   *identity_size = key.identity.size();
-  *session = create_key_session(connection, key.bytes);
+  *session = create_key_session(connection, key);
   return 1;
 }
 
 // An unknown identity gets the first key, with which the handshake fails unless the client has that one.
 int find_key(SSL* connection, const unsigned char* identity, size_t identity_size, SSL_SESSION** session) {
-  const std::vector<PreSharedKey>& keys = get_pre_shared_keys(connection);
+  std::vector<PreSharedKey>& keys = get_pre_shared_keys(connection);
   const auto key = std::ranges::find(keys, std::string_view(reinterpret_cast<const char*>(identity), identity_size),
                                      &PreSharedKey::identity);
-  *session = create_key_session(connection, (key == keys.end() ? keys.front() : *key).bytes);
+  *session = create_key_session(connection, key == keys.end() ? keys.front() : *key);
   return 1;
 }
 
@@ -77,6 +79,11 @@ std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
   return reason == nullptr ? "unknown error" : reason;
+}
+
+std::string get_used_key_identity(const SSL& connection) {
+  const auto* key = static_cast<const PreSharedKey*>(SSL_get_app_data(&connection));
+  return key == nullptr ? "" : key->identity;
 }
 
 TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method())) {

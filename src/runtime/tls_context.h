@@ -28,6 +28,9 @@ struct PreSharedKey {
   std::string bytes;
 };
 
+// The identity of the key with which a connection between nodes has completed its handshake. Its context still exists.
+std::string get_used_key_identity(const SSL& connection);
+
 // Thread-safe. It must outlive the handshakes of its connections.
 class TlsContext {
  public:

@@ -1,5 +1,6 @@
 #include "runtime/tls_stream.h"
 
+#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 
 #include "runtime/future.h"
@@ -14,6 +15,7 @@ constexpr size_t kMaximumInputBytes = size_t{128} << 10;
 constexpr size_t kWriteBatchBytes = size_t{256} << 10;
 constexpr size_t kRetainedOutputBytes = size_t{32} << 10;
 constexpr size_t kRecordOverheadBytes = 32;
+constexpr size_t kConnectionIdBytes = 16;
 constexpr size_t kMaximumHandshakeBytes = size_t{64} << 10;
 // RFC 8446, section 5.5, allows AES-GCM 2^24.5 records under one key.
 constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
@@ -65,16 +67,17 @@ Error make_connection_error() {
 
 class TlsStream final : public Stream {
  public:
-  TlsStream(std::unique_ptr<Stream> transport, const TlsContext& context, ConnectionSide side)
+  TlsStream(std::unique_ptr<Stream> transport, const TlsContext& context, const TlsOptions& options)
       : transport_(std::move(transport)), connection_(context.create_connection()) {
     BIO* bio = create_bio(buffers_);
     SSL_set_bio(connection_.get(), bio, bio);
-    if (side == ConnectionSide::kServer) {
+    if (options.side == ConnectionSide::kServer) {
       SSL_set_accept_state(connection_.get());
     } else {
       SSL_set_connect_state(connection_.get());
       // Nodes trust no certificate, so this refuses a server that presents one instead of the pre-shared key.
       SSL_set_verify(connection_.get(), SSL_VERIFY_PEER, nullptr);
+      if (!options.server_name.empty()) SSL_set_tlsext_host_name(connection_.get(), options.server_name.c_str());
     }
   }
 
@@ -95,6 +98,17 @@ class TlsStream final : public Stream {
       received_size += buffers_.unread_input.size();
     }
     co_return make_handshake_error(fmt::format("it exceeds {} bytes", kMaximumHandshakeBytes));
+  }
+
+  Result<TlsSession> describe_session() const {
+    constexpr std::string_view kLabel = "EXPERIMENTAL sidedb connection id";
+    std::string id(kConnectionIdBytes, '\0');
+    if (SSL_export_keying_material(connection_.get(), reinterpret_cast<unsigned char*>(id.data()), id.size(),
+                                   kLabel.data(), kLabel.size(), nullptr, 0, 0) != 1)
+      return make_handshake_error(take_openssl_error());
+    const char* server_name = SSL_get_servername(connection_.get(), TLSEXT_NAMETYPE_host_name);
+    return TlsSession{absl::BytesToHexString(id), get_used_key_identity(*connection_),
+                      server_name == nullptr ? "" : server_name};
   }
 
   std::unique_ptr<Stream> release_transport() { return std::move(transport_); }
@@ -206,8 +220,11 @@ class TlsStream final : public Stream {
 
 Task<Result<std::unique_ptr<Stream>>> start_tls(std::unique_ptr<Stream> transport, const TlsContext& context,
                                                 TlsOptions options) {
-  auto stream = std::make_unique<TlsStream>(std::move(transport), context, options.side);
+  auto stream = std::make_unique<TlsStream>(std::move(transport), context, options);
   SIDEDB_CO_TRY(co_await stream->perform_handshake(options.handshake_pool));
+  if (options.session != nullptr) {
+    SIDEDB_CO_ASSIGN(*options.session, stream->describe_session());
+  }
   if (options.usage == TlsUsage::kHandshakeOnly) co_return stream->release_transport();
   co_return std::move(stream);
 }

@@ -1,18 +1,31 @@
 """The cluster secret, the certificate and the administrator's password change while the nodes run."""
 
+import contextlib
 import json
 import shutil
 import subprocess
+from pathlib import Path
 
 import psycopg
 import pytest
+import tomllib
 from cluster import test_log_membership
 from cluster.test_failover_sessions import replace_primary
 from cluster.test_log_membership import run_bookings
 from cluster.test_membership import assert_scan_finds_price, load_rates, repeat_in_background
+from psycopg.conninfo import make_conninfo
 from support.cluster import run_program, wait_until
 
 cluster = test_log_membership.cluster
+# A process that is no member, with the ports of a member on another loopback address.
+RETIRED_NODE = """
+[[node]]
+name = "retired-{name}"
+role = "{role}"
+host = "127.0.0.2"
+port = {port}
+data_directory = "data/{name}"
+"""
 
 
 def rotate(cluster, step, **options):
@@ -67,6 +80,43 @@ def test_a_rotation_interrupts_nothing_and_ends_the_old_credentials(cluster, tmp
     assert_scan_finds_price(cluster, 2)
     assert {path.stat().st_mode & 0o777 for path in cluster.credentials_directory.iterdir()} == {0o600}
     rotate(cluster, "prepare")
+
+
+def can_read(connection):
+    try:
+        return connection.execute("SELECT count(*) FROM bookings").fetchone() == (0,)
+    except psycopg.OperationalError:
+        return False
+
+
+def test_a_rotation_ends_only_the_connections_without_the_new_secret(cluster, tmp_path):
+    old_file = Path(copy_cluster_file(cluster, tmp_path / "old"))
+    nodes = [node for node in tomllib.loads(old_file.read_text())["node"] if node["name"] in ("scan-1", "gateway-1")]
+    old_file.write_text(old_file.read_text() + "".join(RETIRED_NODE.format(**node) for node in nodes))
+    ports = {node["name"]: node["port"] for node in nodes}
+    with contextlib.ExitStack() as stack:
+        for name in ports:
+            command = [cluster.executable, "serve", "--cluster", old_file, f"--node=retired-{name}"]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+
+        def begin_transaction(url, **options):
+            url = make_conninfo(url, password=cluster.read_password(), options="-c statement_timeout=5s", **options)
+            wait_until(lambda: can_connect(url), "the endpoint has started")
+            connection = stack.enter_context(contextlib.closing(psycopg.connect(url)))
+            assert can_read(connection)
+            return connection
+
+        _, stable_url, scan_url = list_urls(cluster)
+        member_sessions = [begin_transaction(stable_url), begin_transaction(scan_url)]
+        retired_sessions = [
+            begin_transaction(stable_url, host="127.0.0.2", port=member_sessions[0].info.port),
+            begin_transaction(scan_url, host="127.0.0.2", port=ports["scan-1"] + 2),
+        ]
+        for step in ("prepare", "activate", "finish"):
+            rotate(cluster, step)
+        for session in retired_sessions:
+            wait_until(lambda session=session: not can_read(session), "the old secret gives no access", timeout=60)
+        assert all(can_read(session) for session in member_sessions)
 
 
 def test_a_step_waits_for_a_node_with_its_own_copy(cluster, tmp_path):
