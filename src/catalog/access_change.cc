@@ -40,7 +40,7 @@ bool is_revocation(const ObjectAccess& previous, const ObjectAccess& next) {
 
 // The new owner is no role, so a view can read nothing afterwards.
 void remove_role(ObjectAccess& object, RoleId role) {
-  if (object.owner == role) object.owner = RoleId::get_maximum();
+  if (object.owner == role) object.owner = kInvalidRole;
   if (object.grants) object.grants->erase(role);
 }
 
@@ -67,12 +67,6 @@ void remove_database_entries(AccessControl& access, ObjectId database) {
   std::erase_if(access.default_privileges, [&](const auto& entry) { return entry.first.database == database; });
   for (auto& [role, options] : access.login_options) options.created_database_settings.erase(database);
   std::erase_if(access.login_options, [](const auto& entry) { return entry.second == LoginOptions(); });
-}
-
-void forget_oldest_dropped_database(std::map<std::string, Database>& databases) {
-  auto dropped = databases | std::views::filter([](const auto& entry) { return entry.second.is_dropped; });
-  if (std::cmp_less_equal(std::ranges::distance(dropped), kMaximumDroppedDatabaseCount)) return;
-  databases.erase(std::ranges::min_element(dropped, {}, [](const auto& entry) { return entry.second.id; }).base());
 }
 
 }  // namespace
@@ -125,7 +119,8 @@ void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
     access.databases[name] = database;
     if (database.is_dropped) remove_database_entries(access, database.id);
   }
-  if (!change.databases.empty()) forget_oldest_dropped_database(access.databases);
+  if (!change.databases.empty())
+    std::erase_if(access.databases, [](const auto& entry) { return entry.second.is_dropped; });
   for (const auto& [id, object] : change.objects) access.objects[id] = object;
   for (const auto& [key, grants] : change.default_privileges) access.default_privileges[key] = grants;
   for (const auto& [id, options] : change.login_options) {
@@ -157,6 +152,21 @@ AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& ch
            !ids.contains(entry.first.schema.value_or(get_database_object(entry.first.database)));
   });
   return access;
+}
+
+void add_definer_entries(Catalog& catalog) {
+  auto access = std::make_shared<AccessControl>(*catalog.access);
+  for (const auto& [id, view] : catalog.views) access->objects.try_emplace(id);
+  const auto is_routine = [](const auto& object) { return object->get_routine() != nullptr; };
+  for (const ObjectId id : catalog.user_objects.list_keys_if(is_routine)) {
+    const RoleId owner = access->objects[id].owner;
+    if (!catalog.user_objects.at(id)->has_body()) continue;
+    auto object = std::make_shared<UserObject>(*catalog.user_objects.at(id));
+    std::get<UserRoutine>(object->definition).owner = owner;
+    catalog.user_objects[id] = std::move(object);
+  }
+  access->has_definer_entries = true;
+  catalog.access = std::move(access);
 }
 
 AccessPointer restore_dropped_access(const AccessPointer& newest, const AccessControl& earlier, Lsn earlier_lsn) {

@@ -21,6 +21,8 @@ constexpr RoleId kAdministratorRole{10};
 constexpr RoleId kReadAllDataRole{6181};
 constexpr RoleId kWriteAllDataRole{6182};
 constexpr RoleId kLastBuiltInRole{16383};
+// No role has this id, so it has no privileges.
+constexpr RoleId kInvalidRole = RoleId::get_maximum();
 constexpr std::string_view kAdministratorName = "sidedb";
 
 // The object under which the privileges on a database are stored. Its own id is also that of its first schema.
@@ -88,7 +90,7 @@ struct LoginOptions {
   bool operator==(const LoginOptions&) const = default;
 };
 
-// One of CREATE DATABASE. A dropped one keeps its name, which would otherwise denote the default database.
+// One of CREATE DATABASE. Only a change, or a catalog that an earlier release has stored, has a dropped one.
 struct Database {
   ObjectId id;
   bool is_dropped = false;
@@ -98,7 +100,7 @@ struct Database {
 struct AccessControl {
   std::map<RoleId, DatabaseRole> roles;
   RoleId last_role = kLastBuiltInRole;
-  // An object without an entry has the default ObjectAccess. For dropped objects, see apply_access_change().
+  // See has_definer_entries for an object without an entry, and apply_access_change() for dropped objects.
   std::map<ObjectId, ObjectAccess> objects;
   std::map<DefaultPrivilegeKey, Grants> default_privileges;  // in addition to the owner's
   // For entries of objects: the last record that revoked a privilege or changed the owner.
@@ -109,6 +111,9 @@ struct AccessControl {
   std::map<RoleId, Lsn> role_revocation_lsns;    // the last record that had the role in ChangeAccess::revoked_roles
   std::map<RoleId, LoginOptions> login_options;  // none has the default value
   std::map<std::string, Database> databases;
+  // Every view and function has an entry of objects, so one without an entry has no owner and no grants. Any other
+  // object without an entry has the default ObjectAccess, as these two kinds have before kClusterVersion2.
+  bool has_definer_entries = false;
 };
 using AccessPointer = std::shared_ptr<const AccessControl>;
 

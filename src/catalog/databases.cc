@@ -2,20 +2,19 @@
 
 namespace sidedb {
 
-ObjectId find_database_id(const AccessControl& access, std::string_view name) {
-  const auto entry = access.databases.find(std::string(name));
-  return entry == access.databases.end() ? ObjectId() : entry->second.id;
+bool is_default_database_name(std::string_view name) {
+  return name == kAdministratorName || name == "postgres" || name == "template0" || name == "template1";
 }
 
-Status check_database_exists(const AccessControl& access, std::string_view name) {
+ObjectId find_database_id(const AccessControl& access, std::string_view name) {
+  if (is_default_database_name(name)) return {};
   const auto entry = access.databases.find(std::string(name));
-  if (entry == access.databases.end() || !entry->second.is_dropped) return Ok{};
-  return make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist", name);
+  return entry == access.databases.end() || entry->second.is_dropped ? kMissingDatabase : entry->second.id;
 }
 
 Result<ObjectId> resolve_database(const AccessControl& access, std::string_view name) {
-  SIDEDB_TRY(check_database_exists(access, name));
-  return find_database_id(access, name);
+  if (const ObjectId database = find_database_id(access, name); database != kMissingDatabase) return database;
+  return make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist", name);
 }
 
 std::optional<ObjectId> find_database_by_oid(const AccessControl& access, int64_t oid) {

@@ -1,5 +1,5 @@
 // The databases of a cluster share one catalog, in which each schema and object has the id of its database. The default
-// database has id zero, and every name that no other database has or had.
+// database has id zero, and the names of is_default_database_name().
 #pragma once
 
 #include "catalog/catalog.h"
@@ -7,18 +7,17 @@
 
 namespace sidedb {
 
-// Of the dropped databases, so many keep their names.
-constexpr size_t kMaximumDroppedDatabaseCount = 1000;
+// No object has this database, so a session whose database has been dropped sees none.
+constexpr ObjectId kMissingDatabase{(uint32_t{1} << 31) - 1};
 
 // In pg_database.
 inline uint32_t compute_database_oid(ObjectId database) { return database ? compute_oid(database) + 1 : 5; }
 
-// Also finds a dropped database.
+// "sidedb", and the names with which PostgreSQL's tools connect in order to create other databases.
+bool is_default_database_name(std::string_view name);
+// kMissingDatabase if no database has the name.
 ObjectId find_database_id(const AccessControl& access, std::string_view name);
-// kInvalidCatalogName if name is that of a dropped database.
-Status check_database_exists(const AccessControl& access, std::string_view name);
-
-// Fails as check_database_exists() does.
+// The same, but kInvalidCatalogName instead.
 Result<ObjectId> resolve_database(const AccessControl& access, std::string_view name);
 // Finds no dropped database.
 std::optional<ObjectId> find_database_by_oid(const AccessControl& access, int64_t oid);
@@ -41,7 +40,8 @@ class DatabaseSelector {
   ObjectId get_database() const { return database_; }
 
   const CatalogPointer& select_objects(const CatalogPointer& catalog) {
-    if (catalog->access->databases.empty()) return catalog;  // NOLINT(bugprone-return-const-ref-from-parameter)
+    if (!database_ && catalog->access->databases.empty())
+      return catalog;  // NOLINT(bugprone-return-const-ref-from-parameter)
     if (catalog != source_) selection_ = select_database(source_ = catalog, database_);
     return selection_;
   }

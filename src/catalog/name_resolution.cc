@@ -117,6 +117,7 @@ Result<CatalogRelation> resolve_relation(const Catalog& catalog, const Qualified
 Result<std::shared_ptr<const Table>> resolve_table(const Catalog& catalog, const QualifiedName& name,
                                                    const SearchPath& search_path) {
   SIDEDB_ASSIGN(CatalogRelation relation, resolve_relation(catalog, name, search_path));
+  SIDEDB_TRY(check_relation_session(relation, search_path));
   if (relation.kind == RelationKind::kTable) return std::move(relation.table);
   return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name.name);
 }
@@ -127,6 +128,12 @@ CatalogRelation find_relation(const Catalog& catalog, ObjectId id) {
   const auto sequence = catalog.sequences.find(SequenceId(id.value));
   if (sequence == catalog.sequences.end()) return {};
   return {.kind = RelationKind::kSequence, .sequence = &sequence->second};
+}
+
+Status check_relation_session(const CatalogRelation& relation, const SearchPath& search_path) {
+  const std::string schema_name = relation.get_qualified_name().schema_name;
+  if (!is_temporary_schema(schema_name) || std::ranges::count(search_path, schema_name) > 0) return Ok{};
+  return Error{ErrorCode::kFeatureNotSupported, "cannot access temporary tables of other sessions"};
 }
 
 std::string_view resolve_schema_alias(std::string_view schema_name, const SearchPath& search_path) {

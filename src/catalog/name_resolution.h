@@ -51,11 +51,14 @@ CatalogRelation find_relation(const Catalog& catalog, const QualifiedName& name,
 // The same, but kUndefinedTable instead of kNone.
 Result<CatalogRelation> resolve_relation(const Catalog& catalog, const QualifiedName& name,
                                          const SearchPath& search_path = get_default_search_path());
-// The same, and kWrongObjectType for anything but a table.
+// The same, and kWrongObjectType for anything but a table. It includes check_relation_session().
 Result<std::shared_ptr<const Table>> resolve_table(const Catalog& catalog, const QualifiedName& name,
                                                    const SearchPath& search_path = get_default_search_path());
 // The table, view or sequence with this id, or kNone.
 CatalogRelation find_relation(const Catalog& catalog, ObjectId id);
+
+// kFeatureNotSupported if relation is in a temporary schema that search_path lacks, which is that of another session.
+Status check_relation_session(const CatalogRelation& relation, const SearchPath& search_path);
 
 // For pg_temp, the temporary schema in search_path, if it has one; otherwise schema_name.
 std::string_view resolve_schema_alias(std::string_view schema_name, const SearchPath& search_path);

@@ -124,6 +124,12 @@ const ObjectAccess& get_object_access(const AccessControl& access, ObjectId obje
   return entry == access.objects.end() ? default_access : entry->second;
 }
 
+const ObjectAccess& get_object_access(const AccessControl& access, ObjectId object, ObjectKind kind) {
+  static const ObjectAccess denied_access{kInvalidRole, Grants()};
+  const bool needs_entry = access.has_definer_entries && (kind == ObjectKind::kView || kind == ObjectKind::kFunction);
+  return needs_entry && !access.objects.contains(object) ? denied_access : get_object_access(access, object);
+}
+
 Grants get_grants(const ObjectAccess& object, ObjectKind kind) {
   if (object.grants) return *object.grants;
   Grants grants{{object.owner, get_all_privileges(kind)}};
@@ -144,7 +150,7 @@ PrivilegeSet get_all_privileges(ObjectKind kind) {
 PrivilegeSet get_privileges(const AccessControl& access, const EffectiveRoles& roles, ObjectKind kind,
                             ObjectId object) {
   if (roles.is_superuser) return get_all_privileges(kind);
-  const auto& [owner, grants] = get_object_access(access, object);
+  const auto& [owner, grants] = get_object_access(access, object, kind);
   PrivilegeSet privileges = 0;
   for (const RoleId role : roles.inherited_roles) {
     privileges |= get_predefined_privileges(role, kind);
@@ -186,8 +192,9 @@ Status check_privileges(const AccessControl& access, const EffectiveRoles& roles
     return get_privileges(access, holder, object.kind, object.id);
   };
   const PrivilegeSet privileges =
-      view ? get_object_privileges(get_effective_roles(access, get_object_access(access, view).owner))
-           : get_object_privileges(roles);
+      view
+          ? get_object_privileges(get_effective_roles(access, get_object_access(access, view, ObjectKind::kView).owner))
+          : get_object_privileges(roles);
   if ((required_privileges & ~privileges) != 0) return make_permission_error(object);
   return Ok{};
 }

@@ -47,7 +47,10 @@ bool is_member_of(const AccessControl& access, RoleId member, RoleId role);
 // The same, and true for a superuser.
 bool can_set_role(const AccessControl& access, RoleId member, RoleId role);
 
+// For an object that exists in the catalog of access.
 const ObjectAccess& get_object_access(const AccessControl& access, ObjectId object);
+// For an object that may have been dropped. A view or function without an entry has no owner and no grants.
+const ObjectAccess& get_object_access(const AccessControl& access, ObjectId object, ObjectKind kind);
 // object.grants, or the default for kind.
 Grants get_grants(const ObjectAccess& object, ObjectKind kind);
 PrivilegeSet get_all_privileges(ObjectKind kind);

@@ -2,13 +2,13 @@
 
 #include <absl/strings/match.h>
 
+#include "catalog/schema.h"
+
 namespace sidedb {
 namespace {
 
 // The value of the parameter role while the session user is the current user.
 constexpr std::string_view kNoRoleName = "none";
-// No role has this id, so it has no privileges.
-constexpr RoleId kInvalidRole = RoleId::get_maximum();
 
 Result<RoleId> resolve_parameter_value(const AccessControl& access, std::string_view name) {
   Result<RoleId> role = resolve_role(access, name);
@@ -44,8 +44,13 @@ void SessionAuthorization::select_roles(std::string_view session_user_name, std:
   resolve_roles();
 }
 
-void SessionAuthorization::set_definer_role(RoleId role) {
-  definer_role_ = role;
+void SessionAuthorization::push_definer_role(DefinerRole definer) {
+  definers_.push_back(definer);
+  resolve_roles();
+}
+
+void SessionAuthorization::pop_definer_role() {
+  definers_.pop_back();
   resolve_roles();
 }
 
@@ -81,15 +86,21 @@ const std::string& SessionAuthorization::get_session_user_name() const {
 }
 
 const std::string& SessionAuthorization::get_current_user_name() const {
-  if (const auto definer = access_->roles.find(definer_role_); definer != access_->roles.end())
+  if (const auto definer = access_->roles.find(get_definer_role()); definer != access_->roles.end())
     return definer->second.name;
   return role_name_ == kNoRoleName ? get_session_user_name()
                                    : get_user_name(get_bound_role(role_ids_, role_name_), role_name_);
 }
 
 Status SessionAuthorization::check_requirements(std::span<const PrivilegeRequirement> requirements) const {
+  const std::optional<EffectiveRoles> later_owner_roles = get_later_owner_roles();
   for (const PrivilegeRequirement& requirement : requirements) {
+    const NamedObject& object = requirement.object;
+    if (object.kind == ObjectKind::kSchema && !current_roles_.is_superuser && is_temporary_schema(object.name) &&
+        object.name != temporary_schema_)
+      return make_permission_error(object);
     SIDEDB_TRY(check_privileges(*access_, current_roles_, requirement));
+    if (later_owner_roles) SIDEDB_TRY(check_privileges(*access_, *later_owner_roles, requirement));
   }
   const std::optional<EffectiveRoles> earlier_roles = get_earlier_roles();
   if (!earlier_roles) return Ok{};
@@ -104,11 +115,18 @@ Status SessionAuthorization::check_requirements(std::span<const PrivilegeRequire
 
 std::optional<EffectiveRoles> SessionAuthorization::get_earlier_roles() const {
   if (!earlier_access_ || current_roles_.is_superuser) return std::nullopt;
-  const bool had_role = definer_role_ || can_set_role(*earlier_access_, session_role_, current_roles_.role);
+  const bool had_role = !definers_.empty() || can_set_role(*earlier_access_, session_role_, current_roles_.role);
   return get_effective_roles(*earlier_access_, had_role ? current_roles_.role : kInvalidRole);
 }
 
+std::optional<EffectiveRoles> SessionAuthorization::get_later_owner_roles() const {
+  if (definers_.empty() || !definers_.back().later_owner) return std::nullopt;
+  return get_effective_roles(*access_, *definers_.back().later_owner);
+}
+
 bool SessionAuthorization::has_any_privilege(ObjectKind kind, ObjectId object, PrivilegeSet privileges) const {
+  if (const std::optional<EffectiveRoles> later_owner_roles = get_later_owner_roles())
+    privileges &= get_privileges(*access_, *later_owner_roles, kind, object);
   if (const std::optional<EffectiveRoles> earlier_roles = get_earlier_roles()) {
     privileges &= get_privileges(*earlier_access_, *earlier_roles, kind, object);
   }
@@ -126,7 +144,8 @@ void SessionAuthorization::resolve_roles() {
     session_role_ = kInvalidRole;
   const RoleId role = role_name_ == kNoRoleName ? session_role_ : get_bound_role(role_ids_, role_name_);
   const bool is_permitted = role == session_role_ || can_set_role(*access_, session_role_, role);
-  current_roles_ = get_effective_roles(*access_, definer_role_ ? definer_role_ : is_permitted ? role : kInvalidRole);
+  const RoleId selected_role = is_permitted ? role : kInvalidRole;
+  current_roles_ = get_effective_roles(*access_, definers_.empty() ? selected_role : get_definer_role());
 }
 
 }  // namespace sidedb

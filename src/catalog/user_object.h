@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "catalog/access_control.h"
 #include "common/ids.h"
 #include "types/sql_type.h"
 
@@ -57,6 +58,8 @@ struct UserRoutine {
   bool is_leakproof = false;
   double cost = 100;
   double row_estimate = 1000;
+  // The owner in AccessControl while this definition was current. Zero for kInternal, and before kClusterVersion2.
+  RoleId owner;
 
   std::vector<TypeId> list_input_types() const;
 };
@@ -77,6 +80,7 @@ struct UserObject {
   const EnumType* get_enum() const { return std::get_if<EnumType>(&definition); }
   const UserRoutine* get_routine() const { return std::get_if<UserRoutine>(&definition); }
   const Extension* get_extension() const { return std::get_if<Extension>(&definition); }
+  bool has_body() const { return get_routine() != nullptr && get_routine()->language != RoutineLanguage::kInternal; }
   bool is_type() const { return get_enum() != nullptr; }
 };
 using UserObjectPointer = std::shared_ptr<const UserObject>;

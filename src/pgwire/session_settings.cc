@@ -79,8 +79,13 @@ void SessionSettings::copy_values(const SessionSettings& source) {
   update_parsed_values();
 }
 
-void SessionSettings::set_definer_role(RoleId role) {
-  authorization_.set_definer_role(role);
+void SessionSettings::push_definer_role(DefinerRole definer) {
+  authorization_.push_definer_role(definer);
+  update_parsed_values();
+}
+
+void SessionSettings::pop_definer_role() {
+  authorization_.pop_definer_role();
   update_parsed_values();
 }
 
@@ -281,6 +286,7 @@ void SessionSettings::update_parsed_values() {
   idle_session_timeout_ = *parse_timeout(get_value("idle_session_timeout"));
   transaction_timeout_ = *parse_timeout(get_value("transaction_timeout"));
   row_budget_ = std::stoull(std::string(get_value("sidedb.statement_row_budget")));
+  authorization_.set_temporary_schema(temporary_schema_);
   authorization_.select_roles(get_value(kSessionUserSetting), get_value(kRoleSetting));
   std::ranges::find(entries_, "is_superuser", &Entry::name)
       ->set_initial_value(authorization_.get_current_roles().is_superuser ? "on" : "off");

@@ -112,7 +112,8 @@ class SessionSettings {
   // As SessionAuthorization::update_access(). "$user" in the search path follows a new name of the current user.
   void update_access(const AccessPointer& access);
   // As in SessionAuthorization. Meanwhile no role can be selected.
-  void set_definer_role(RoleId role);
+  void push_definer_role(DefinerRole definer);
+  void pop_definer_role();
   // The schema for which pg_temp stands, which need not exist. It starts the search path, unless that names pg_temp.
   const std::string& get_temporary_schema() const { return temporary_schema_; }
   void set_temporary_schema(std::string name);

@@ -39,7 +39,9 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
     start.default_settings = std::move(identity.default_settings);
   }
   SIDEDB_CO_ASSIGN(const Login login, co_await authenticate_client(client, request, options_, resumed_role));
-  const ObjectId database_id = find_database_id(*login.access, request.database);
+  // An endpoint without a catalog has one database.
+  SIDEDB_CO_ASSIGN(const ObjectId database_id,
+                   options_.read_access ? resolve_database(*login.access, request.database) : ObjectId());
   if (!resumed_role) start.default_settings = list_session_defaults(*login.access, login.role, database_id);
   std::unique_ptr<Stream> owned_stream = client.release_stream();
   Stream& stream = *owned_stream;
@@ -50,8 +52,7 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
   Result<CancelKey> key = registry_->add_connection(connection, login.role, database_id, resumed_key);
   if (key && !resumed_role) {
     const std::string& database = connection->get_startup_request().database;
-    Status status = check_database_exists(*login.access, database);
-    if (status) status = co_await check_connection_limits(options_.cluster, *registry_, login, database);
+    const Status status = co_await check_connection_limits(options_.cluster, *registry_, login, database);
     if (!status) registry_->remove_connection(std::exchange(key, status.get_error())->process_id);
   }
   // hand_off_connections() may have run during the login.

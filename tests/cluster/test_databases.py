@@ -3,6 +3,8 @@
 import psycopg
 import pytest
 from psycopg import errors
+from psycopg.conninfo import make_conninfo
+from support.cluster import run_program
 from support.loading import run_load, write_csv
 
 SCHEMA = """
@@ -19,7 +21,7 @@ def fetch_value(connection, query):
 
 def test_databases_have_separate_objects(create_cluster):
     cluster = create_cluster()
-    with cluster.connect_primary(dbname="any_name") as default:
+    with cluster.connect_primary(dbname="postgres") as default:
         default.execute(SCHEMA.format("default"))
         default.execute("CREATE DATABASE second ENCODING 'utf-8' TEMPLATE template0")
         with cluster.connect_primary(dbname="second") as second:
@@ -60,15 +62,14 @@ def test_databases_have_separate_objects(create_cluster):
 def test_database_statements_are_checked(cluster, administrator):
     administrator.execute("CREATE ROLE tester")
     administrator.execute("CREATE DATABASE tests")
-    with cluster.connect_primary(dbname="alias"), cluster.connect_primary(dbname="tests") as tests:
+    with cluster.connect_primary(dbname="tests") as tests:
         tests.execute("CREATE TABLE items (id int); ALTER TABLE items OWNER TO tester")
         for statement, error in {
             "CREATE DATABASE tests": errors.DuplicateDatabase,
-            "CREATE DATABASE alias": errors.DuplicateDatabase,
             "CREATE DATABASE postgres": errors.DuplicateDatabase,
             "CREATE DATABASE copy TEMPLATE tests": errors.FeatureNotSupported,
             "SELECT 1; CREATE DATABASE other": errors.ActiveSqlTransaction,
-            "DROP DATABASE alias": errors.InvalidCatalogName,
+            "DROP DATABASE unknown": errors.InvalidCatalogName,
             "DROP DATABASE tests": errors.ObjectInUse,
             "DROP ROLE tester": errors.DependentObjectsStillExist,
         }.items():
@@ -80,12 +81,24 @@ def test_database_statements_are_checked(cluster, administrator):
     administrator.execute("DROP ROLE tester")
 
 
+@pytest.mark.parametrize("endpoint", ["primary_url", "stable_primary_url", "scan_url"])
+def test_unknown_database_name_is_refused(cluster, administrator, endpoint):
+    url, name = cluster.get_status()[endpoint], f"unknown_{endpoint}"
+    with pytest.raises(psycopg.OperationalError, match=f'database "{name}" does not exist'):
+        psycopg.connect(url, dbname=name)
+    for statement in (f"GRANT CREATE ON DATABASE {name} TO PUBLIC", f"ALTER DATABASE {name} SET lock_timeout = 1"):
+        with pytest.raises(errors.InvalidCatalogName):
+            administrator.execute(statement)
+    run_program("createdb", "--maintenance-db", make_conninfo(cluster.primary_url, dbname="postgres"), name)
+    psycopg.connect(url, dbname=name).close()
+
+
 def test_advisory_locks_belong_to_a_database(cluster, administrator):
     administrator.execute("CREATE DATABASE locks")
     administrator.execute("SELECT pg_advisory_lock(1)")
     with cluster.connect_primary(dbname="locks") as other:
         assert fetch_value(other, "SELECT pg_try_advisory_lock(1)")
-        with cluster.connect_primary(dbname="locks") as third, cluster.connect_primary(dbname="alias") as default:
+        with cluster.connect_primary(dbname="locks") as third, cluster.connect_primary(dbname="template1") as default:
             assert not fetch_value(third, "SELECT pg_try_advisory_lock(1)")
             assert not fetch_value(default, "SELECT pg_try_advisory_lock(1)")
             assert fetch_value(other, "SELECT pg_advisory_unlock(1)")

@@ -1,5 +1,6 @@
 #include "sql/access/access_checks.h"
 
+#include "catalog/user_object_lookup.h"
 #include "sql/ddl/sequence_definition.h"
 
 namespace sidedb {
@@ -8,6 +9,35 @@ const SessionAuthorization& get_authorization(const SessionState& session) {
   SessionSettings& settings = session.connection.get_settings();
   settings.update_access(session.engine.get_catalog()->access);
   return settings.get_authorization();
+}
+
+DefinerScope::DefinerScope(const SessionState& session, DefinerRole definer)
+    : settings_(session.connection.get_settings()) {
+  settings_.push_definer_role(definer);
+}
+
+DefinerRole get_function_definer(const SessionState& session, const UserObject& function) {
+  const SessionAuthorization& authorization = get_authorization(session);
+  const AccessPointer& earlier_access = authorization.get_earlier_access();
+  const auto get_owner = [&](const AccessControl& access) {
+    return get_object_access(access, function.id, ObjectKind::kFunction).owner;
+  };
+  DefinerRole definer{function.get_routine()->owner};
+  // Only a scan of a position before kClusterVersion2 finds no stored owner.
+  if (!definer.role) definer.role = get_owner(earlier_access ? *earlier_access : authorization.get_access());
+  if (earlier_access) definer.later_owner = get_owner(authorization.get_access());
+  return definer;
+}
+
+Status check_type_usage(const SessionState& session, SqlType type) {
+  const UserObjectPointer object = find_user_type(*session.engine.get_catalog(), type.id);
+  return object ? check_schema_usage(session, object->schema_name) : Ok{};
+}
+
+Status check_schema_usage(const SessionState& session, std::string_view schema_name) {
+  const PrivilegeRequirement usage{describe_object(*session.engine.get_catalog()->find_schema(schema_name)),
+                                   kUsagePrivilege};
+  return get_authorization(session).check_requirements({&usage, 1});
 }
 
 Status check_relation_privileges(const SessionState& session, const CatalogRelation& relation,
@@ -31,6 +61,8 @@ Status check_owner(const SessionState& session, const NamedObject& object) {
 }
 
 Status check_may_create_in(const SessionState& session, std::string_view schema_name) {
+  if (is_temporary_schema(schema_name) && schema_name != session.connection.get_settings().get_temporary_schema())
+    return Error{ErrorCode::kFeatureNotSupported, "cannot move objects into or out of temporary schemas"};
   const PrivilegeRequirement requirement{describe_object(*session.engine.get_catalog()->find_schema(schema_name)),
                                          kCreatePrivilege};
   return get_authorization(session).check_requirements({&requirement, 1});

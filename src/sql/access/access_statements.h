@@ -40,7 +40,7 @@ Status change_owner_in_schema(const DdlContext& context, std::vector<ObjectId> o
 // Checks that the current user may create schemas, and may give one to owner.
 Status check_may_create_schema(const DdlContext& context, RoleId owner);
 // The owner and the default privileges of the table, view or sequence that change creates. nullopt if it creates none,
-// or if the object has the default ObjectAccess. catalog is the one before change.
+// or if the object needs no entry. catalog is the one before change.
 std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, const CatalogChange& change,
                                                        RoleId creator);
 ObjectAccess define_new_object_access(const AccessControl& access, const DefaultPrivilegeKey& key);

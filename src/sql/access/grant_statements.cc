@@ -241,7 +241,7 @@ Task<Status> change_privileges(DdlContext& context, const PgQuery__GrantStmt& st
   const auto edit_grants = [kinds, edits](const AccessControl& access) {
     ChangeAccess change;
     for (const auto& [id, kind] : kinds) {
-      const ObjectAccess& previous = get_object_access(access, id);
+      const ObjectAccess& previous = get_object_access(access, id, kind);
       Grants grants = get_grants(previous, kind);
       edits.at(kind).apply_to_grants(grants);
       change.objects[id] = {previous.owner, std::move(grants)};

@@ -17,14 +17,16 @@ constexpr size_t kMaximumDefaultBytes = 8192;
 // Only a superuser may change the options of another role, or a connection limit. edit does not refer to the statement.
 Status edit_login_options(const DdlContext& context, RoleId id, std::function<void(LoginOptions&)> edit) {
   const SessionAuthorization& authorization = get_authorization(context.get_session());
-  const auto checked_edit = [login_role = authorization.get_login_role(), role = authorization.get_current_roles().role,
-                             id, edit = std::move(edit)](const AccessControl& access) {
+  const auto checked_edit = [authorizing_role = authorization.get_authorizing_role(),
+                             role = authorization.get_current_roles().role, id,
+                             edit = std::move(edit)](const AccessControl& access) {
     if (id != kPublicRole && !access.roles.contains(id)) return ChangeAccess{};
     LoginOptions options = get_login_options(access, id);
     edit(options);
     const bool needs_superuser =
         id != role || options.connection_limit != get_login_options(access, id).connection_limit;
-    if (!can_set_role(access, login_role, role) || (needs_superuser && !get_effective_roles(access, role).is_superuser))
+    if (!can_set_role(access, authorizing_role, role) ||
+        (needs_superuser && !get_effective_roles(access, role).is_superuser))
       return make_denied_change();
     return ChangeAccess{.login_options = {{id, std::move(options)}}};
   };

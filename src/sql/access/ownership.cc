@@ -1,5 +1,6 @@
 // The owners of new objects, OWNER TO, REASSIGN OWNED and DROP OWNED.
 #include "catalog/access_change.h"
+#include "catalog/user_object_lookup.h"
 #include "sql/access/access_statements.h"
 #include "sql/ddl/database_statements.h"
 #include "sql/ddl/sequence_definition.h"
@@ -43,6 +44,13 @@ bool remove_grants(Grants& grants, std::span<const RoleId> roles) {
 
 Status change_owner(const DdlContext& context, std::vector<ObjectId> objects, RoleId new_owner,
                     const std::vector<RoleId>& revoked_roles = {}) {
+  for (const ObjectId id : objects) {
+    const UserObjectPointer object = find_user_object(*context.get_catalog(), compute_oid(id));
+    if (!object || !object->has_body()) continue;
+    UserObject function = *object;
+    std::get<UserRoutine>(function.definition).owner = new_owner;
+    SIDEDB_TRY(context.change_catalog(PutUserObject{std::move(function)}));
+  }
   const SchemaLockUse lock_use = objects.empty() ? SchemaLockUse::kNone : SchemaLockUse::kHeld;
   const auto edit = [objects = std::move(objects), new_owner, revoked_roles](const AccessControl& access) {
     ChangeAccess change{.revoked_roles = revoked_roles};
@@ -57,9 +65,10 @@ Status change_owner(const DdlContext& context, std::vector<ObjectId> objects, Ro
 
 Status change_access_as_current_user(const DdlContext& context, AccessEdit edit, SchemaLockUse lock_use) {
   const SessionAuthorization& authorization = get_authorization(context.get_session());
-  const auto checked_edit = [login_role = authorization.get_login_role(), role = authorization.get_current_roles().role,
+  const auto checked_edit = [authorizing_role = authorization.get_authorizing_role(),
+                             role = authorization.get_current_roles().role,
                              edit = std::move(edit)](const AccessControl& access) {
-    if (!can_set_role(access, login_role, role)) return make_denied_change();
+    if (!can_set_role(access, authorizing_role, role)) return make_denied_change();
     const EffectiveRoles roles = get_effective_roles(access, role);
     ChangeAccess change = edit(access);
     const auto is_owner = [&](const auto& entry) { return roles.has_privileges_of(entry.second.owner); };
@@ -104,7 +113,8 @@ std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, c
     if (id.value <= catalog.last_object_id) return std::nullopt;
     ObjectAccess object = define_new_object_access(
         *catalog.access, {creator, kind, catalog.find_schema(schema_name)->id, catalog.database});
-    if (object.owner == kAdministratorRole && !object.grants) return std::nullopt;
+    const bool needs_entry = std::holds_alternative<PutView>(change);
+    if (!needs_entry && object.owner == kAdministratorRole && !object.grants) return std::nullopt;
     return ChangeAccess{.objects = {{id, std::move(object)}}};
   };
   if (const auto* put = std::get_if<PutTable>(&change); put != nullptr && !put->table.is_staging) {

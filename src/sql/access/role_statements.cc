@@ -127,9 +127,10 @@ Status edit_role(const DdlContext& context, RoleId id, SchemaLockUse lock_use,
 
 // id is the current role. The commit fails if the session may no longer act as it.
 Status edit_own_role(const DdlContext& context, RoleId id, std::function<void(DatabaseRole&)> edit) {
-  const auto checked_edit = [login_role = get_authorization(context.get_session()).get_login_role(), id,
+  const auto checked_edit = [authorizing_role = get_authorization(context.get_session()).get_authorizing_role(), id,
                              edit = make_role_edit(id, std::move(edit))](const AccessControl& access) {
-    return !access.roles.contains(id) || can_set_role(access, login_role, id) ? edit(access) : make_denied_change();
+    return !access.roles.contains(id) || can_set_role(access, authorizing_role, id) ? edit(access)
+                                                                                    : make_denied_change();
   };
   return context.change_access(checked_edit, SchemaLockUse::kNone);
 }

@@ -119,7 +119,10 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
       options.definition_kind = DefinitionKind::kStored;
       BindContext stored_context(context.get_catalog(), options, context.get_plan());
       Result<ExpressionPointer> value = bind_default_expression(stored_context, parsed.get_node(), column);
-      context.get_plan().privilege_requirements = std::move(requirements);
+      for (PrivilegeRequirement& added :
+           std::exchange(context.get_plan().privilege_requirements, std::move(requirements))) {
+        if (added.object.kind != ObjectKind::kSchema) context.get_plan().add_privilege_requirement(std::move(added));
+      }
       return value;
     }
   }

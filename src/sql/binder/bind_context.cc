@@ -114,9 +114,7 @@ Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name)
   if (!relation && (may_name_system_catalog(name) || name.schema_name == "information_schema")) {
     return make_unsupported_error(fmt::format("system catalog \"{}\"", name));
   }
-  if (relation && is_temporary_schema(relation->get_qualified_name().schema_name) &&
-      std::ranges::count(get_search_path(), relation->get_qualified_name().schema_name) == 0)
-    return Error{ErrorCode::kFeatureNotSupported, "cannot access temporary tables of other sessions"};
+  if (relation) SIDEDB_TRY(check_relation_session(*relation, get_search_path()));
   if (relation && name.schema_name.empty())
     plan_.add_shadowing_names(relation->get_qualified_name(), get_search_path());
   if (!relation) return relation;
@@ -135,9 +133,7 @@ Result<SqlType> BindContext::resolve_type_name(const PgQuery__TypeName& type_nam
 void BindContext::add_named_object(const UserObjectPointer& object, const QualifiedName& written_name,
                                    int32_t location) {
   if (std::ranges::count(plan_.user_objects, object) == 0) plan_.user_objects.push_back(object);
-  if (parse_oid_qualifier(written_name.schema_name) &&
-      (view_depth_ > 0 || options_.definition_kind == DefinitionKind::kStored))
-    return;
+  if (parse_oid_qualifier(written_name.schema_name) && has_only_oid_names()) return;
   if (!plan_.newest_user_object) plan_.newest_user_object = find_newest_user_object(catalog_);
   if (const Schema* schema = catalog_.find_schema(object->schema_name))
     plan_.add_privilege_requirement({describe_object(*schema), kUsagePrivilege});

@@ -97,6 +97,12 @@ Task<Status> change_children(ExecutionContext& context, const ForeignKeyAccess& 
   for (const ColumnId column : access.get_definition().columns)
     child.updated_columns.insert(child.table->get_column_index(column));
   TableWriter writer(child.table->triggers.empty() ? access.get_child() : child, child_context, constraints);
+  // As in PostgreSQL, the child's owner runs its defaults, checks and BEFORE triggers.
+  std::optional<DefinerScope> definer;
+  if (writer.has_triggers() || constraints->calls_routines() || action == ReferentialAction::kSetDefault) {
+    const RoleId owner = get_object_access(get_authorization(session).get_access(), child.table->get_object_id()).owner;
+    definer.emplace(session, DefinerRole{owner});
+  }
   if (writer.has_triggers()) SIDEDB_CO_TRY(co_await writer.begin_operation(is_delete ? kOnDelete : kOnUpdate));
   for (size_t i = 0; i < children.size(); ++i) {
     if ((i + 1) % kEventsPerBatch == 0 || is_time_slice_expired())

@@ -116,6 +116,7 @@ Result<ColumnDeclaration> read_column_declaration(const DdlContext& context, con
 
 Status set_column_type(const DdlContext& context, Column& column, const PgQuery__ColumnDef& definition) {
   SIDEDB_ASSIGN(column.type, resolve_type(*definition.type_name, *context.get_catalog(), context.get_search_path()));
+  SIDEDB_TRY(check_type_usage(context.get_session(), column.type));
   SIDEDB_TRY(check_column_type(column.type.id));
   column.hints = {.statistics_target = column.hints.statistics_target};
   if (definition.coll_clause != nullptr) {
@@ -158,7 +159,6 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
   Plan plan;
   BindContext session_binding(*catalog, context.get_bind_options(DefinitionKind::kNew), plan);
   SIDEDB_ASSIGN(const ExpressionPointer value, bind_default_expression(session_binding, expression, column));
-  SIDEDB_TRY(get_authorization(context.get_session()).check_requirements(plan.privilege_requirements));
   SIDEDB_ASSIGN(const std::string text, format_expression(expression));
   SIDEDB_ASSIGN(result.expression, map_sequence_names(text, qualify_name));
   SIDEDB_ASSIGN(result.expression, qualify_names_with_oids(context.get_session(), {}, result.expression));

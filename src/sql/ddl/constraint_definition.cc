@@ -106,8 +106,6 @@ Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
                         .is_no_inherit = node.is_no_inherit != 0};
   SIDEDB_ASSIGN(const std::string text, format_expression(*node.raw_expr));
   SIDEDB_ASSIGN(check.expression, map_column_names(text, [](std::string_view name) { return std::string(name); }));
-  SIDEDB_TRY(
-      get_authorization(context.get_session()).check_requirements(expressions.get_plan().privilege_requirements));
   SIDEDB_ASSIGN(check.expression, qualify_names_with_oids(context.get_session(), *definition, check.expression));
   SIDEDB_ASSIGN(const auto stored_condition, RowExpressions(definition).bind_check(*catalog, check));
   SIDEDB_TRY(check_independent_of_time_zone(*condition, *stored_condition));

@@ -116,11 +116,6 @@ Status define_view(const DdlContext& context, std::string_view statement_text, c
   SIDEDB_TRY(bind_definition(context, query, column_names, view));
   SIDEDB_ASSIGN(view.definition, qualify_names_with_oids(context.get_session(), view));
   SIDEDB_ASSIGN(view.definition, replace_names_by_oids(context.get_session(), view));
-  // Its relations are later found by id, so this is the only check of USAGE on their schemas.
-  for (const ViewRelation& relation : view.relations) {
-    const CatalogPointer catalog = context.get_catalog();
-    SIDEDB_TRY(check_relation_privileges(context.get_session(), find_relation(*catalog, relation.object_id), 0));
-  }
   return Ok{};
 }
 

@@ -16,11 +16,6 @@ constexpr size_t kMaximumDatabaseCount = 1000;
 constexpr Duration kSessionExitTimeout = 5s;
 constexpr Duration kSessionPollInterval = 50ms;
 
-// Tools connect with these in order to create other databases.
-bool is_reserved_database_name(std::string_view name) {
-  return name == kAdministratorName || name == "postgres" || name == "template0" || name == "template1";
-}
-
 Status check_may_manage_databases(const DdlContext& context, std::string_view command) {
   SIDEDB_TRY(context.check_starts_transaction(command));
   if (get_authorization(context.get_session()).get_current_roles().is_superuser) return Ok{};
@@ -85,14 +80,10 @@ Task<Status> create_database(DdlContext& context, const PgQuery__CreatedbStmt& s
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, options))
     SIDEDB_CO_TRY(check_database_option(*context.get_catalog(), *node->def_elem));
   const std::string name = statement.dbname;
-  const size_t session_count = co_await count_database_sessions(context, name);
   SIDEDB_CO_TRY(co_await context.lock_schema());
   const AccessPointer access = context.get_catalog()->access;
-  const bool is_listed = bool(find_database_id(*access, name));
-  if (is_listed ? bool(check_database_exists(*access, name)) : session_count > 0 || is_reserved_database_name(name)) {
-    co_return Error{ErrorCode::kDuplicateDatabase, fmt::format("database \"{}\" already exists", name),
-                    is_listed ? "" : "Clients use that name for the default database."};
-  }
+  if (resolve_database(*access, name))
+    co_return make_error(ErrorCode::kDuplicateDatabase, "database \"{}\" already exists", name);
   if (std::cmp_greater_equal(std::ranges::count(std::views::values(access->databases), false, &Database::is_dropped),
                              kMaximumDatabaseCount))
     co_return make_error(ErrorCode::kProgramLimitExceeded, "a cluster has at most {} databases", kMaximumDatabaseCount);
@@ -110,20 +101,17 @@ Task<Status> drop_database(DdlContext& context, const PgQuery__DropdbStmt& state
   SessionState& session = context.get_session();
   if (name == session.connection.get_startup_request().database)
     co_return Error{ErrorCode::kObjectInUse, "cannot drop the currently open database"};
-  if (is_reserved_database_name(name)) co_return make_unsupported_error("dropping the default database");
-  if (find_database_id(*context.get_catalog()->access, name))
+  if (is_default_database_name(name)) co_return make_unsupported_error("dropping the default database");
+  if (resolve_database(*context.get_catalog()->access, name))
     SIDEDB_CO_TRY(co_await wait_until_database_is_unused(context, name, statement.n_options > 0));
   SIDEDB_CO_TRY(co_await context.lock_schema());
   const CatalogPointer cluster = session.engine.get_cluster_catalog();
-  const ObjectId id = find_database_id(*cluster->access, name);
-  if (!id || !check_database_exists(*cluster->access, name)) {
-    co_return context.fail_unless_skipped(
-        make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist", name), statement.missing_ok != 0);
-  }
-  const CatalogPointer catalog = select_database(cluster, id);
+  const Result<ObjectId> id = resolve_database(*cluster->access, name);
+  if (!id) co_return context.fail_unless_skipped(id.get_error(), statement.missing_ok != 0);
+  const CatalogPointer catalog = select_database(cluster, *id);
   for (const Schema& schema : catalog->schemas)
     SIDEDB_CO_TRY(co_await drop_whole_schema(session.engine, catalog, schema));
-  SIDEDB_CO_TRY(context.change_catalog(ChangeAccess{.databases = {{name, {id, true}}}}));
+  SIDEDB_CO_TRY(context.change_catalog(ChangeAccess{.databases = {{name, {*id, true}}}}));
   co_return co_await context.commit_statement();
 }
 

@@ -167,6 +167,7 @@ Task<Result<CatalogRelation>> DdlContext::lock_existing_relation(const PgQuery__
   SIDEDB_CO_ASSIGN(const QualifiedName qualified_name, read_relation_name(name));
   SIDEDB_CO_ASSIGN(CatalogRelation relation, co_await lock_relation(qualified_name, mode, privileges));
   if (!relation) SIDEDB_CO_TRY(fail_unless_skipped(make_missing_error(qualified_name), is_optional));
+  if (relation) SIDEDB_CO_TRY(check_relation_session(relation, get_search_path()));
   co_return relation;
 }
 

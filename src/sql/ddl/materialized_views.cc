@@ -46,10 +46,7 @@ Task<Result<uint64_t>> store_view_result(DdlContext& context, Table table) {
 Task<Result<uint64_t>> populate_view(DdlContext& context, ObjectId id) {
   SessionSettings& settings = context.get_session().connection.get_settings();
   const absl::Cleanup restore_settings = [&settings, mark = settings.get_mark()] { settings.roll_back_to_mark(mark); };
-  const AccessPointer access = context.get_catalog()->access;
-  const RoleId owner = get_object_access(*access, id).owner;
-  if (owner != get_authorization(context.get_session()).get_current_roles().role)
-    SIDEDB_CO_TRY(settings.set_value(kRoleSetting, access->roles.at(owner).name, SettingScope::kTransaction));
+  const DefinerScope definer(context.get_session(), {get_object_access(*context.get_catalog()->access, id).owner});
 
   Table table = *context.get_table(id);
   table.is_populated = true;

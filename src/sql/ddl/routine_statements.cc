@@ -32,6 +32,7 @@ Result<RoutineParameter> read_routine_parameter(const DdlContext& context, const
   RoutineParameter parameter{.name = node.name,
                              .mode = kModes.at(node.mode - PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_IN)};
   SIDEDB_ASSIGN(parameter.type, resolve_routine_type(*node.arg_type, *catalog, context.get_search_path()));
+  SIDEDB_TRY(check_type_usage(context.get_session(), parameter.type));
   if (!is_row_type(parameter.type)) parameter.type = {parameter.type.id};
   if (node.arg_type->setof != 0 || parameter.type.id == TypeId::kVoid || parameter.type.id == kTriggerType)
     return make_routine_error("a parameter cannot be a set, void or a trigger");
@@ -82,6 +83,7 @@ Status set_result_type(const DdlContext& context, const PgQuery__CreateFunctionS
   if (statement.return_type != nullptr) {
     SIDEDB_ASSIGN(const SqlType type,
                   resolve_routine_type(*statement.return_type, *context.get_catalog(), context.get_search_path()));
+    SIDEDB_TRY(check_type_usage(context.get_session(), type));
     routine.result_type = is_row_type(type) ? type : SqlType{type.id};
     routine.returns_set = statement.return_type->setof != 0;
   }
@@ -207,6 +209,7 @@ Task<Status> create_routine(DdlContext& context, const PgQuery__CreateFunctionSt
     if (existing->extension) co_return make_unsupported_error("replacing a function of an extension");
     object = *existing;
     previous = existing->get_routine();
+    routine.owner = previous->owner;
   }
   SIDEDB_CO_TRY(set_result_type(context, statement, object.id, routine));
   if (previous != nullptr) SIDEDB_CO_TRY(check_replacement(*previous, routine));

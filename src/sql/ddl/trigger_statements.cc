@@ -34,7 +34,7 @@ std::vector<FieldReference> list_field_references(const std::string& condition) 
 Result<std::string> build_trigger_condition(const DdlContext& context, const Table& table, const Trigger& trigger,
                                             const ParseNode& node) {
   const CatalogPointer catalog = context.get_catalog();
-  const auto bind_condition = [&](const ParseNode& condition, BindOptions options) -> Status {
+  const auto bind_condition = [&](const ParseNode& condition, BindOptions options) -> Result<PrivilegeRequirements> {
     const std::vector<Variable> rows(2, make_null_row(table));
     VariableBindings bindings(get_condition_names(), get_condition_names().size() - 1, rows, false);
     options.variables = &bindings;
@@ -49,7 +49,7 @@ Result<std::string> build_trigger_condition(const DdlContext& context, const Tab
         return make_error(ErrorCode::kInvalidObjectDefinition,
                           "this trigger's WHEN condition cannot reference {} values", is_new ? "NEW" : "OLD");
     }
-    return Ok{};
+    return std::move(plan.privilege_requirements);
   };
   SIDEDB_TRY(bind_condition(node, context.get_bind_options(DefinitionKind::kNew)));
   SIDEDB_ASSIGN(const std::string text, format_expression(node));

@@ -104,9 +104,7 @@ Result<UserObjectPointer> resolve_user_object(const DdlContext& context, PgQuery
       object->get_routine()->is_procedure != expects_procedure)
     return make_error(ErrorCode::kWrongObjectType, "{} is not a {}", object->name,
                       expects_procedure ? "procedure" : "function");
-  const PrivilegeRequirement usage{describe_object(*context.get_catalog()->find_schema(object->schema_name)),
-                                   kUsagePrivilege};
-  SIDEDB_TRY(get_authorization(context.get_session()).check_requirements({&usage, 1}));
+  SIDEDB_TRY(check_schema_usage(context.get_session(), object->schema_name));
   return object;
 }
 
@@ -125,9 +123,9 @@ Result<ObjectId> add_user_object(const DdlContext& context, UserObject object) {
       define_new_object_access(*catalog->access, {get_authorization(context.get_session()).get_current_roles().role,
                                                   describe_object(object).kind,
                                                   catalog->find_schema(object.schema_name)->id, catalog->database});
+  if (object.has_body()) std::get<UserRoutine>(object.definition).owner = access.owner;
   SIDEDB_TRY(context.change_catalog(PutUserObject{std::move(object)}));
-  if (access.owner != kAdministratorRole || access.grants)
-    SIDEDB_TRY(context.change_catalog(ChangeAccess{.objects = {{id, access}}}));
+  SIDEDB_TRY(context.change_catalog(ChangeAccess{.objects = {{id, access}}}));
   return id;
 }
 

@@ -51,10 +51,12 @@ Result<NestedStatement::Execution> NestedStatement::bind_plan(const CallFrame& f
   SessionState& session = frame.session;
   const SessionSettings& settings = session.connection.get_settings();
   VariableBindings bindings(frame.names, scope_, frame.variables, frame.prefers_columns);
-  const BindOptions options{.time_zone = settings.get_time_zone(),
-                            .newest_usable_index = newest_usable_index,
-                            .search_path = &settings.get_search_path(),
-                            .variables = &bindings};
+  const BindOptions options{
+      .time_zone = settings.get_time_zone(),
+      .newest_usable_index = newest_usable_index,
+      .search_path = &settings.get_search_path(),
+      .definition_kind = frame.is_stored_definition ? DefinitionKind::kStored : DefinitionKind::kNone,
+      .variables = &bindings};
   const Computation computation(session.control);
   SIDEDB_TRY(check_database_qualifiers(*tree_, session.connection.get_startup_request().database));
   SIDEDB_ASSIGN(auto plan, plan_statement(get_node(), *session.engine.get_catalog(), options));

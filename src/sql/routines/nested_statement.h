@@ -16,6 +16,7 @@ struct CallFrame {
   bool prefers_columns = false;  // as VariableResolver
   // The statements of a STABLE or IMMUTABLE routine use the snapshot of the calling one, and cannot write.
   bool is_volatile = true;
+  bool is_stored_definition = false;  // the text is a result of qualify_names_with_oids()
 };
 
 struct NestedResult {

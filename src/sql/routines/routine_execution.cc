@@ -183,7 +183,6 @@ class CallScope {
   ~CallScope() {
     for (const auto& [name, value] : std::views::reverse(caller_settings_))
       std::ignore = settings_.set_value(name, value, SettingScope::kTransaction);
-    if (caller_definer_) settings_.set_definer_role(*caller_definer_);
     if (snapshot_) session_.engine.restore_snapshot(*snapshot_);
     session_.row_buffer = std::move(row_buffer_);
     --session_.call_depth;
@@ -199,11 +198,7 @@ class CallScope {
     }
     const UserRoutine& routine = *object.get_routine();
     if (routine.volatility == 'v') snapshot_ = session_.engine.retain_snapshot();
-    if (routine.is_security_definer) {
-      const SessionAuthorization& authorization = get_authorization(session_);
-      caller_definer_ = authorization.get_definer_role();
-      settings_.set_definer_role(get_object_access(authorization.get_access(), object.id).owner);
-    }
+    if (routine.is_security_definer) definer_.emplace(session_, get_function_definer(session_, object));
     for (const auto& [name, value] : routine.settings) {
       const Result<SessionSettings::Setting> previous = settings_.get_setting(name);
       caller_settings_.emplace_back(name, previous ? previous->value : "");
@@ -217,7 +212,7 @@ class CallScope {
   SessionSettings& settings_;
   std::string row_buffer_;
   std::shared_ptr<StatementView> snapshot_;
-  std::optional<RoleId> caller_definer_;
+  std::optional<DefinerScope> definer_;
   std::vector<std::pair<std::string, std::string>> caller_settings_;
 };
 

@@ -1,5 +1,7 @@
 #include "sql/routines/routine_function.h"
 
+#include "catalog/user_object_lookup.h"
+#include "sql/access/access_checks.h"
 #include "sql/functions/function_records.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/routines/routine_execution.h"
@@ -11,12 +13,18 @@ namespace {
 struct RoutineFunction : Function {
   UserObjectPointer object;
   std::vector<ResultColumn> columns;  // of a composite result, when the call was bound
+  // The call is in a stored definition, such as a CHECK, whose plan may not be that of the running statement.
+  bool is_stored_call = false;
 };
 
 Task<Result<NestedResult>> run_routine_call(const FunctionCall& call) {
   const auto& function = static_cast<const RoutineFunction&>(*call.expression.function);
   if (call.context.session == nullptr)
     co_return make_unsupported_error(fmt::format("function {} in this context", function.object->name));
+  if (function.is_stored_call) {
+    const PrivilegeRequirement requirement{describe_object(*function.object), kExecutePrivilege};
+    SIDEDB_CO_TRY(get_authorization(*call.context.session).check_requirements({&requirement, 1}));
+  }
   RoutineCall routine_call{function.object, call.arguments, {}, call.expression.type};
   for (const ExpressionPointer& argument : call.expression.arguments)
     routine_call.argument_types.push_back(argument->type);
@@ -66,6 +74,7 @@ Result<ExpressionPointer> make_routine_call(BindContext& context, const UserObje
   const auto function = std::make_shared<RoutineFunction>();
   function->object = object;
   function->routine = object->id;
+  function->is_stored_call = context.get_options().definition_kind != DefinitionKind::kNone;
   // The planner recognizes built-in functions by their names. No call is folded, because it needs the session.
   function->name = kRoutineCallName;
   function->parameter_types = routine.list_input_types();

@@ -57,7 +57,8 @@ Task<Result<bool>> TableTriggers::should_fire(SessionState& session, size_t trig
                                                       get_condition_names().size() - 1));
     conditions_.emplace(trigger_index, std::move(parsed));
   }
-  CallFrame frame{.session = session, .names = get_condition_names(), .is_volatile = false};
+  CallFrame frame{
+      .session = session, .names = get_condition_names(), .is_volatile = false, .is_stored_definition = true};
   SIDEDB_CO_ASSIGN(frame.variables.emplace_back(), make_row_variable(new_row));
   SIDEDB_CO_ASSIGN(frame.variables.emplace_back(), make_row_variable(old_row));
   SIDEDB_CO_ASSIGN(const NestedResult result, co_await conditions_.at(trigger_index).run_statement(frame));

@@ -38,11 +38,7 @@ Result<ObjectId> read_database_argument(const FunctionCall& call) {
     if (const std::optional<ObjectId> database = find_database_by_oid(access, call.get_integer(0))) return *database;
     return make_error(ErrorCode::kUndefinedObject, "database with OID {} does not exist", call.get_integer(0));
   }
-  const std::string_view name = call.get_string(0);
-  if (find_database_id(access, name) || name == kAdministratorName ||
-      name == call.context.session->connection.get_startup_request().database)
-    return resolve_database(access, name);
-  return make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist", name);
+  return resolve_database(access, call.get_string(0));
 }
 
 Task<Result<Value>> compute_database_size(FunctionCall call) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "sql/access/access_checks.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/constraints/stored_expressions.h"
@@ -34,16 +35,17 @@ std::vector<NamedOid> find_oid_qualifiers(const std::string& text) {
 
 }  // namespace
 
-Result<std::string> qualify_names_with_oids(const SessionState& session, std::string text, size_t text_offset,
-                                            absl::FunctionRef<Status(const BindOptions&)> bind_text) {
-  if (session.engine.get_catalog()->user_objects.empty()) return text;
+Result<std::string> qualify_names_with_oids(
+    const SessionState& session, std::string text, size_t text_offset,
+    absl::FunctionRef<Result<PrivilegeRequirements>(const BindOptions&)> bind_text) {
   std::map<size_t, uint32_t> oids_by_offset;
   BindOptions options{.search_path = &session.connection.get_settings().get_search_path(),
                       .definition_kind = DefinitionKind::kStored};
   options.observe_object_name = [&](int32_t location, const UserObject& object) {
     oids_by_offset[location - text_offset] = compute_oid(object.id);
   };
-  SIDEDB_TRY(bind_text(options));
+  SIDEDB_ASSIGN(const PrivilegeRequirements requirements, bind_text(options));
+  SIDEDB_TRY(get_authorization(session).check_requirements(requirements));
   if (oids_by_offset.empty()) return text;
   SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
   for (size_t first = tokens.size(); first-- > 0;) {
@@ -61,24 +63,33 @@ Result<std::string> qualify_names_with_oids(const SessionState& session, std::st
 
 Result<std::string> qualify_names_with_oids(const SessionState& session, const Table& table, std::string_view text) {
   return qualify_names_with_oids(
-      session, std::string(text), kExpressionPrefix.size(), [&](const BindOptions& options) -> Status {
+      session, std::string(text), kExpressionPrefix.size(),
+      [&](const BindOptions& options) -> Result<PrivilegeRequirements> {
         SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
         RowExpressions expressions(std::make_shared<const Table>(table));
         const CatalogPointer catalog = session.engine.get_catalog();
         SIDEDB_TRY(expressions.bind_expression(*catalog, parsed.get_node(), "DEFAULT", options));
-        return Ok{};
+        return std::move(expressions.get_plan().privilege_requirements);
       });
 }
 
 Result<std::string> qualify_names_with_oids(const SessionState& session, const View& view) {
-  return qualify_names_with_oids(session, view.definition, 0, [&](const BindOptions& options) -> Status {
-    SIDEDB_ASSIGN(const auto tree, ParseTree::parse(view.definition));
-    const CatalogPointer catalog = session.engine.get_catalog();
-    Plan plan;
-    BindContext context(*catalog, options, plan);
-    SIDEDB_TRY(bind_query(context, {.view = &view}, *tree->get_statement(0).select_stmt));
-    return Ok{};
-  });
+  return qualify_names_with_oids(
+      session, view.definition, 0, [&](const BindOptions& options) -> Result<PrivilegeRequirements> {
+        SIDEDB_ASSIGN(const auto tree, ParseTree::parse(view.definition));
+        const CatalogPointer catalog = session.engine.get_catalog();
+        Plan plan;
+        BindContext context(*catalog, options, plan);
+        SIDEDB_TRY(bind_query(context, {.view = &view}, *tree->get_statement(0).select_stmt));
+        // As in PostgreSQL, only the queries of the view need the other privileges.
+        PrivilegeRequirements requirements = std::move(plan.privilege_requirements);
+        std::erase_if(requirements,
+                      [](const auto& requirement) { return requirement.object.kind != ObjectKind::kSchema; });
+        for (const ViewRelation& relation : view.relations)
+          std::ranges::move(list_requirements(*catalog, find_relation(*catalog, relation.object_id), 0),
+                            std::back_inserter(requirements));
+        return requirements;
+      });
 }
 
 std::string print_user_object_names(const Catalog& catalog, const SearchPath& search_path, std::string text) {

@@ -12,9 +12,14 @@ namespace sidedb {
 
 struct BindOptions;
 
-// bind_text binds text, which starts at text_offset of what it has parsed.
-Result<std::string> qualify_names_with_oids(const SessionState& session, std::string text, size_t text_offset,
-                                            absl::FunctionRef<Status(const BindOptions&)> bind_text);
+using PrivilegeRequirements = std::vector<PrivilegeRequirement>;
+
+// Every definition that the catalog stores as text passes through this function. Later statements find its objects by
+// their OIDs, so this is the only check of USAGE on their schemas. bind_text binds text, which starts at text_offset of
+// what it has parsed, and returns what the current user needs.
+Result<std::string> qualify_names_with_oids(
+    const SessionState& session, std::string text, size_t text_offset,
+    absl::FunctionRef<Result<PrivilegeRequirements>(const BindOptions&)> bind_text);
 // text is an expression over the columns of table, and is bound with the session's search path.
 Result<std::string> qualify_names_with_oids(const SessionState& session, const Table& table, std::string_view text);
 // The same for the definition of view, whose relations are known.

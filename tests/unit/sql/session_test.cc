@@ -29,7 +29,7 @@ class FakeConnection final : public SessionContext {
   Task<Result<bool>> has_pipelined_request() override { co_return false; }
 
  private:
-  StartupRequest request_;
+  StartupRequest request_{.database = "sidedb"};
   SessionSettings settings_;
   MemoryPool memory_{UINT64_MAX};
   ComputationControl control_{memory_};
