@@ -4,12 +4,16 @@ import os
 import re
 
 import psycopg
+import pytest
 from support.cluster import REPOSITORY, SIDEDB, run_program
 
 
-def run_guide(source_url, cluster, directory, edit_schema=lambda schema: schema):
+def run_guide(source_url, cluster, directory, edit_schema=lambda schema: schema, is_small=False):
     """Runs the guide's code blocks in order. edit_schema changes the text of schema.sql after pg_dump."""
-    setup, dump, *steps = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/migration.md").read_text(), re.DOTALL)
+    guide = (REPOSITORY / "docs/migration.md").read_text()
+    if is_small:
+        guide = re.sub(r"## 2\. .*(?=## 4\. )", "", guide, flags=re.DOTALL).replace("--schema-only ", "")
+    setup, dump, *steps = re.findall(r"```sh\n(.*?)```", guide, re.DOTALL)
     environment = os.environ | {
         "source": source_url,
         "cluster": str(cluster.cluster_file),
@@ -69,3 +73,48 @@ def test_migration_does_not_depend_on_the_output_formats_of_the_source(cluster, 
     run_guide(postgres.url, cluster, tmp_path)
     assert administrator.execute("TABLE voyages").fetchall() == expected_rows
     assert administrator.execute("INSERT INTO voyages DEFAULT VALUES RETURNING id").fetchone() == (2,)
+
+
+RULES_SCHEMA = """
+CREATE FUNCTION is_container(value text) RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT length(value) = 4';
+CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.revision := NEW.revision + 1; RETURN NEW; END';
+CREATE TABLE customers (id serial PRIMARY KEY);
+CREATE TABLE bookings (id serial PRIMARY KEY, customer int REFERENCES customers, price int, revision int DEFAULT 0,
+    container text CHECK (is_container(container)));
+CREATE TRIGGER revise BEFORE INSERT ON bookings FOR EACH ROW EXECUTE FUNCTION revise();
+CREATE TRIGGER revise_again BEFORE INSERT ON bookings FOR EACH ROW EXECUTE FUNCTION revise();
+ALTER TABLE bookings DISABLE TRIGGER revise_again;
+INSERT INTO customers DEFAULT VALUES; INSERT INTO bookings (customer, price, container) VALUES (1, -5, 'MSCU');
+ALTER TABLE bookings ADD CHECK (price > 0) NOT VALID
+"""
+
+
+def create_source_with_rules(postgres, name):
+    with postgres.connect() as connection:
+        connection.execute(f"CREATE DATABASE {name}")
+    source_url = psycopg.conninfo.make_conninfo(postgres.url, dbname=name)
+    with psycopg.connect(source_url, autocommit=True) as source:
+        source.execute(RULES_SCHEMA)
+    return source_url
+
+
+@pytest.mark.parametrize("is_small", [False, True])
+def test_each_variant_keeps_constraints_and_triggers(create_cluster, postgres, tmp_path, is_small):
+    cluster = create_cluster("--loaders=1", "--scan-workers=1")
+    run_guide(create_source_with_rules(postgres, f"rules_{is_small:d}"), cluster, tmp_path, is_small=is_small)
+    insertion = "INSERT INTO bookings (customer, price, container) VALUES "
+    with cluster.connect_primary() as primary:
+        primary.execute(insertion + "(1, 5, 'MAEU')")
+        assert primary.execute("TABLE bookings ORDER BY 1").fetchall() == [(1, 1, -5, 1, "MSCU"), (2, 1, 5, 1, "MAEU")]
+        for row, name in [("(9, 5, 'MAEU')", "customer"), ("(1, 0, 'MAEU')", "price"), ("(1, 5, 'x')", "container")]:
+            with pytest.raises(psycopg.IntegrityError, match=f"bookings_{name}_"):
+                primary.execute(insertion + row)
+
+
+def test_verification_names_a_missing_constraint(create_cluster, postgres, tmp_path):
+    def remove_foreign_key(schema):
+        return re.sub(r"ALTER TABLE[^;]*FOREIGN KEY[^;]*;", "", schema)
+
+    cluster = create_cluster("--loaders=1", "--scan-workers=1")
+    with pytest.raises(AssertionError, match=r"< bookings_customer_fkey\|true"):
+        run_guide(create_source_with_rules(postgres, "edited"), cluster, tmp_path, remove_foreign_key)
