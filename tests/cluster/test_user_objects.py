@@ -171,3 +171,12 @@ def test_restart_keeps_only_permanent_objects(create_cluster):
         assert fetch_value(connection, TEMPORARY_SCHEMAS) == 0
         assert fetch_value(connection, "INSERT INTO berths DEFAULT VALUES RETURNING position") == "port"
         connection.execute("DROP TABLE berths; DROP TYPE side")
+
+
+def test_label_with_a_quote_that_a_trigger_names_is_not_renamed(administrator):
+    administrator.execute("""CREATE TYPE resolution AS ENUM ('won''t fix'); CREATE TABLE reports (state resolution);
+        CREATE FUNCTION keep_report() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER keep_report BEFORE INSERT ON reports FOR EACH ROW WHEN (NEW.state = 'won''t fix')
+            EXECUTE FUNCTION keep_report()""")
+    with pytest.raises(errors.FeatureNotSupported):
+        administrator.execute("ALTER TYPE resolution RENAME VALUE 'won''t fix' TO 'declined'")

@@ -27,3 +27,5 @@ CREATE VIEW city_names AS SELECT name, ascii_name FROM cities;
 SELECT lower(name), lower(ascii_name) FROM copied_cities;
 SELECT lower(name), lower(ascii_name) FROM city_names;
 SELECT datlocprovider, datlocale, datcollate FROM pg_database WHERE datname = current_database();
+SELECT chr(8490) ~* 'k|x', chr(8490) ~ '[Kk]|x', chr(383) ~* 's|x', chr(383) ~* '[s]|x', 'K' ~* 'k|x', 's' ~* '[^s]|x';
+SELECT 'a b' ~* '\ys', 'k' ~* '\yk\y|x', regexp_replace('Ks sK', '\y[KS]', '-', 'g');

@@ -107,3 +107,13 @@ SELECT * FROM bit_or(1); -- error 42803
 CREATE FUNCTION "ARRAY ELEMENT"(text, text, text) RETURNS text LANGUAGE sql AS 'SELECT $1';
 SELECT "ARRAY ELEMENT"(1, 2); -- error 42883
 DROP FUNCTION bit_or(text), "ARRAY ELEMENT";
+
+-- Overloads of built-in functions.
+CREATE SCHEMA overloads; CREATE TABLE overloads.ports (id int PRIMARY KEY, name varchar); INSERT INTO overloads.ports VALUES (1, 'Oslo'); SET search_path = overloads;
+SELECT lower(name) FROM ports WHERE id = 1;
+CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS $$ SELECT 'overload' $$; CREATE FUNCTION pi() RETURNS float8 LANGUAGE sql AS 'SELECT 3';
+SELECT lower(name) FROM ports WHERE id = 1;
+SELECT pi();
+SET search_path = overloads, pg_catalog;
+SELECT pi(), pg_catalog.pi();
+RESET search_path; DROP SCHEMA overloads CASCADE;

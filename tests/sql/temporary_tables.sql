@@ -40,3 +40,6 @@ UPDATE unlogged SET weights[-1] = 7.6 RETURNING weights;
 UPDATE unlogged SET grid[3][1] = 'x'; -- error 2202E
 UPDATE unlogged SET grid[1] = 'x'; -- error 2202E
 UPDATE unlogged SET weights[NULL] = 1; -- error 22004
+CREATE TEMP TABLE emptied_parents (id int PRIMARY KEY) ON COMMIT DELETE ROWS;
+CREATE TEMP TABLE kept_children (id int REFERENCES emptied_parents); -- error 0A000
+CREATE TEMP TABLE emptied_children (id int REFERENCES emptied_parents) ON COMMIT DELETE ROWS; INSERT INTO emptied_parents VALUES (1); INSERT INTO emptied_children VALUES (1);

@@ -42,6 +42,11 @@ SCHEDULES = {
         (0, "SELECT size FROM parents WHERE id = 2 FOR KEY SHARE", [2]),
         (0, "SELECT code FROM parents WHERE id = 1 FOR KEY SHARE", "40001"),
     ],
+    "FOR KEY SHARE allows a change of a partial unique index": [
+        (0, "CREATE UNIQUE INDEX ON parents (size) WHERE size > 0"),
+        (0, "BEGIN; INSERT INTO children (parent) VALUES (2)"),
+        (1, f"{SHORT_TIMEOUT} UPDATE parents SET size = 0 WHERE id = 2 RETURNING id", [2]),
+    ],
     "FOR UPDATE skips a row that its statement has written": [
         (
             0,

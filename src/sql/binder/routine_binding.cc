@@ -60,17 +60,26 @@ std::optional<RoutineCandidate> match_arguments(UserObjectPointer object, std::s
 // The result is empty if a built-in overload of name fits best.
 Result<std::optional<RoutineCandidate>> choose_candidate(const FunctionRegistry& builtins, const QualifiedName& name,
                                                          std::span<const RoutineCandidate> candidates,
-                                                         std::span<const TypeId> types, bool has_names) {
+                                                         std::span<const TypeId> types, bool has_names,
+                                                         const SearchPath& search_path) {
   FunctionRegistry overloads;
-  for (const RoutineCandidate& candidate : candidates)
+  const auto add_candidate = [&](const RoutineCandidate& candidate) {
     overloads.add_function(
         {.name = name.name, .parameter_types = candidate.list_argument_types(), .aggregate = Aggregate()});
-  // They replace the candidates with the same types, because pg_catalog is first in the search path.
+  };
+  std::ranges::for_each(candidates, add_candidate);
+  // They replace the candidates with the same types, because pg_catalog is first unless the search path names it.
   if (const auto* builtin_overloads = builtins.find_overloads(name.name);
       builtin_overloads != nullptr && name.schema_name.empty() && !has_names && !is_syntax_function(name.name)) {
     for (const Function& overload : *builtin_overloads) {
       if (!overload.is_unicode_variant()) overloads.add_function(overload);
     }
+  }
+  const auto builtin_schema = std::ranges::find(search_path, "pg_catalog");
+  for (const RoutineCandidate& candidate : candidates) {
+    if (builtin_schema != search_path.end() &&
+        std::ranges::find(search_path, candidate.object->schema_name) < builtin_schema)
+      add_candidate(candidate);
   }
   SIDEDB_ASSIGN(const Function* function, resolve_overload(overloads, name.name, types, CallSyntax::kFunction));
   if (function->name.data() != name.name.data()) return std::nullopt;
@@ -147,7 +156,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_routine_call(const PgQuery__Fun
   }
   SIDEDB_ASSIGN(const auto candidate,
                 choose_candidate(*context_.get_options().functions, name, candidates, list_expression_types(arguments),
-                                 !names.empty() && !names.back().empty()));
+                                 !names.empty() && !names.back().empty(), context_.get_search_path()));
   if (!candidate) {
     if (use == RoutineUse::kProcedure) return make_error(ErrorCode::kWrongObjectType, "{} is not a procedure", name);
     if (takes_sequence_argument(name.name))

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/materialized_view.h"
+#include "catalog/user_object_lookup.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/name_scope.h"
@@ -182,6 +183,7 @@ Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, c
                                                    const BindOptions& options) {
   const DetachableSection section;
   auto plan = std::make_shared<Plan>();
+  plan->newest_user_object = find_newest_user_object(catalog);
   BindContext context(catalog, options, *plan);
   const Status status = statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT
                             ? fill_explain_plan(context, *statement.explain_stmt)

@@ -181,7 +181,8 @@ Task<Status> TableConstraints::prepare_index_write(ExecutionContext& context, si
   if (keeps_value && old_row.key == new_row.key) co_return Ok{};
   // Also if the value only moves to another key: between a reader's two reads, it would seem to have no row.
   if (old_value.must_be_unique) {
-    SIDEDB_CO_TRY(co_await lock_row_with_timeout(session, get_table().id, old_row.key, RowLockMode::kUpdate, true));
+    if (index.definition->is_plain())  // a foreign key can reference no other
+      SIDEDB_CO_TRY(co_await lock_row_with_timeout(session, get_table().id, old_row.key, RowLockMode::kUpdate, true));
     SIDEDB_CO_TRY(co_await lock_row_with_timeout(session, map, old_value.prefix, RowLockMode::kUpdate, true));
   }
   if (new_value.must_be_unique && !keeps_value) {

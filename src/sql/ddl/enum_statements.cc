@@ -1,5 +1,6 @@
 // CREATE TYPE ... AS ENUM, and ALTER TYPE ... ADD VALUE and RENAME VALUE.
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include "catalog/materialized_view.h"
 #include "catalog/user_object_lookup.h"
 #include "sql/ddl/table_building.h"
@@ -134,7 +135,9 @@ class LabelRenamer {
 // Unlike other definitions, those of triggers and functions keep their literals.
 Status check_label_not_named(const Catalog& catalog, const UserObject& type, std::string_view label) {
   const auto check_text = [&](std::string_view text, std::string_view noun, std::string_view name) -> Status {
-    if (!absl::StrContains(text, label)) return Ok{};
+    // A literal escapes quotes and backslashes, so only the parts between them must occur.
+    const std::vector<std::string_view> parts = absl::StrSplit(label, absl::ByAnyChar(R"('"\)"));
+    if (!std::ranges::all_of(parts, [&](std::string_view part) { return absl::StrContains(text, part); })) return Ok{};
     return make_unsupported_error(fmt::format(R"(renaming a label that {} "{}" may name)", noun, name));
   };
   for (const ObjectId table : list_using_tables(catalog, type)) {

@@ -74,6 +74,18 @@ std::vector<CatalogChange> list_schema_drops(const Catalog& catalog, std::string
   return changes;
 }
 
+// For a table with ON COMMIT DELETE ROWS.
+Status check_children_are_emptied(const DdlContext& context, const Table& table) {
+  const std::map<ObjectId, bool>& actions = context.get_session().commit_actions;
+  for (const ObjectId child : table.referencing_tables) {
+    if (const auto action = actions.find(child); action != actions.end() && !action->second) continue;
+    return Error{ErrorCode::kFeatureNotSupported, "unsupported ON COMMIT and foreign key combination",
+                 fmt::format(R"(Table "{}" references "{}", but they do not have the same ON COMMIT setting.)",
+                             context.get_table(child)->name, table.name)};
+  }
+  return Ok{};
+}
+
 Task<Status> run_commit_actions(SessionState& session) {
   SIDEDB_CO_TRY(co_await get_foreign_key_queue(session).check_deferred_events(session, true));
   session.transaction.foreign_key_queue = nullptr;
@@ -88,6 +100,7 @@ Task<Status> run_commit_actions(SessionState& session) {
     const std::shared_ptr<const Table> table = context.get_catalog()->find_table(id);
     if (!table) continue;
     if (!drops_table) {
+      SIDEDB_CO_TRY(check_children_are_emptied(context, *table));
       Lsn lsn;
       SIDEDB_CO_TRY(co_await session.engine.lock_table(table->id, TableLockMode::kAccessShare));
       session.begin_statement();

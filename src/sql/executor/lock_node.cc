@@ -19,7 +19,7 @@ Result<bool> have_equal_unique_keys(const TableReference& reference, std::string
   SIDEDB_TRY(reference.decode_row(row, cells));
   SIDEDB_TRY(reference.decode_row(other_row, other_cells));
   for (size_t i = 0; i < reference.table->indexes.size(); ++i) {
-    if (!reference.table->indexes[i].is_unique) continue;
+    if (!reference.table->indexes[i].is_unique || !reference.table->indexes[i].is_plain()) continue;
     std::string key;
     std::string other_key;
     SIDEDB_TRY(reference.codec.get_index_codec(i).append_value(key, cells));

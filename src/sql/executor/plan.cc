@@ -33,7 +33,7 @@ bool Plan::is_valid_for(const Catalog& catalog) const {
   const auto is_defined = [&](const QualifiedName& name) {
     return catalog.find_schema(name.schema_name) != nullptr && find_relation(catalog, name);
   };
-  if (!user_objects.empty() && !has_current_user_objects(catalog)) return false;
+  if (newest_user_object != find_newest_user_object(catalog) || !has_current_user_objects(catalog)) return false;
   if (!std::ranges::all_of(row_type_tables, [&](const auto& table) { return catalog.find_table(table->id) == table; }))
     return false;
   if (catalog.schemas.size() > 1 && std::ranges::any_of(shadowing_names, is_defined)) return false;
@@ -46,8 +46,7 @@ bool Plan::has_current_user_objects(const Catalog& catalog) const {
     const auto found = catalog.user_objects.find(object->id);
     return found != catalog.user_objects.end() && found->second == object;
   };
-  return std::ranges::all_of(user_objects, is_current) &&
-         (!newest_user_object || newest_user_object == find_newest_user_object(catalog));
+  return std::ranges::all_of(user_objects, is_current);
 }
 
 bool Plan::reads_table(MapId table) const {

@@ -295,6 +295,10 @@ class PatternTranslator {
       written_bytes_ += member.size();
       if (written_bytes_ > kMaximumTranslatedBytes) return make_feature_error("this number of character classes");
     } while (is_list && !consume_prefix("]"));
+    // RE2 treats [Kk] and [Ss] as a letter without case, which in an alternation also matches the Kelvin sign or the
+    // long s. No text has the character that is added here.
+    if (absl::StrContains(text, format_code_points('K', 'K')) || absl::StrContains(text, format_code_points('S', 'S')))
+      text += format_code_points(0, 0);
     return PatternNode{.text = text + ']'};
   }
 
