@@ -117,3 +117,23 @@ SELECT pi();
 SET search_path = overloads, pg_catalog;
 SELECT pi(), pg_catalog.pi();
 RESET search_path; DROP SCHEMA overloads CASCADE;
+
+-- Overloads for row types, and in several schemas.
+CREATE TABLE left_rows (id int); CREATE TABLE right_rows (id int); INSERT INTO left_rows VALUES (1); INSERT INTO right_rows VALUES (2); CREATE FUNCTION label_row(left_rows) RETURNS text LANGUAGE sql AS $$ SELECT 'left' || ($1).id $$;
+SELECT label_row(right_rows) FROM right_rows; -- error 42883
+SELECT label_row(ROW(3));
+CREATE FUNCTION label_row(right_rows) RETURNS text LANGUAGE sql AS $$ SELECT 'right' || ($1).id $$;
+SELECT label_row(left_rows), label_row(right_rows) FROM left_rows, right_rows;
+CREATE SCHEMA earlier; CREATE SCHEMA later; SET search_path = earlier, later, earlier;
+CREATE FUNCTION earlier.collect(VARIADIC int[]) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE FUNCTION later.collect(int) RETURNS int LANGUAGE sql AS 'SELECT 2';
+CREATE FUNCTION earlier.complete(int, int DEFAULT 1) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE FUNCTION later.complete(int) RETURNS int LANGUAGE sql AS 'SELECT 2';
+CREATE FUNCTION earlier.named(a int) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE FUNCTION later.named(b int) RETURNS int LANGUAGE sql AS 'SELECT 2';
+SELECT collect(0), complete(0), named(0), named(b => 0);
+RESET search_path; DROP SCHEMA earlier, later CASCADE;
+
+-- A function reads the table that its statement rewrites.
+CREATE TABLE categories (id int PRIMARY KEY, parent int, name text UNIQUE); INSERT INTO categories VALUES (1, 3, 'a'), (2, 1, 'b'), (3, NULL, 'c');
+CREATE FUNCTION get_category_name(int) RETURNS text STABLE LANGUAGE sql AS 'SELECT name FROM categories WHERE id = $1'; CREATE FUNCTION get_last_category() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT id FROM categories WHERE name = 'c'); END $$;
+ALTER TABLE categories ALTER parent TYPE text USING get_category_name(parent);
+ALTER TABLE categories ADD last_id int DEFAULT get_last_category();
+SELECT * FROM categories;

@@ -7,6 +7,7 @@
 #include "sql/parser/expression_text.h"
 #include "sql/routines/routine_function.h"
 #include "types/oid_qualifier.h"
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -57,6 +58,16 @@ std::optional<RoutineCandidate> match_arguments(UserObjectPointer object, std::s
   return candidate;
 }
 
+// Overload resolution knows all row types as record. A row without the type of a relation fits each of them.
+bool accepts_row_types(const RoutineCandidate& candidate, const ExpressionList& arguments) {
+  const auto is_relation_row = [](SqlType type) { return get_external_type(type).id != type.id; };
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    const SqlType type = candidate.parameters[candidate.positions[i]]->type;
+    if (is_relation_row(type) && is_relation_row(arguments[i]->type) && type != arguments[i]->type) return false;
+  }
+  return true;
+}
+
 // The result is empty if a built-in overload of name fits best.
 Result<std::optional<RoutineCandidate>> choose_candidate(const FunctionRegistry& builtins, const QualifiedName& name,
                                                          std::span<const RoutineCandidate> candidates,
@@ -87,6 +98,8 @@ Result<std::optional<RoutineCandidate>> choose_candidate(const FunctionRegistry&
   std::ranges::copy_if(candidates, std::back_inserter(matches), [&](const RoutineCandidate& candidate) {
     return candidate.list_argument_types() == function->parameter_types;
   });
+  const std::string& first_schema = matches.front().object->schema_name;
+  std::erase_if(matches, [&](const RoutineCandidate& match) { return match.object->schema_name != first_schema; });
   if (matches.size() > 1)
     std::erase_if(matches, [](const RoutineCandidate& match) { return match.collects_arguments; });
   if (matches.size() == 1) return std::optional(matches.front());
@@ -134,7 +147,15 @@ std::vector<UserObjectPointer> list_called_routines(const BindContext& context, 
   if (context.get_catalog().user_objects.empty() || !name) return {};
   // Stored text has an OID wherever it does not mean a built-in function.
   if (context.has_only_oid_names() && !parse_oid_qualifier(name->schema_name)) return {};
-  return list_user_routines(context.get_catalog(), *name, context.get_search_path());
+  if (!name->schema_name.empty()) return list_user_routines(context.get_catalog(), *name, context.get_search_path());
+  // One hides another only if both fit the call, so all are listed, in the order of the search path.
+  std::vector<UserObjectPointer> routines;
+  for (const std::string& schema_name : context.get_search_path()) {
+    for (UserObjectPointer& routine : list_user_routines(context.get_catalog(), *name, {schema_name})) {
+      if (std::ranges::count(routines, routine) == 0) routines.push_back(std::move(routine));
+    }
+  }
+  return routines;
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_routine_call(const PgQuery__FuncCall& call, RoutineUse use) {
@@ -151,8 +172,8 @@ Result<ExpressionPointer> ExpressionBinder::bind_routine_call(const PgQuery__Fun
   }
   std::vector<RoutineCandidate> candidates;
   for (UserObjectPointer& object : list_called_routines(context_, call)) {
-    if (auto candidate = match_arguments(std::move(object), names, call.func_variadic != 0))
-      candidates.push_back(*std::move(candidate));
+    auto candidate = match_arguments(std::move(object), names, call.func_variadic != 0);
+    if (candidate && accepts_row_types(*candidate, arguments)) candidates.push_back(*std::move(candidate));
   }
   SIDEDB_ASSIGN(const auto candidate,
                 choose_candidate(*context_.get_options().functions, name, candidates, list_expression_types(arguments),

@@ -1,5 +1,7 @@
 #include "sql/ddl/table_building.h"
 
+#include <deque>
+
 #include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/ddl/staged_building.h"
@@ -37,11 +39,31 @@ Task<Status> fill_index(DdlContext& context, const Table& table, const Index& in
   co_return co_await visit_latest_rows(execution, table.id, {}, write_entries);
 }
 
-// Writes the rows of the map source into table, whose map the transaction has created.
-Task<Status> copy_rows(DdlContext& context, MapId source, const Table& table, const ColumnConversion& conversion) {
-  SessionState& session = context.get_session();
-  ExecutionContext execution =
-      conversion.value ? conversion.expressions->make_context(session) : ExecutionContext{.session = &session};
+Task<Result<Value>> convert_row(ExecutionContext& execution, const ColumnConversion& conversion, const KeyedRow& row) {
+  SIDEDB_CO_TRY(conversion.expressions->get_reference().load_row(execution.frame, row));
+  co_return co_await evaluate_expression(*conversion.value, execution);
+}
+
+// The new value for each row of the map source, in key order.
+Task<Result<std::deque<Value>>> convert_rows(ExecutionContext& execution, MapId source,
+                                             const ColumnConversion& conversion) {
+  std::deque<Value> values;
+  const auto add_values = [&](std::span<KeyedRow> rows) -> Task<Result<Flow>> {
+    for (const KeyedRow& row : rows) {
+      SIDEDB_CO_ASSIGN(values.emplace_back(), co_await convert_row(execution, conversion, row));
+      SIDEDB_CO_TRY(execution.count_buffered_bytes(values.back().get_memory_bytes()));
+    }
+    co_return Flow::kContinue;
+  };
+  SIDEDB_CO_TRY(co_await visit_latest_rows(execution, source, {}, add_values));
+  co_return values;
+}
+
+// Writes the rows of the map source into table, whose map the transaction has created. converted_values is empty, or
+// the result of convert_rows().
+Task<Status> copy_rows(ExecutionContext& execution, MapId source, const Table& table,
+                       const ColumnConversion& conversion, std::deque<Value> converted_values) {
+  SessionState& session = *execution.session;
   const RowBuilder codec(table);
   const EnumColumns enum_columns(table);
   CellList cells(table.columns.size());
@@ -51,9 +73,13 @@ Task<Status> copy_rows(DdlContext& context, MapId source, const Table& table, co
       SIDEDB_CO_TRY(codec.decode_row(*row.row, cells));
       Value value;
       arena.clear();
+      if (!converted_values.empty()) {
+        value = std::move(converted_values.front());
+        converted_values.pop_front();
+      } else if (conversion.value) {
+        SIDEDB_CO_ASSIGN(value, co_await convert_row(execution, conversion, row));
+      }
       if (conversion.value) {
-        SIDEDB_CO_TRY(conversion.expressions->get_reference().load_row(execution.frame, row));
-        SIDEDB_CO_ASSIGN(value, co_await evaluate_expression(*conversion.value, execution));
         cells[table.get_column_index(conversion.column)] =
             convert_value_to_cell(table.get_column(conversion.column).type, value, arena);
       }
@@ -132,9 +158,17 @@ Task<Status> rewrite_table(DdlContext& context, Table definition, ColumnConversi
   if (is_staged)
     co_return co_await stage_rewritten_table(context, std::move(definition),
                                              conversion.loader_cast == CastContext::kExplicit);
+  SessionState& session = context.get_session();
+  ExecutionContext execution =
+      conversion.value ? conversion.expressions->make_context(session) : ExecutionContext{.session = &session};
+  // A routine may read the table, which is incomplete once it has its new maps.
+  std::deque<Value> converted_values;
+  if (conversion.value && conversion.expressions->get_plan().calls_routines) {
+    SIDEDB_CO_ASSIGN(converted_values, co_await convert_rows(execution, source, conversion));
+  }
   SIDEDB_CO_TRY(replace_maps(context, std::move(definition)));
   const std::shared_ptr<const Table> table = context.get_table(id);
-  SIDEDB_CO_TRY(co_await copy_rows(context, source, *table, conversion));
+  SIDEDB_CO_TRY(co_await copy_rows(execution, source, *table, conversion, std::move(converted_values)));
   for (const Index& index : table->indexes) SIDEDB_CO_TRY(co_await fill_index(context, *table, index));
   co_return Ok{};
 }
