@@ -7,6 +7,7 @@
 #include "sql/parser/expression_text.h"
 #include "sql/routines/routine_function.h"
 #include "types/oid_qualifier.h"
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -57,20 +58,39 @@ std::optional<RoutineCandidate> match_arguments(UserObjectPointer object, std::s
   return candidate;
 }
 
+// Overload resolution knows all row types as record. A row without the type of a relation fits each of them.
+bool accepts_row_types(const RoutineCandidate& candidate, const ExpressionList& arguments) {
+  const auto is_relation_row = [](SqlType type) { return get_external_type(type).id != type.id; };
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    const SqlType type = candidate.parameters[candidate.positions[i]]->type;
+    if (is_relation_row(type) && is_relation_row(arguments[i]->type) && type != arguments[i]->type) return false;
+  }
+  return true;
+}
+
 // The result is empty if a built-in overload of name fits best.
 Result<std::optional<RoutineCandidate>> choose_candidate(const FunctionRegistry& builtins, const QualifiedName& name,
                                                          std::span<const RoutineCandidate> candidates,
-                                                         std::span<const TypeId> types, bool has_names) {
+                                                         std::span<const TypeId> types, bool has_names,
+                                                         const SearchPath& search_path) {
   FunctionRegistry overloads;
-  for (const RoutineCandidate& candidate : candidates)
+  const auto add_candidate = [&](const RoutineCandidate& candidate) {
     overloads.add_function(
         {.name = name.name, .parameter_types = candidate.list_argument_types(), .aggregate = Aggregate()});
-  // They replace the candidates with the same types, because pg_catalog is first in the search path.
+  };
+  std::ranges::for_each(candidates, add_candidate);
+  // They replace the candidates with the same types, because pg_catalog is first unless the search path names it.
   if (const auto* builtin_overloads = builtins.find_overloads(name.name);
       builtin_overloads != nullptr && name.schema_name.empty() && !has_names && !is_syntax_function(name.name)) {
     for (const Function& overload : *builtin_overloads) {
       if (!overload.is_unicode_variant()) overloads.add_function(overload);
     }
+  }
+  const auto builtin_schema = std::ranges::find(search_path, "pg_catalog");
+  for (const RoutineCandidate& candidate : candidates) {
+    if (builtin_schema != search_path.end() &&
+        std::ranges::find(search_path, candidate.object->schema_name) < builtin_schema)
+      add_candidate(candidate);
   }
   SIDEDB_ASSIGN(const Function* function, resolve_overload(overloads, name.name, types, CallSyntax::kFunction));
   if (function->name.data() != name.name.data()) return std::nullopt;
@@ -78,6 +98,8 @@ Result<std::optional<RoutineCandidate>> choose_candidate(const FunctionRegistry&
   std::ranges::copy_if(candidates, std::back_inserter(matches), [&](const RoutineCandidate& candidate) {
     return candidate.list_argument_types() == function->parameter_types;
   });
+  const std::string& first_schema = matches.front().object->schema_name;
+  std::erase_if(matches, [&](const RoutineCandidate& match) { return match.object->schema_name != first_schema; });
   if (matches.size() > 1)
     std::erase_if(matches, [](const RoutineCandidate& match) { return match.collects_arguments; });
   if (matches.size() == 1) return std::optional(matches.front());
@@ -125,7 +147,15 @@ std::vector<UserObjectPointer> list_called_routines(const BindContext& context, 
   if (context.get_catalog().user_objects.empty() || !name) return {};
   // Stored text has an OID wherever it does not mean a built-in function.
   if (context.has_only_oid_names() && !parse_oid_qualifier(name->schema_name)) return {};
-  return list_user_routines(context.get_catalog(), *name, context.get_search_path());
+  if (!name->schema_name.empty()) return list_user_routines(context.get_catalog(), *name, context.get_search_path());
+  // One hides another only if both fit the call, so all are listed, in the order of the search path.
+  std::vector<UserObjectPointer> routines;
+  for (const std::string& schema_name : context.get_search_path()) {
+    for (UserObjectPointer& routine : list_user_routines(context.get_catalog(), *name, {schema_name})) {
+      if (std::ranges::count(routines, routine) == 0) routines.push_back(std::move(routine));
+    }
+  }
+  return routines;
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_routine_call(const PgQuery__FuncCall& call, RoutineUse use) {
@@ -142,12 +172,12 @@ Result<ExpressionPointer> ExpressionBinder::bind_routine_call(const PgQuery__Fun
   }
   std::vector<RoutineCandidate> candidates;
   for (UserObjectPointer& object : list_called_routines(context_, call)) {
-    if (auto candidate = match_arguments(std::move(object), names, call.func_variadic != 0))
-      candidates.push_back(*std::move(candidate));
+    auto candidate = match_arguments(std::move(object), names, call.func_variadic != 0);
+    if (candidate && accepts_row_types(*candidate, arguments)) candidates.push_back(*std::move(candidate));
   }
   SIDEDB_ASSIGN(const auto candidate,
                 choose_candidate(*context_.get_options().functions, name, candidates, list_expression_types(arguments),
-                                 !names.empty() && !names.back().empty()));
+                                 !names.empty() && !names.back().empty(), context_.get_search_path()));
   if (!candidate) {
     if (use == RoutineUse::kProcedure) return make_error(ErrorCode::kWrongObjectType, "{} is not a procedure", name);
     if (takes_sequence_argument(name.name))
