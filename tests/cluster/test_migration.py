@@ -30,6 +30,7 @@ def replace_by_plain_tables(schema):
     schema = re.sub(r" GENERATED ALWAYS AS .* STORED|\nPARTITION BY [^;]*", "", schema)
     schema = re.sub(r"^(CREATE|ALTER) TABLE [^;]*events_\d[^;]*;", "", schema, flags=re.MULTILINE)
     schema = re.sub(r"\)\nINHERITS [^;]*", "id int)", schema)
+    schema = schema.replace("ALTER MATERIALIZED VIEW", "ALTER TABLE")
     return re.sub(r"CREATE MATERIALIZED VIEW[^;]*", "CREATE TABLE public.totals (total numeric)", schema)
 
 
@@ -109,6 +110,26 @@ def test_each_variant_keeps_constraints_and_triggers(create_cluster, postgres, t
         for row, name in [("(9, 5, 'MAEU')", "customer"), ("(1, 0, 'MAEU')", "price"), ("(1, 5, 'x')", "container")]:
             with pytest.raises(psycopg.IntegrityError, match=f"bookings_{name}_"):
                 primary.execute(insertion + row)
+
+
+def test_migration_keeps_roles_owners_and_privileges(create_cluster, postgres, tmp_path):
+    source_url = create_source_with_rules(postgres, "privileges")
+    queries = [
+        "SELECT rolname, rolsuper, rolinherit, rolcanlogin FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1",
+        "SELECT roleid::regrole::text, member::regrole::text FROM pg_auth_members WHERE member >= 16384 ORDER BY 1",
+        "SELECT proname, proowner::regrole::text, proacl::text FROM pg_proc WHERE prosecdef ORDER BY 1",
+        "SELECT relname, relowner::regrole::text, relacl::text FROM pg_class WHERE relname ~ '^bookings' ORDER BY 1",
+    ]
+    cluster = create_cluster("--loaders=1", "--scan-workers=1")
+    with psycopg.connect(source_url, autocommit=True) as source, cluster.connect_primary() as primary:
+        source.execute("""
+            CREATE ROLE billing; CREATE USER "Clerk's" NOINHERIT IN ROLE billing, pg_read_all_data;
+            CREATE FUNCTION cancel_bookings() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'DELETE FROM bookings';
+            ALTER TABLE bookings OWNER TO billing; GRANT SELECT ON bookings TO "Clerk's";
+            ALTER FUNCTION cancel_bookings OWNER TO billing; REVOKE EXECUTE ON FUNCTION cancel_bookings FROM PUBLIC""")
+        run_guide(source_url, cluster, tmp_path)
+        for query in queries:
+            assert primary.execute(query).fetchall() == source.execute(query).fetchall(), query
 
 
 def test_verification_names_a_missing_constraint(create_cluster, postgres, tmp_path):
