@@ -1,5 +1,7 @@
 # A repeated `keep-newer` load overwrote the commits since its first run
 
+All fixes below were later [deleted](bug-guessed-extract-position.md): `--since` is required.
+
 **Found by.** A model tester that combined a retry with a controller restart, and with `CREATE INDEX`. The second run exited with 0, undid an update and
 restored a deleted row.
 

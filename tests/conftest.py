@@ -1,5 +1,4 @@
 import contextlib
-import uuid
 
 import pytest
 from support.cluster import run_cluster
@@ -32,11 +31,3 @@ def create_cluster(tmp_path_factory):
 def postgres():
     with run_postgres() as server:
         yield server
-
-
-@pytest.fixture(autouse=True)
-def state_directory(tmp_path_factory, monkeypatch):
-    """Gives each test its own markers of load runs, because clusters reuse ports and labels."""
-    directory = tmp_path_factory.getbasetemp() / "state" / uuid.uuid4().hex
-    monkeypatch.setenv("XDG_STATE_HOME", str(directory))
-    return directory

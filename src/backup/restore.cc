@@ -4,6 +4,7 @@
 #include "backup/archive_source.h"
 #include "backup/restored_definitions.h"
 #include "catalog/backup_changes.h"
+#include "catalog/skipped_positions.h"
 #include "catalog/staging_tables.h"
 #include "runtime/failover_channel.h"
 #include "runtime/synchronization.h"
@@ -68,6 +69,7 @@ class Restorer {
     const std::vector<CatalogChange> restart{StartTerm{}};
     SIDEDB_CO_ASSIGN(point.state.catalog, point.state.catalog->apply(restart, point.state.position.lsn));
     point_.emplace(std::move(point));
+    if (options_.table.empty()) SIDEDB_CO_TRY(co_await skip_source_positions(timeline));
     for (int attempt = 1;; ++attempt, co_await sleep_for(kRestoreRetryDelay)) {
       result_ = {timeline.id, point_->state.position.lsn};
       first_error_.reset();
@@ -78,6 +80,16 @@ class Restorer {
       if (!may_succeed || is_canceled() || attempt == kMaximumRestoreAttempts) co_return status.get_error();
       report_notice(fmt::format("the restore continues after an error: {}", status.get_error().message));
     }
+  }
+
+  // A job may still have a position of the source, which must precede every position of the restored tables.
+  Task<Status> skip_source_positions(const Timeline& timeline) {
+    SIDEDB_CO_ASSIGN(const TimelineHead head, co_await run_blocking(pool_, [&] { return timeline.read_head(); }));
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
+    const uint64_t source_count = std::max(head.log_end.lsn, catalog->lsn).value - catalog->lsn.value;
+    ProposeChange request{SkipPositions{source_count + choose_skipped_count(get_environment().draw_random())}};
+    SIDEDB_CO_TRY(co_await primary_.call(std::move(request), kRestoreStepTimeout, 3 * kRestoreStepTimeout));
+    co_return Ok{};
   }
 
   Task<Result<ProposalResult>> propose_step(ProposeRestoreStep step) {

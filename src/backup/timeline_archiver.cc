@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "catalog/skipped_positions.h"
 #include "runtime/wall_clock.h"
 
 namespace sidedb {
@@ -246,7 +247,8 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     const bool is_due = std::abs(now - maintenance_time_) >= interval;
     const bool is_outdated = is_due && std::abs(now - checkpoints_.back().position.unix_microseconds) >= interval;
     const Lsn previous_lsn = checkpoints_.back().position.lsn;
-    const Lsn lsn = std::min(head_.last.lsn, Lsn(previous_lsn.value + kCheckpointLogBytes));
+    const Lsn lsn = std::min(head_.last.lsn, pass_skipped_positions(*resources_.clients.get_cached_catalog(),
+                                                                    Lsn(previous_lsn.value + kCheckpointLogBytes)));
     const bool has_full_layers = written_optional_image_ && written_optional_image_->lsn <= lsn;
     if (lsn > previous_lsn && (is_outdated || has_full_layers || lsn < head_.last.lsn))
       SIDEDB_CO_TRY(co_await add_checkpoint(lsn, has_full_layers));

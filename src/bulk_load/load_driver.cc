@@ -44,6 +44,11 @@ Status check_options(const LoadOptions& options) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "--mode replace-table keeps no row, so it excludes --on-conflict keep-newer");
   }
+  // A source of the cluster's own rows knows its position.
+  if (options.policy == ConflictPolicy::kKeepNewer && !options.source && !options.since_lsn &&
+      !options.since_unix_microseconds) {
+    return make_missing_since_error("--on-conflict keep-newer", "--since");
+  }
   if (options.maximum_error_count > kMaximumRejectedRecordCount) {
     return make_error(ErrorCode::kInvalidParameterValue, "--max-errors {} exceeds the limit of {}",
                       options.maximum_error_count, kMaximumRejectedRecordCount);
@@ -186,20 +191,15 @@ SpillDirectory make_spool_directory(Environment& environment, std::string path, 
 class ClusterLoadDriver : public LoadDriver {
  public:
   ClusterLoadDriver(const ClusterConfig& cluster, std::string temporary_directory, const Settings* node_settings,
-                    std::string marker_directory, Environment& environment)
+                    Environment& environment)
       : resources_{ClusterClients(cluster),
                    environment.create_thread_pool("load-file", kFileThreadCount, Priority::kBulk),
                    Semaphore(kStreamingMemoryBytes),
-                   make_spool_directory(environment, std::move(temporary_directory), node_settings),
-                   std::move(marker_directory)} {}
+                   make_spool_directory(environment, std::move(temporary_directory), node_settings)} {}
 
   Task<Result<LoadResult>> run_load(LoadOptions options) override {
     SIDEDB_CO_TRY(check_options(options));
-    const auto context = std::make_shared<LoadContext>(resources_, std::move(options));
-    SIDEDB_CO_TRY(co_await record_default_position(*context));
-    Result<LoadResult> result = co_await run_to_outcome(context);
-    if (result) co_await forget_default_position(*context, result->state);
-    co_return result;
+    co_return co_await run_to_outcome(std::make_shared<LoadContext>(resources_, std::move(options)));
   }
 
   Task<Result<CatalogPointer>> read_latest_catalog() override { return resources_.clients.read_latest_catalog(); }
@@ -239,9 +239,8 @@ class ClusterLoadDriver : public LoadDriver {
 }  // namespace
 
 std::unique_ptr<LoadDriver> LoadDriver::create(const ClusterConfig& cluster, std::string temporary_directory,
-                                               const Settings* node_settings, std::string marker_directory) {
-  return std::make_unique<ClusterLoadDriver>(cluster, std::move(temporary_directory), node_settings,
-                                             std::move(marker_directory), get_environment());
+                                               const Settings* node_settings) {
+  return std::make_unique<ClusterLoadDriver>(cluster, std::move(temporary_directory), node_settings, get_environment());
 }
 
 std::string generate_load_label() {

@@ -62,7 +62,7 @@ struct LoadOptions {
   LoadMode mode = LoadMode::kUpsert;
   ConflictPolicy policy = ConflictPolicy::kFail;   // kFail only with kUpsert; kReplace with kReplaceTable
   bool keeps_last_duplicate = false;               // otherwise a key that occurs twice fails the load
-  Lsn since_lsn;                                   // kKeepNewer: the extract position; zero means the load's begin
+  Lsn since_lsn;                                   // kKeepNewer: the extract position; with source, its begin if zero
   std::optional<int64_t> since_unix_microseconds;  // instead of since_lsn
   AmbiguityPolicy ambiguity_policy = AmbiguityPolicy::kRefuse;
   bool is_on_workers = false;                  // the loaders read the files, from their import directories
@@ -116,10 +116,9 @@ class LoadDriver {
  public:
   virtual ~LoadDriver() = default;
   // Streams and decoded files are kept in nameless files in temporary_directory. On a node, pass its settings: the
-  // files then bypass the page cache and leave reserved_disk_bytes free. marker_directory must survive restarts; see
-  // driver/run_markers.h.
+  // files then bypass the page cache and leave reserved_disk_bytes free.
   static std::unique_ptr<LoadDriver> create(const ClusterConfig& cluster, std::string temporary_directory = "/tmp",
-                                            const Settings* node_settings = nullptr, std::string marker_directory = {});
+                                            const Settings* node_settings = nullptr);
 
   // After an error nothing of the load is visible and its label can be used again, except after kOutcomeUnknown, which
   // a second run under the same label resolves. is_retryable() tells whether a second run may succeed.

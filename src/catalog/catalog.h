@@ -11,6 +11,7 @@
 #include "catalog/published_loads.h"
 #include "catalog/shard_map.h"
 #include "catalog/shared_map.h"
+#include "common/lsn_set.h"
 #include "common/result.h"
 #include "common/version.h"
 
@@ -70,7 +71,7 @@ struct Catalog {
   AccessPointer access = get_initial_access();
   std::vector<LegacyExtract> legacy_extracts;  // a bounded number, by position
   ClusterVersion cluster_version;
-  SharedMap<std::string, Lsn> default_positions;  // by unpublished label; see RecordDefaultPosition
+  SharedMap<std::string, Lsn> obsolete_default_positions;  // only in the checkpoints of cluster version 1
   SharedMap<MapId, std::shared_ptr<const TableExtracts>> extracts;
   std::vector<ReleasedName> released_names;                            // a bounded number, the newest last
   SharedMap<std::string, std::shared_ptr<const RetentionHold>> holds;  // by name
@@ -81,6 +82,8 @@ struct Catalog {
   ObjectId database;  // in which names are searched; only a result of select_database() has another than the default
   SettingOverrides settings;
   std::shared_ptr<const BackupState> backup = std::make_shared<BackupState>();
+  LsnSet skipped_positions;  // see catalog/skipped_positions.h
+  Term last_loss_term;       // the greatest SkipPositions::loss_term
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.

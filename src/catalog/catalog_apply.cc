@@ -5,7 +5,6 @@
 
 #include "catalog/access_change.h"
 #include "catalog/backup_changes.h"
-#include "catalog/default_positions.h"
 #include "catalog/extract_order.h"
 #include "catalog/hold_changes.h"
 #include "catalog/load_changes.h"
@@ -13,6 +12,7 @@
 #include "catalog/released_names.h"
 #include "catalog/replica_count_change.h"
 #include "catalog/sequence_change.h"
+#include "catalog/skipped_positions.h"
 
 namespace sidedb {
 namespace {
@@ -36,7 +36,7 @@ class ChangeApplier {
   }
 
   Status apply(const RaiseClusterVersion& change) {
-    if (!catalog_.cluster_version && change.version) add_default_positions_of_open_loads(catalog_);
+    catalog_.obsolete_default_positions = {};
     catalog_.cluster_version = std::max(catalog_.cluster_version, change.version);
     return Ok{};
   }
@@ -226,7 +226,8 @@ class ChangeApplier {
   Status apply(const ChangeReplicas& change) { return apply_placement_change(catalog_, change); }
   Status apply(const PutMember& change) { return apply_placement_change(catalog_, change); }
   Status apply(const RecordTime& change) { return apply_load_change(catalog_, change); }
-  Status apply(const RecordDefaultPosition& change) { return apply_load_change(catalog_, change); }
+  static Status apply(const RecordDefaultPosition& /*change*/) { return Ok{}; }
+  Status apply(const SkipPositions& change) { return apply_position_skip(catalog_, change); }
   Status apply(const BeginLoad& change) { return apply_load_change(catalog_, change); }
   Status apply(const ResumeLoad& change) { return apply_load_change(catalog_, change); }
   Status apply(const SealLoad& change) { return apply_load_change(catalog_, change); }

@@ -27,6 +27,14 @@ struct StartTerm {
   std::optional<CharacterRules> character_rules;
 };
 
+// The only change of its record, whose LSN exceeds the previous one by count more than its size. The positions of a log
+// that was lost, or that a backup has copied, thus never denote later commits.
+struct SkipPositions {
+  static constexpr ClusterVersion kRequiredVersion = kClusterVersion2;
+  uint64_t count = 0;
+  Term loss_term;  // if set, the LogNodeState::skipped_term of the accepted loss that it follows
+};
+
 // Raises a lower Catalog::cluster_version. The proposer has checked that every node supports version.
 struct RaiseClusterVersion {
   ClusterVersion version;
@@ -142,9 +150,7 @@ enum class AmbiguityPolicy : uint8_t { kRefuse, kKeep, kOverwrite };
 constexpr size_t kMaximumLabelBytes = 256;
 constexpr size_t kMaximumTablesPerLoad = 32;
 
-// States that a kKeepNewer load without an explicit position has started at since_lsn. The least such position of a
-// label applies to all its runs, until it is published or expires. Every catalog keeps it, so that it survives
-// accept-data-loss whenever a later commit does. A since_lsn of zero erases it.
+// Only in the records of cluster version 1, for a kKeepNewer load without a position. It has no effect.
 struct RecordDefaultPosition {
   static constexpr ClusterVersion kRequiredVersion = kClusterVersion1;
   std::string label;
@@ -238,6 +244,6 @@ using CatalogChange =
                  SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
                  DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess, RaiseClusterVersion,
                  RecordDefaultPosition, CreateHold, ReleaseHold, OverrideSetting, ChangeReplicaCount, ChangeBackup,
-                 RestoreCatalog, PutUserObject, DropUserObject>;
+                 RestoreCatalog, PutUserObject, DropUserObject, SkipPositions>;
 
 }  // namespace sidedb

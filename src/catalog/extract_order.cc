@@ -140,7 +140,8 @@ ExtractPosition get_extract_position(const OpenLoad& load) {
     return make_position(load.extract_lsn, std::max(load.extract_lsn, begin.since_upper_lsn),
                          *begin.since_unix_microseconds);
   }
-  // A load without --since appends a record before it reads input, so its extract is the last one before that record.
+  // Earlier releases had loads without --since. Those appended a record before they read input, so their extract is the
+  // last one before that record.
   const Lsn lsn = add_offset(load.extract_lsn, kPrecedencesPerPosition);
   return {lsn, lsn};
 }

@@ -2,7 +2,6 @@
 
 #include <chrono>
 
-#include "catalog/default_positions.h"
 #include "catalog/extract_order.h"
 #include "catalog/legacy_extracts.h"
 #include "catalog/load_holds.h"
@@ -37,7 +36,6 @@ void record_publish(Catalog& catalog, const OpenLoad& load) {
   } else if (load.begin.reverted_label.empty()) {
     record_legacy_extract(catalog, load);
   }
-  catalog.default_positions.erase(load.begin.label);
   if (catalog.omits_labels) return;
   // Format 1 promised to keep every label.
   const bool expires = seal.identity && is_generated_label(load.begin.label);
@@ -53,7 +51,6 @@ void record_publish(Catalog& catalog, const OpenLoad& load) {
 void expire_labels(Catalog& catalog, int64_t unix_microseconds) {
   PublishedLoads& loads = catalog.expiring_loads;
   const std::string first_kept_label = format_generated_label(unix_microseconds, 0);
-  expire_default_positions(catalog, first_kept_label);
   const PublishedLoads::Iterator first_kept = loads.find_lower_bound(first_kept_label);
   if (first_kept == loads.begin()) return;
   catalog.last_expired_label = std::max(catalog.last_expired_label, std::prev(first_kept)->first);
@@ -94,12 +91,6 @@ Status apply_load_change(Catalog& catalog, const RecordTime& change) {
   catalog.tombstone_horizon = std::max(catalog.tombstone_horizon, horizon);
   if (catalog.cluster_version >= kClusterVersion1) expire_extracts(catalog);
   expire_labels(catalog, change.unix_microseconds - std::chrono::microseconds(kGeneratedLabelRetention).count());
-  return Ok{};
-}
-
-Status apply_load_change(Catalog& catalog, const RecordDefaultPosition& change) {
-  SIDEDB_TRY(check_label_size(change.label));
-  add_default_position(catalog, change);
   return Ok{};
 }
 

@@ -6,7 +6,6 @@
 namespace sidedb {
 
 Status apply_load_change(Catalog& catalog, const RecordTime& change);
-Status apply_load_change(Catalog& catalog, const RecordDefaultPosition& change);
 Status apply_load_change(Catalog& catalog, const BeginLoad& change);
 Status apply_load_change(Catalog& catalog, const ResumeLoad& change);
 Status apply_load_change(Catalog& catalog, const SealLoad& change);

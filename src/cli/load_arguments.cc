@@ -169,9 +169,8 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
   command.add_option("--on-conflict", arguments.policy, "For a key that the table has; by default upsert fails")
       ->check(CLI::IsMember(kPoliciesByName));
   command
-      .add_option(
-          "--since", arguments.since,
-          "keep-newer: rows written after it stay; by default the load's begin, or with --label the time of its files")
+      .add_option("--since", arguments.since,
+                  "Required by keep-newer: when the extract was taken. Rows written after it stay")
       ->type_name("LSN|TIMESTAMP");
   command
       .add_option_function<std::string>(

@@ -38,7 +38,7 @@ void print_text_result(const std::string& label, const LoadResult& result, std::
   }
 }
 
-// A keep-newer load must not be repeated blindly: its position is lost, and the default would be a later one.
+// A keep-newer load must not be repeated blindly: its extract may have lost commits.
 Error explain_lost_history(const Error& cause, ConflictPolicy policy) {
   Error error{ErrorCode::kUnavailable, "the log has lost commits while the load was running", cause.message};
   if (policy == ConflictPolicy::kKeepNewer) {
@@ -46,17 +46,6 @@ Error explain_lost_history(const Error& cause, ConflictPolicy policy) {
     error.hint = "The position of the extract may be among them. Take the extract again.";
   }
   return error;
-}
-
-// Follows the XDG Base Directory Specification.
-std::string get_marker_directory() {
-  const auto get_variable = [](const char* name) {
-    const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): no thread changes the environment
-    return std::string(value == nullptr ? "" : value);
-  };
-  const std::string state_directory = get_variable("XDG_STATE_HOME");
-  return (state_directory.starts_with('/') ? state_directory : get_variable("HOME") + "/.local/state") +
-         "/sidedb/load-runs";
 }
 
 Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments& arguments) {
@@ -101,8 +90,7 @@ const std::atomic<bool>& cancel_on_signals() {
 LoadDriver& get_load_driver(const ClusterConfig& cluster) {
   std::error_code error;
   const std::string directory = std::filesystem::temp_directory_path(error);
-  static const std::unique_ptr<LoadDriver> driver =
-      LoadDriver::create(cluster, error ? "/tmp" : directory, nullptr, get_marker_directory());
+  static const std::unique_ptr<LoadDriver> driver = LoadDriver::create(cluster, error ? "/tmp" : directory);
   return *driver;
 }
 

@@ -50,7 +50,7 @@ void print_loss(const AcceptedLoss& loss) {
   if (loss.end_lsn) {
     print_output("The log continues from LSN {}. Any commit after it is lost.\n", *loss.end_lsn);
   } else if (loss.rewound_servers.empty() && !loss.recovery_error) {
-    print_output("A majority of the log nodes is active, so nothing was changed.\n");
+    print_output("A majority of the log nodes is active, so no commit was discarded.\n");
   }
   if (loss.previous_end_lsn) {
     print_output("Only page servers had the commits after LSN {}.\n", *loss.previous_end_lsn);

@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/skipped_positions.h"
 #include "cluster_admin/switchover.h"
 #include "log_client/cluster_identity.h"
 #include "log_client/log_reader.h"
 #include "log_client/quorum.h"
+#include "protocol/primary_messages.h"
 #include "protocol/recovery_messages.h"
+#include "runtime/failover_channel.h"
 #include "runtime/log_locations.h"
 
 namespace sidedb {
@@ -150,6 +153,17 @@ Task<Status> recover_lost_shards(const ClusterConfig& cluster, LogNodeChannels& 
   co_return Ok{};
 }
 
+// No node can tell that all directories were restored from earlier copies. After any other loss, the primary skips
+// positions by itself.
+Task<Ok> skip_lost_positions(const ClusterConfig& cluster) {
+  FailoverChannel primary(cluster.list_primary_candidates());
+  ProposeChange request{SkipPositions{choose_skipped_count(get_environment().draw_random())}};
+  if (const auto result = co_await primary.call(std::move(request), kRequestTimeout, kElectionTimeout); !result)
+    spdlog::warn("{}; after a restore of directories, run the command again once a primary serves",
+                 result.get_error().message);
+  co_return Ok{};
+}
+
 }  // namespace
 
 Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool is_forced) {
@@ -186,6 +200,7 @@ Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool i
   SIDEDB_CO_ASSIGN(loss.rewound_servers, co_await rewinder.rewind_diverged_servers(log_channel));
   if (const Status status = co_await recover_lost_shards(cluster, channels, rewinder, is_forced, loss); !status)
     loss.recovery_error = status.get_error();
+  if (!loss.end_lsn && !loss.recovery_error) co_await skip_lost_positions(cluster);
   loss.forced_lsn = rewinder.get_forced_lsn();
   co_return loss;
 }

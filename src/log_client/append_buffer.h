@@ -22,7 +22,8 @@ class AppendBuffer {
 
   AppendBuffer(Term term, LogPosition start) : term_(term), previous_term_(start.term), end_lsn_(start.lsn) {}
 
-  Appended append_record(std::string_view record);
+  // A record with skipped positions fits in one entry.
+  Appended append_record(std::string_view record, uint64_t skipped_count = 0);
   Lsn get_end_lsn() const { return end_lsn_.load(std::memory_order_acquire); }
   // Removes and returns everything that was appended. Unless that is nothing, the caller must call it again without
   // being woken, so appends to a busy log make no system call.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/log_record.h"
+#include "catalog/skipped_positions.h"
 #include "log_client/configuration_change.h"
 #include "log_client/log_reader.h"
 #include "log_client/proposer.h"
@@ -47,6 +48,9 @@ class ElectedLogWriter : public LogWriter {
   CatalogPointer get_initial_catalog() const override { return catalog_; }
   Lsn get_initial_truncation_lsn() const override { return initial_truncation_lsn_; }
   Lsn append(std::string_view record) override { return proposer_->append_record(record); }
+  Lsn append_with_skip(std::string_view record, uint64_t skipped_count) override {
+    return proposer_->append_record(record, skipped_count);
+  }
   Lsn get_end_lsn() const override { return proposer_->get_end_lsn(); }
   Lsn get_capacity_lsn() const override { return proposer_->get_capacity_lsn(); }
   LsnWatermark& get_commit_watermark() override { return proposer_->get_commit_watermark(); }
@@ -95,6 +99,11 @@ class ElectedLogWriter : public LogWriter {
     const CatalogChange change = StartTerm{election.term, config_.name, minimum_version, election.start.lsn,
                                            election.start.lsn ? std::nullopt : std::optional(CharacterRules::kUnicode)};
     SIDEDB_CO_TRY(co_await commit_changes(election, std::span(&change, 1)));
+    if (election.skipped_term > catalog_->last_loss_term) {
+      const CatalogChange skip =
+          SkipPositions{choose_skipped_count(get_environment().draw_random()), election.skipped_term};
+      SIDEDB_CO_TRY(co_await commit_changes(election, std::span(&skip, 1)));
+    }
     const std::vector<CatalogChange> changes = plan_renumbering(cluster_, *catalog_, election.skipped_term);
     if (changes.empty()) co_return Ok{};
     co_return co_await commit_changes(election, changes);
@@ -106,7 +115,7 @@ class ElectedLogWriter : public LogWriter {
     begin_log_record(record, changes);
     // If this clock is behind that of the previous primary, log nodes learn which times occur twice.
     finish_log_record(record, std::max(get_unix_microseconds(), election.previous_end_unix_microseconds));
-    const Lsn lsn = append(record);
+    const Lsn lsn = append_with_skip(record, count_skipped_positions(changes));
 
     const Duration timeout = kStartTimeoutLeases * config_.settings.primary_lease_ms * 1ms;
     const TimePoint deadline = get_monotonic_time() + timeout;

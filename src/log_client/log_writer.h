@@ -26,6 +26,8 @@ class LogWriter {
 
   // Buffers one finished record and returns its LSN: the previous end of the log plus record.size(). It never blocks.
   virtual Lsn append(std::string_view record) = 0;
+  // The same for a record whose changes skip skipped_count positions, by which its LSN is greater.
+  virtual Lsn append_with_skip(std::string_view record, uint64_t /*skipped_count*/) { return append(record); }
   // Callers bound the buffer by waiting for the commit watermark while it is far behind this.
   virtual Lsn get_end_lsn() const = 0;
   // A majority of log nodes has disk space for the log up to here, and a reserve beyond it. Only the records that a

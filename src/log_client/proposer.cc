@@ -108,8 +108,8 @@ void Proposer::stop_replication() {
   lease_expiration_time_ = TimePoint::min();
 }
 
-Lsn Proposer::append_record(std::string_view record) {
-  const AppendBuffer::Appended appended = append_buffer_.append_record(record);
+Lsn Proposer::append_record(std::string_view record, uint64_t skipped_count) {
+  const AppendBuffer::Appended appended = append_buffer_.append_record(record, skipped_count);
   // Otherwise a send is scheduled already, or no follower can take a request and the next response sends them.
   if (appended.needs_wakeup) loop_.post([self = shared_from_this()] { self->schedule_send(); });
   return appended.lsn;

@@ -23,7 +23,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   void set_deposition_handler(std::function<void(Term)> handler) { deposition_handler_ = std::move(handler); }
 
   // These are thread-safe; see LogWriter.
-  Lsn append_record(std::string_view record);
+  Lsn append_record(std::string_view record, uint64_t skipped_count = 0);
   Lsn get_end_lsn() const { return append_buffer_.get_end_lsn(); }
   Lsn get_capacity_lsn() const { return capacity_lsn_; }
   LsnWatermark& get_commit_watermark() { return commit_watermark_; }

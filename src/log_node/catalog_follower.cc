@@ -200,8 +200,6 @@ Task<Result<LabelPage>> CatalogFollower::read_labels(ReadLabels request) {
   SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await wait_for_catalog(request.minimum_lsn, request.timeout_ms));
   const uint32_t limit = std::min(request.limit, kMaximumLabelPageSize);
   LabelPage page{.term = catalog->term, .last_expired_label = catalog->last_expired_label};
-  if (catalog->default_positions.contains(request.first_label))
-    page.default_since_lsn = catalog->default_positions.at(request.first_label);
   for (const PublishedLoads* loads : {&catalog->published_loads, &catalog->expiring_loads}) {
     const PublishedLoads::Iterator first = loads->find_lower_bound(request.first_label);
     page.loads.insert(first, first + std::min<ptrdiff_t>(limit, loads->end() - first));

@@ -59,6 +59,7 @@ Task<Result<Lsn>> RecordScanner::scan_records(Lsn from_lsn, absl::FunctionRef<bo
       SIDEDB_CO_ASSIGN(const LogRecord record, parse_log_record(bytes));
       bytes.remove_prefix(record.size);
       lsn.value += record.size;
+      if (bytes.empty()) lsn = std::max(lsn, entry->boundary_lsn);  // it differs after a SkipPositions
       if (!visit_record(lsn, record)) co_return lsn;
     }
     if (!entry->ends_record()) break;

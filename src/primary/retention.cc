@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/placement_summary.h"
+#include "catalog/skipped_positions.h"
 #include "page_client/read_lease.h"
 #include "runtime/memory_pressure.h"
 
@@ -41,20 +42,21 @@ Lsn compute_applied_lsn(const ReplicaCounts& holders, const PageServerStates& se
   return applied_lsn.value_or(Lsn());
 }
 
-bool exceeds_retention_limit(Lsn flushed_lsn, Lsn commit_lsn, const Settings& settings) {
-  return commit_lsn > flushed_lsn && commit_lsn.value - flushed_lsn.value > settings.log_retention_limit_bytes;
+bool exceeds_retention_limit(Lsn flushed_lsn, Lsn commit_lsn, const SharedState& shared) {
+  return count_log_bytes(*shared.sequencer.get_catalog().catalog, flushed_lsn, commit_lsn) >
+         shared.settings.log_retention_limit_bytes;
 }
 
 // The lowest flushed position of the servers that need the log; zero if one of them has not reported any.
 Lsn compute_truncation_lsn(const ReplicaCounts& holders, const PageServerStates& servers,
-                           const std::set<NodeName>& dead_servers, Lsn commit_lsn, const Settings& settings) {
+                           const std::set<NodeName>& dead_servers, Lsn commit_lsn, const SharedState& shared) {
   Lsn truncation_lsn = commit_lsn;
   // A server without a shard may have replicas of dropped maps, which snapshots still read. It keeps the log until it
   // is silent or lags for as long as would cost it any other replica.
   for (const auto& [server, state] : servers) {
     const Lsn flushed_lsn = state.progress.value_or(ServerProgress{}).flushed_lsn;
     if (dead_servers.contains(server)) continue;
-    if (state.progress && exceeds_retention_limit(flushed_lsn, commit_lsn, settings)) continue;
+    if (state.progress && exceeds_retention_limit(flushed_lsn, commit_lsn, shared)) continue;
     truncation_lsn = std::min(truncation_lsn, flushed_lsn);
   }
   for (const auto& [server, replica_count] : holders) {
@@ -69,9 +71,9 @@ Lsn compute_unarchived_lsn(const Catalog& catalog, Lsn commit_lsn, const SharedS
   const Lsn archived_lsn = catalog.backup->archived_lsn;
   if (!archived_lsn || archived_lsn >= commit_lsn) return commit_lsn;
   constexpr uint64_t kMinimumFreeLogBytes = uint64_t{256} << 20;
-  const bool has_space =
-      shared.sequencer.has_log_space(std::min(8 * (commit_lsn.value - archived_lsn.value), kMinimumFreeLogBytes));
-  return has_space && !exceeds_retention_limit(archived_lsn, commit_lsn, shared.settings) ? archived_lsn : commit_lsn;
+  const bool has_space = shared.sequencer.has_log_space(
+      std::min(8 * count_log_bytes(catalog, archived_lsn, commit_lsn), kMinimumFreeLogBytes));
+  return has_space && !exceeds_retention_limit(archived_lsn, commit_lsn, shared) ? archived_lsn : commit_lsn;
 }
 
 // The verified replicas that must remain after an eviction, so that the shard still survives the loss of a disk.
@@ -169,14 +171,13 @@ Task<> Retention::watch_page_servers() {
       // truncation cannot wait for that: the record may need the space that it frees.
       ReplicaCounts possible_holders = holders;
       for (const auto& [server, state] : servers) possible_holders.try_emplace(server);
-      shared_.log.set_truncation_lsn_with_delay(
-          std::min(unarchived_lsn,
-                   compute_truncation_lsn(possible_holders, servers, dead_servers, commit_lsn, shared_.settings)));
+      shared_.log.set_truncation_lsn_with_delay(std::min(
+          unarchived_lsn, compute_truncation_lsn(possible_holders, servers, dead_servers, commit_lsn, shared_)));
       continue;
     }
-    const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, dead_servers, commit_lsn, shared_.settings);
+    const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, dead_servers, commit_lsn, shared_);
     shared_.log.set_truncation_lsn_with_delay(std::min(truncation_lsn, unarchived_lsn));
-    if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
+    if (exceeds_retention_limit(truncation_lsn, commit_lsn, shared_)) {
       co_await evict_lagging_servers(*catalog);
     }
   }
@@ -225,7 +226,7 @@ std::set<NodeName> Retention::list_lagging_servers() const {
   std::set<NodeName> lagging_servers;
   for (const auto& [server, state] : shared_.page_servers.get_states()) {
     const Lsn flushed_lsn = state.progress ? state.progress->flushed_lsn : shared_.log.get_initial_truncation_lsn();
-    if (exceeds_retention_limit(flushed_lsn, commit_lsn, shared_.settings)) lagging_servers.insert(server);
+    if (exceeds_retention_limit(flushed_lsn, commit_lsn, shared_)) lagging_servers.insert(server);
   }
   return lagging_servers;
 }

@@ -1,6 +1,7 @@
 #include "primary/sequencer.h"
 
 #include "catalog/log_record.h"
+#include "catalog/skipped_positions.h"
 #include "runtime/wall_clock.h"
 
 namespace sidedb {
@@ -66,7 +67,9 @@ bool Sequencer::try_use_log_reserve(uint64_t record_bytes, bool is_repeatable) {
 Result<Lsn> Sequencer::append_record(AppendRequest request) {
   const std::scoped_lock lock(append_mutex_);
   const int64_t now = collect_commit_advances();
-  const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + compute_report_bytes() + request.record.size());
+  const uint64_t skipped_count = request.changes.empty() ? 0 : count_skipped_positions(request.changes);
+  const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + compute_report_bytes() + request.record.size() +
+                skipped_count);
   if (request.condition != nullptr) SIDEDB_TRY(check_condition(*request.condition));
   CatalogPointer catalog;
   if (!request.changes.empty()) {
@@ -88,7 +91,7 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   }
   if (used_reserve_bytes_ > 0 && has_log_space(0)) used_reserve_bytes_ = 0;
   // Last, because from here on a scan may read the commit, and every later snapshot must then include it.
-  append_with_time(request.record, now);
+  append_with_time(request.record, now, skipped_count);
   return lsn;
 }
 
@@ -107,7 +110,7 @@ uint64_t Sequencer::compute_report_bytes() const {
   return unreported_advances_.size() > 1 ? (unreported_advances_.size() - 1) * make_empty_record().size() : 0;
 }
 
-void Sequencer::append_with_time(std::string& record, int64_t now) {
+void Sequencer::append_with_time(std::string& record, int64_t now, uint64_t skipped_count) {
   // A commit precedes a --since from the time at which it became durable. A record can report only one such time, so
   // each earlier advance gets an empty record, which is dated to that advance.
   for (const DurablePosition& advance : unreported_advances_) {
@@ -118,9 +121,10 @@ void Sequencer::append_with_time(std::string& record, int64_t now) {
     log_.append(report);
   }
   unreported_advances_.clear();
-  const auto append = [this](std::string& bytes, int64_t unix_microseconds) {
+  const auto append = [&](std::string& bytes, int64_t unix_microseconds) {
     finish_log_record(bytes, unix_microseconds, reported_advance_);
-    const Lsn lsn = log_.append(bytes);
+    const Lsn lsn =
+        skipped_count == 0 ? log_.append(bytes) : log_.append_with_skip(bytes, std::exchange(skipped_count, 0));
     SIDEDB_CHECK(lsn == get_visible_lsn(), "record has LSN {} instead of {}", lsn, get_visible_lsn());
   };
   if (!is_clock_set_back(now)) {

@@ -109,7 +109,7 @@ class Sequencer {
   // The size of the empty records with which append_with_time() precedes its record.
   uint64_t compute_report_bytes() const;
   // Also advances visible_lsn_ if it adds a record after a step of the clock.
-  void append_with_time(std::string& record, int64_t now);
+  void append_with_time(std::string& record, int64_t now, uint64_t skipped_count);
   bool is_clock_set_back(int64_t unix_microseconds) const;
   std::vector<WriteSetPointer> copy_commits_after(Lsn lsn, size_t limit) const;
   Status check_condition(const AppendCondition& condition) const;

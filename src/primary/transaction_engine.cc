@@ -104,8 +104,7 @@ struct TransactionEngine::Components {
                            "quarter of memory_bytes ({})",
                            shared.settings.memory_bytes);
     }
-    if (std::holds_alternative<BeginLoad>(request.change) || std::holds_alternative<RecordTime>(request.change) ||
-        std::holds_alternative<RecordDefaultPosition>(request.change)) {
+    if (std::holds_alternative<BeginLoad>(request.change) || std::holds_alternative<RecordTime>(request.change)) {
       SIDEDB_CO_TRY(shared.sequencer.check_log_space(0));
     }
     // Only this loop changes the members, and it does not suspend before the append.

@@ -23,7 +23,8 @@ struct LogPosition {
 
 constexpr size_t kMaximumLogEntryBytes = size_t{256} << 10;
 
-// Holds either whole records, or one fragment of a record that is larger than kMaximumLogEntryBytes.
+// Holds either whole records, or one fragment of a record that is larger than kMaximumLogEntryBytes. The
+// record of a SkipPositions is alone in its entry, which covers more positions than it has bytes.
 struct LogEntry {
   Term term;
   Term previous_term;
@@ -32,7 +33,7 @@ struct LogEntry {
   std::string bytes;
 
   LogPosition get_start() const { return {previous_term, start_lsn}; }
-  LogPosition get_end() const { return {term, Lsn(start_lsn.value + bytes.size())}; }
+  LogPosition get_end() const { return {term, std::max(boundary_lsn, Lsn(start_lsn.value + bytes.size()))}; }
   LogPosition get_boundary() const { return {term, boundary_lsn}; }
   bool ends_record() const { return boundary_lsn == get_end().lsn; }
 };

@@ -36,7 +36,6 @@ struct LabelPage {
   std::map<std::string, PublishedLoad> loads;
   Term term;  // these two are of the catalog that was read
   std::string last_expired_label;
-  Lsn default_since_lsn;  // of the first requested label, or zero; see RecordDefaultPosition
 
   // Null if the page lacks label.
   const PublishedLoad* find_load(const std::string& label) const {

@@ -1,5 +1,6 @@
 #include "scan/copy_load.h"
 
+#include "bulk_load/driver/extract_position.h"
 #include "bulk_load/input/default_evaluator.h"
 #include "catalog/databases.h"
 #include "catalog/relation_privileges.h"
@@ -175,7 +176,7 @@ std::vector<SettingDefinition> list_copy_load_settings() {
   return {{kLabelSetting, "", validate_text_setting, false, "As --label of sidedb load, for COPY FROM."},
           {kModeSetting, "upsert", validate_name<kModeNames>, false, "As --mode of sidedb load."},
           {kPolicySetting, "fail", validate_name<kPolicyNames>, false, "As --on-conflict of sidedb load."},
-          {kSinceSetting, "0", validate_unsigned_setting, false, "As --since of sidedb load; 0 for the load's begin."},
+          {kSinceSetting, "0", validate_unsigned_setting, false, "As --since of sidedb load; 0 for none."},
           {kAllowEmptySetting, "off", validate_boolean_setting, false, "As --allow-empty of sidedb load."},
           {kExpectRowsSetting, "", validate_optional_count, false, "As --expect-rows of sidedb load."},
           {kDuplicatesSetting, "fail", validate_name<kDuplicateActionNames>, false, "As --duplicates of sidedb load."}};
@@ -193,6 +194,8 @@ Task<Result<ExecutionResult>> load_from_client(LoadDriver& driver, const PgQuery
                                  settings.get_search_path()));
   SIDEDB_CO_ASSIGN(const CopyOptions copy_options, read_input_options(statement, *table));
   LoadOptions options = read_load_settings(settings);
+  if (options.policy == ConflictPolicy::kKeepNewer && !options.since_lsn)
+    co_return make_missing_since_error(fmt::format("{} = 'keep-newer'", kPolicySetting), kSinceSetting);
   LoadText text(copy_options, options.mode, connection, writer);
   SessionAuthorization& authorization = connection.get_settings().get_authorization();
   authorization.update_access(catalog->access);

@@ -63,8 +63,7 @@ class ScanWorker final : public Node {
     SIDEDB_CO_ASSIGN(engine_, co_await run_blocking(query_pool_, [this] { return create_engine(); }));
     SIDEDB_CO_TRY(co_await run_on_loop(session_loop_, [this]() -> Task<Status> {
       snapshots_.emplace(cluster_, config_.settings, lease_, metrics_);
-      load_driver_ =
-          LoadDriver::create(cluster_, get_spill_directory(), &config_.settings, config_.data_directory + "/load-runs");
+      load_driver_ = LoadDriver::create(cluster_, get_spill_directory(), &config_.settings);
       spawn(enforce_memory_limit_periodically());
       co_return serve_fragments();
     }));

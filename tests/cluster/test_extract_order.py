@@ -2,8 +2,8 @@
 
 import itertools
 import os
-import re
 
+import psycopg
 import pytest
 from support.cluster import wait_until
 from support.loading import (
@@ -27,6 +27,7 @@ ROWS_WITH_KEPT_COMMITS = [(1, 9, 0), (3, 5, 5)]
 @pytest.fixture(scope="module")
 def primary(cluster):
     with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE unrelated_rows (id int)")
         yield connection
 
 
@@ -39,8 +40,12 @@ def table(primary):
 
 
 @pytest.fixture
-def build_arguments(table, tmp_path):
+def build_arguments(primary, table, tmp_path):
     def build_load_arguments(rows, *options, columns=("id", "a", "b")):
+        """Without a --since among options, the extract is later than all earlier ones."""
+        if not any(option.startswith("--since") for option in options):
+            primary.execute("INSERT INTO unrelated_rows VALUES (1)")
+            options = [*options, read_since_option(primary)]
         path = write_csv(tmp_path / f"{next(NUMBERS)}.csv", rows, columns)
         return [f"--table={table}", "--on-conflict=keep-newer", *options, path]
 
@@ -78,83 +83,42 @@ def test_a_repeated_load_keeps_the_commits_since_its_first_run(cluster, primary,
             cluster.start_node(controller["name"])
         assert load.wait(timeout=300) != 0
         wait_until(lambda: not has_pending_publish(cluster, table), "the first publish has ended")
-    assert "was first run at LSN" in cluster.run_command("load", *arguments).stderr
+    run_load(cluster, *arguments)
     assert read_rows(primary, table) == ROWS_WITH_KEPT_COMMITS
 
 
-def test_a_run_that_is_killed_before_its_begin_also_sets_the_position(cluster, primary, table, build_arguments):
-    *options, path = build_arguments(EXTRACTED_ROWS, f"--label={table}")
-    pipe_path = path.with_name("pipe")
-    os.mkfifo(pipe_path)
-    with start_load(cluster, *options, pipe_path) as load, pipe_path.open("wb", buffering=0) as pipe:
-        # The write exceeds the pipe's buffer, so it returns only after the load has begun to read.
-        pipe.write(b"id,a,b\n" + b"1,5,5\n" * 500_000)
-        load.kill()
-        load.wait()
-    commit_changes(primary, table)
-    run_load(cluster, *options, path)
-    assert read_rows(primary, table) == ROWS_WITH_KEPT_COMMITS
+@pytest.mark.parametrize("options", [[], ["--label=night"], ["--dry-run"], ["--mode=update"], ["--mode=delete"]])
+def test_a_load_without_a_position_is_refused(cluster, primary, table, tmp_path, options):
+    path = write_csv(tmp_path / "extract.csv", EXTRACTED_ROWS, ["id", "a", "b"])
+    message = run_failing_load(cluster, f"--table={table}", "--on-conflict=keep-newer", *options, path)
+    assert "requires --since" in message and "SELECT sidedb_current_lsn()" in message
+    assert read_rows(primary, table) == INITIAL_ROWS
 
 
-def test_a_repeated_copy_keeps_the_commits_since_its_first_run(cluster, primary, table, build_arguments):
-    run_failing_load(cluster, *build_arguments([(1, "invalid", 5)], f"--label={table}"))
-    commit_changes(primary, table)
-    with cluster.connect_scan() as scan:
-        scan.execute(f"SET sidedb.load_label = '{table}'; SET sidedb.load_on_conflict = 'keep-newer'")
+def test_a_copy_needs_a_position_and_keeps_the_commits_after_it(cluster, primary, table):
+    def copy_extract():
         with scan.cursor().copy(f"COPY {table} FROM STDIN") as copy:
             for row in EXTRACTED_ROWS:
                 copy.write_row(row)
+
+    [lsn] = primary.execute("SELECT sidedb_current_lsn()").fetchone()
+    commit_changes(primary, table)
+    with cluster.connect_scan() as scan:
+        scan.execute(f"SET sidedb.load_label = '{table}'; SET sidedb.load_on_conflict = 'keep-newer'")
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="requires sidedb.load_since_lsn"):
+            copy_extract()
+        scan.execute(f"SET sidedb.load_since_lsn = {lsn}")
+        copy_extract()
     assert read_rows(primary, table) == ROWS_WITH_KEPT_COMMITS
 
 
-def test_the_first_position_survives_a_restart_of_all_nodes(create_cluster):
-    cluster = create_cluster("--standbys=0")
-    arguments = ["--table=t", "--on-conflict=keep-newer", "--label=night", "-"]
-    with cluster.connect_primary() as connection:
-        create_table(connection, "t")
-        connection.execute("INSERT INTO t SELECT generate_series(1, 3), 0, 0")
-        assert cluster.run_command("load", *arguments, input="id,a,b\n1,invalid,5\n", check=False).returncode == 1
-        commit_changes(connection, "t")
-    cluster.stop()
-    cluster.start()
-    cluster.run_command("load", *arguments, input="id,a,b\n1,5,5\n2,5,5\n3,5,5\n")
-    with cluster.connect_primary() as connection:
-        assert read_rows(connection, "t") == ROWS_WITH_KEPT_COMMITS
-
-
-@pytest.mark.parametrize("stopped_node", ["primary-1", "log-1"])
-def test_a_run_that_cannot_record_its_position_is_not_retryable(create_cluster, stopped_node):
-    cluster = create_cluster("--standbys=0", "--log-nodes=1")
-    arguments = ["load", "--table=t", "--on-conflict=keep-newer", "--label=night", "-"]
-    text = "id,a,b\n1,5,5\n2,5,5\n3,5,5\n"
-    with cluster.connect_primary() as connection:
-        create_table(connection, "t")
-        connection.execute("INSERT INTO t SELECT generate_series(1, 2), 0, 0")
-    cluster.kill_node(stopped_node)
-    result = cluster.run_command(*arguments, input=text, check=False)
-    assert result.returncode == 1, result.stderr
-    cluster.stop()
-    cluster.start()
-    with cluster.connect_primary() as connection:
-        commit_changes(connection, "t")
-        cluster.run_command(*arguments, "--since", re.search(r"--since (\S+Z)", result.stderr)[1], input=text)
-        assert read_rows(connection, "t") == ROWS_WITH_KEPT_COMMITS
-
-
-def test_a_repeated_load_is_refused_if_its_first_position_is_too_old(cluster, primary, table, build_arguments):
-    run_failing_load(cluster, *build_arguments([(1, "invalid", 5)], f"--label={table}"))
-    primary.execute(f"TRUNCATE {table}")
-    message = run_failing_load(cluster, *build_arguments(EXTRACTED_ROWS, f"--label={table}"))
-    assert "truncated" in message and "first run under label" in message
-    assert read_rows(primary, table) == []
-
-
-def test_a_dry_run_does_not_set_the_position_of_its_label(cluster, primary, table, build_arguments):
+@pytest.mark.parametrize("modification_time", [1, 4_000_000_000])
+def test_the_modification_time_of_a_file_has_no_effect(cluster, primary, table, build_arguments, modification_time):
     arguments = build_arguments(EXTRACTED_ROWS, f"--label={table}")
-    run_load(cluster, "--dry-run", *arguments)
+    os.utime(arguments[-1], (modification_time, modification_time))
     commit_changes(primary, table)
     run_load(cluster, *arguments)
-    assert read_rows(primary, table) == EXTRACTED_ROWS
+    assert read_rows(primary, table) == ROWS_WITH_KEPT_COMMITS
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ import collections
 
 import pytest
 from support.cluster import wait_until
-from support.loading import create_items_table, generate_items, run_load, write_csv
+from support.loading import create_items_table, generate_items, list_policy_options, run_load, write_csv
 
 ROW_COUNT = 20_000
 REPLICA_COUNT = 2
@@ -36,7 +36,7 @@ def test_refreshes_of_an_indexed_column_leave_a_bounded_number_of_entries(create
         load_items(cluster, generate_items(range(ROW_COUNT), 0))
         for generation in range(1, 7):
             policy = "keep-newer" if generation % 2 else "replace"
-            load_items(cluster, generate_items(range(ROW_COUNT), generation), f"--on-conflict={policy}")
+            load_items(cluster, generate_items(range(ROW_COUNT), generation), *list_policy_options(cluster, policy))
             connection.execute("UPDATE items SET category = (category + 1) %% 50 WHERE id < %s", [generation * 100])
         wait_until(
             lambda: sum_metric(cluster, "index_versions") < 1.5 * REPLICA_COUNT * ROW_COUNT, "the index is swept"

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster, run_psql, wait_until
+from support.loading import list_policy_options
 from support.sql_results import run_pipeline, run_prepared_statement, run_simple_query
 
 ROW_BUDGET = 500
@@ -281,7 +282,7 @@ def test_large_write_fails_only_if_one_of_its_rows_changes(
 
 def test_large_write_fails_after_a_concurrent_load(cluster, primary):
     primary.execute("BEGIN; UPDATE bookings SET price = price + 1")
-    options = ["--table=freight.bookings", "--mode=update", "--on-conflict=keep-newer"]
+    options = ["--table=freight.bookings", "--mode=update", *list_policy_options(cluster, "keep-newer")]
     cluster.run_command("load", *options, "-", input="id,price\n4,77\n")
     assert run_simple_query(primary, "COMMIT").sqlstate == "40001"
     assert fetch_value(primary, "SELECT price FROM bookings WHERE id = 4") == 77

@@ -12,7 +12,15 @@ import threading
 import psycopg
 import pytest
 from support.cluster import run_cluster, wait_until
-from support.loading import lock_row, run_failing_load, run_load, start_load, wait_for_load, write_csv
+from support.loading import (
+    lock_row,
+    read_since_option,
+    run_failing_load,
+    run_load,
+    start_load,
+    wait_for_load,
+    write_csv,
+)
 
 SETTINGS = ["publish_timeout_ms=200"]
 NUMBERS = itertools.count()
@@ -46,6 +54,8 @@ class Schema:
     def build_arguments(self, options, inputs):
         """inputs maps a table to its rows, which a string with the header may precede."""
         arguments = options.split()
+        if arguments[-1:] == ["keep-newer"]:
+            arguments.append(read_since_option(self.cluster))
         for table, rows in inputs.items():
             header, *rows = rows if rows and isinstance(rows[0], str) else [COLUMNS[table], *rows]
             path = write_csv(self.directory / str(next(NUMBERS)) / f"{table}.csv", rows, header.split(","))

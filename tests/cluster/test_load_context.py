@@ -6,8 +6,18 @@ import subprocess
 import psycopg
 import pytest
 from psycopg import errors
+from support.backups import read_current_lsn
 from support.cluster import wait_until
-from support.loading import get_load_state, read_rows, run_failing_load, run_load, start_load, wait_for_load, write_csv
+from support.loading import (
+    get_load_state,
+    list_policy_options,
+    read_rows,
+    run_failing_load,
+    run_load,
+    start_load,
+    wait_for_load,
+    write_csv,
+)
 from support.protocol import build_execute_message, build_portal_messages, exchange_messages
 
 # More than a pipe buffers, so the command has begun to read when a write of it returns.
@@ -45,11 +55,13 @@ def stream_extract(cluster, table, policy, source):
     if source == "copy":
         with cluster.connect_scan() as scan:
             scan.execute(f"SET sidedb.load_on_conflict = '{policy}'")
+            if policy == "keep-newer":
+                scan.execute(f"SET sidedb.load_since_lsn = {read_current_lsn(cluster)}")
             with scan.cursor().copy(f"COPY {table} FROM STDIN CSV") as copy:
                 copy.write(EXTRACT)
                 yield
         return
-    command = cluster.build_command("load", "--table", table, "--on-conflict", policy, "--no-header", "-")
+    command = cluster.build_command("load", "--table", table, *list_policy_options(cluster, policy), "--no-header", "-")
     with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         process.stdin.write(EXTRACT)
         yield

@@ -16,6 +16,7 @@ from support.loading import (
     get_load_state,
     lock_row,
     read_rows,
+    read_since_option,
     run_failing_load,
     run_load,
     start_load,
@@ -212,48 +213,42 @@ def test_an_earlier_timestamp_does_not_overwrite_an_lsn_of_its_position(cluster,
     )
 
 
+def read_time_option(connection):
+    return f"--since={connection.execute('SELECT clock_timestamp()::text').fetchone()[0]}"
+
+
 def test_a_stream_does_not_overwrite_a_later_extract_without_a_commit_between_them(cluster, primary, table, tmp_path):
     os.mkfifo(tmp_path / "pipe")
     options = ["--table", table, "--on-conflict=keep-newer"]
-    with start_load(cluster, *options, tmp_path / "pipe") as load:
+    with start_load(cluster, *options, read_time_option(primary), tmp_path / "pipe") as load:
         with (tmp_path / "pipe").open("w") as pipe:
             # The write exceeds the pipe's buffer, so it returns only after the load has begun to read.
             pipe.write(write_csv(tmp_path / "a.csv", generate_items(range(1000), 1, note_bytes=2000)).read_text())
-            run_load(cluster, *options, write_csv(tmp_path / "b.csv", generate_items([0], 2)))
+            run_load(
+                cluster, *options, read_time_option(primary), write_csv(tmp_path / "b.csv", generate_items([0], 2))
+            )
         wait_for_load(load)
     assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 2")] == [2, 1]
 
 
-def test_streams_on_a_quiet_log_are_ordered_by_their_start(cluster, primary, table, tmp_path):
+def test_streams_that_end_in_reverse_order_are_ordered_by_their_positions(cluster, primary, table, tmp_path):
     with contextlib.ExitStack() as stack:
         streams = []
         for generation in range(8):
             path = tmp_path / f"pipe_{generation}"
             os.mkfifo(path)
-            load = stack.enter_context(start_load(cluster, "--table", table, "--on-conflict=keep-newer", path))
+            options = ["--table", table, "--on-conflict=keep-newer", read_time_option(primary)]
+            load = stack.enter_context(start_load(cluster, *options, path))
             pipe = stack.enter_context(path.open("w"))
             # The write exceeds the pipe's buffer, so it returns only after the load has begun to read.
             rows = generate_items(range(generation, 8), generation, note_bytes=1 << 21)
             pipe.write(write_csv(tmp_path / "a.csv", rows).read_text())
             streams.append((load, pipe))
+            primary.execute(f"UPDATE {table} SET counter = counter + 1 WHERE id = 9")
         for load, pipe in reversed(streams):
             pipe.close()
             wait_for_load(load)
     assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 8")] == list(range(8))
-
-
-@pytest.mark.parametrize("position", ["sidedb_current_lsn()", "clock_timestamp()"])
-def test_a_load_without_since_is_ordered_between_explicit_extracts(cluster, primary, table, tmp_path, position):
-    def load_generation(generation, ids, *options):
-        path = write_csv(tmp_path / "a.csv", generate_items(ids, generation))
-        run_load(cluster, "--table", table, "--on-conflict=keep-newer", *options, path)
-
-    (earlier_position,) = primary.execute(f"SELECT {position}::text").fetchone()
-    load_generation(2, [1, 2])
-    (later_position,) = primary.execute(f"SELECT {position}::text").fetchone()
-    load_generation(3, [2], "--since", later_position)
-    load_generation(1, [0, 1, 2], "--since", earlier_position)
-    assert [row[1] for row in read_rows(primary, f"{table} WHERE id < 3")] == [1, 2, 3]
 
 
 def test_an_extract_does_not_overwrite_one_that_the_catalog_has_evicted(cluster, primary, table, tmp_path):
@@ -280,7 +275,9 @@ def test_an_extract_does_not_overwrite_one_that_the_catalog_has_evicted(cluster,
 def test_a_later_update_applies_only_to_the_rows_at_its_publish(cluster, primary, table, tmp_path):
     options = ["--table", table, "--on-conflict=keep-newer"]
     (earlier_lsn,) = primary.execute("SELECT sidedb_current_lsn()").fetchone()
-    run_load(cluster, *options, "--mode=update", write_csv(tmp_path / "a.csv", generate_items([0, 5000], 2)))
+    primary.execute(f"UPDATE {table} SET counter = counter + 1 WHERE id = 9")
+    path = write_csv(tmp_path / "a.csv", generate_items([0, 5000], 2))
+    run_load(cluster, *options, read_since_option(cluster), "--mode=update", path)
     options.append(f"--since={earlier_lsn}")
     assert "had no row" in run_failing_load(cluster, *options, write_csv(tmp_path / "b.csv", generate_items([5000], 1)))
     run_load(cluster, *options, write_csv(tmp_path / "c.csv", generate_items([0, 5001], 1)))

@@ -101,15 +101,3 @@ def test_refusals_name_their_cause(cluster, s3_port, table, monkeypatch):
     assert run_load(cluster, "--table", table, "--current-table-files", url)["rows"] == 1
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong-value")
     assert "HTTP status 403" in run_failing_load(cluster, "--table", table, url)
-
-
-@pytest.mark.parametrize("suffix", ["", "part.csv"])
-def test_a_labelled_extract_keeps_the_commits_after_its_upload(cluster, s3_port, table, suffix):
-    with cluster.connect_primary() as primary:
-        primary.execute(f"INSERT INTO {table} VALUES (1, 'earlier')")
-        put_object(s3_port, f"{table}/part.csv", b"id,note\n1,loaded\n2,loaded\n")
-        time.sleep(1.1)  # the margin that a load adds to a modification time
-        primary.execute(f"INSERT INTO {table} VALUES (2, 'later')")
-        url = f"s3://{BUCKET}/{table}/{suffix}"
-        run_load(cluster, "--table", table, "--on-conflict=keep-newer", "--label", table, url)
-        assert read_rows(primary, table) == [(1, "loaded"), (2, "later")]

@@ -45,9 +45,9 @@ class ExtractHistory:
         keys = self.generator.sample(KEYS, self.generator.randint(1, 4))
         return Write(next(self.times), mode, keys, tuple(self.generator.sample(VALUE_COLUMNS, column_count)))
 
-    def run_load(self, write, is_valid=True):
+    def run_load(self, write):
         lines = [["id", *write.columns], *([key, *[write.time] * len(write.columns)] for key in write.keys)]
-        text = "".join(",".join(map(str, line)) + "\n" for line in lines) + ("" if is_valid else "invalid\n")
+        text = "".join(",".join(map(str, line)) + "\n" for line in lines)
         options = ["--json", "--table=t", f"--label={write.time}", f"--mode={write.mode}", *write.options]
         return self.cluster.run_command("load", *options, "-", input=text, check=False)
 
@@ -94,11 +94,8 @@ class ExtractHistory:
 
     def take_extract(self):
         write = dataclasses.replace(self.draw_write(), options=["--on-conflict=keep-newer"], is_extract=True)
-        function = self.generator.choice(["sidedb_current_lsn", "clock_timestamp", "clock_timestamp", None])
-        if function:
-            write.options.append(f"--since={self.primary.execute(f'SELECT {function}()::text').fetchone()[0]}")
-        else:
-            assert self.run_load(write, is_valid=False).returncode == 1  # sets the label's position
+        function = self.generator.choice(["sidedb_current_lsn", "clock_timestamp", "clock_timestamp"])
+        write.options.append(f"--since={self.primary.execute(f'SELECT {function}()::text').fetchone()[0]}")
         if function == "sidedb_current_lsn":
             self.primary.execute("INSERT INTO other VALUES (1)")  # an LSN follows all times before the next record
         self.pending_extracts.append(write)

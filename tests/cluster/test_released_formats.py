@@ -2,16 +2,13 @@
 
 import contextlib
 import json
-import random
-import re
-import socket
 import struct
-import tarfile
 
 import psycopg
 import pytest
-from support.cluster import REPOSITORY, Cluster, run_cluster, wait_until
+from support.cluster import REPOSITORY, wait_until
 from support.loading import generate_items, run_load, write_csv
+from support.released_clusters import run_released_cluster
 from support.sql_results import read_text_rows
 
 SEGMENT_FORMAT_VERSION = 3
@@ -19,29 +16,9 @@ ARCHIVES = sorted((REPOSITORY / "tests/released_formats").glob("format-*.tar.xz"
 CHECK_ARCHIVE = REPOSITORY / "tests/released_formats/checks-0.1.0.tar.xz"
 
 
-def find_free_ports(port_count):
-    """Returns the first of port_count consecutive free ports below the ephemeral range."""
-    while True:
-        first_port = random.randrange(10_000, 32_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(first_port, first_port + port_count):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first_port
-
-
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
 def released_cluster(request, tmp_path):
-    """Only the ports of the archived cluster file are changed. Its credentials, if it names any, are new."""
-    with tarfile.open(request.param) as archive:
-        archive.extractall(tmp_path, filter="data")
-    cluster_file = tmp_path / "cluster.toml"
-    text = cluster_file.read_text()
-    ports = [int(port) for port in re.findall(r"(?m)^port = (\d+)", text)]
-    offset = find_free_ports(max(ports) + 3 - min(ports)) - min(ports)
-    cluster_file.write_text(re.sub(r"(?m)^port = (\d+)", lambda match: f"port = {int(match[1]) + offset}", text))
-    if "[security]" in text:
-        Cluster(tmp_path).run_command("credentials create")
-    with run_cluster(tmp_path) as cluster:
+    with run_released_cluster(request.param, tmp_path) as cluster:
         yield cluster
 
 
@@ -79,7 +56,7 @@ def read_segment_versions(cluster):
 
 
 def test_each_release_has_an_archive():
-    assert [path.name for path in ARCHIVES] == ["format-1.tar.xz", "format-2.tar.xz", "format-3.tar.xz"]
+    assert [path.name for path in ARCHIVES] == [f"format-{number}.tar.xz" for number in range(1, 5)]
 
 
 @pytest.mark.parametrize("released_cluster", ARCHIVES[1:], indirect=True, ids=lambda path: path.name)
@@ -151,8 +128,12 @@ def test_a_sealed_extract_finishes_and_keeps_later_extracts_and_commits(released
 
 
 @pytest.mark.parametrize("released_cluster", ARCHIVES[2:], indirect=True, ids=lambda path: path.name)
-def test_a_sealed_load_keeps_its_default_since(released_cluster):
-    assert repeat_load(released_cluster, read_expected(released_cluster, "open_loads")[1])["state"] == "published"
+def test_a_sealed_load_without_a_position_is_repeated_with_one(released_cluster):
+    explicit_load, load = read_expected(released_cluster, "open_loads")
+    with pytest.raises(AssertionError, match="requires --since"):
+        repeat_load(released_cluster, load)
+    load["options"].append(explicit_load["options"][-1])
+    assert repeat_load(released_cluster, load)["state"] == "published"
     assert read_sources(released_cluster, "rates") == {1: "commit", 3: "sealed-default", 4: "sealed-default"}
 
 

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from support.backups import SHORT_HISTORY, SMALL_CLUSTER, execute_sql, load_csv, query_rows, run_json_command
 from support.cluster import run_cluster, wait_until
+from support.loading import list_policy_options
 
 ROW_COUNT = 20_000
 
@@ -87,10 +88,10 @@ def test_revert_keeps_later_writes(source, table, mode, policy, step):
     keys = sorted({*range(10), *range(0, ROW_COUNT, step), *range(ROW_COUNT, ROW_COUNT + 4)})
     header = {"update": "k,v", "delete": "k"}.get(mode, "k,v,note")
     rows = [(k, k + 100_000, "bad")[: header.count(",") + 1] for k in keys]
-    load_csv(source, table, header, rows, f"--label={table}", f"--mode={mode}", f"--on-conflict={policy}")
+    load_csv(source, table, header, rows, f"--label={table}", f"--mode={mode}", *list_policy_options(source, policy))
     loaded_rows = scan_rows(source, table)
     execute_sql(source, f"INSERT INTO {table} VALUES (1, -1), (-5, -5) ON CONFLICT (k) DO UPDATE SET v = excluded.v")
-    load_csv(source, table, "k,v,note", [(2, -2, "")], "--on-conflict=keep-newer")
+    load_csv(source, table, "k,v,note", [(2, -2, "")], *list_policy_options(source, "keep-newer"))
     later_rows = {1: -1, 2: -2, -5: -5}
     wait_for_collection(source)
     assert scan_rows(source, table, "sidedb.snapshot_before_load", table) == earlier_rows

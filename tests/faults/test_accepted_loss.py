@@ -8,7 +8,7 @@ import time
 import psycopg
 import pytest
 from support.cluster import run_program, wait_until
-from support.loading import get_load_state, has_pending_publish, run_load, start_load, wait_for_load
+from support.loading import get_load_state, has_pending_publish, read_since_option, run_load, start_load, wait_for_load
 
 from faults import scenario
 from faults.scenario import list_load_files, pause_node, wait_for_recovery
@@ -160,11 +160,10 @@ def test_the_log_keeps_the_labels_of_loads_when_it_moves_forward(create_cluster,
 
 
 @pytest.mark.parametrize("moves_forward", [False, True])
-def test_a_default_extract_position_survives_with_the_commits_after_it(create_cluster, moves_forward):
+def test_an_extract_position_survives_with_the_commits_after_it(create_cluster, moves_forward):
     settings = [*SHORT_HISTORY, "flush_interval_ms=3600000"] if moves_forward else ["minimum_history_ms=600000"]
     cluster = start_cluster_without_log_3(create_cluster, *settings)
-    arguments = ["load", "--table=t", "--mode=update", "--on-conflict=keep-newer", "--label=night", "-"]
-    assert "invalid" in cluster.run_command(*arguments, input="k,v\n1,invalid\n", check=False).stderr
+    arguments = ["load", "--table=t", "--mode=update", "--on-conflict=keep-newer", read_since_option(cluster), "-"]
     execute(cluster, "UPDATE t SET v = -1 WHERE k = 1")
     if moves_forward:
         wait_for_collection_and_flush(cluster)
@@ -234,7 +233,7 @@ def test_the_log_never_moves_past_the_only_replicas_of_a_shard(create_cluster):
 def test_a_load_fails_if_its_extract_position_is_lost(create_cluster):
     cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000")
     execute(cluster, "UPDATE u SET note = repeat('x', 1000)")
-    command = cluster.build_command("load", "--table=t", "--on-conflict=keep-newer", "-")
+    command = cluster.build_command("load", "--table=t", "--on-conflict=keep-newer", read_since_option(cluster), "-")
     with subprocess.Popen(command, stdin=subprocess.PIPE) as load:
         load.stdin.write(b"k,v,note\n1,1," + b"x" * (1 << 21) + b"\n")  # returns once the load reads its input
         lose_log_majority(cluster)

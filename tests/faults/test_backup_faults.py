@@ -26,6 +26,7 @@ from support.backups import (
     wait_until_restorable,
 )
 from support.cluster import run_cluster, wait_until
+from support.loading import list_policy_options
 from support.object_storage import BUCKET, make_s3_variables, run_faulty_proxy, run_s3_server
 
 from faults.test_accepted_loss import lose_log_majority, start_cluster_without_log_3
@@ -66,9 +67,8 @@ def load_rates(cluster, generator):
     header, rows = ("id", zip(keys)) if mode == "delete" else ("id,rate", [(k, generator.random()) for k in keys])
     path = cluster.directory / "rates.csv"
     path.write_text(header + "\n" + "".join(",".join(map(str, row)) + "\n" for row in rows))
-    result = cluster.run_command(
-        "load", "--table=rates", f"--mode={mode}", f"--on-conflict={policy}", path, check=False
-    )
+    options = ["--table=rates", f"--mode={mode}", *list_policy_options(cluster, policy)]
+    result = cluster.run_command("load", *options, path, check=False)
     assert result.returncode in (0, 75), result.stderr
 
 

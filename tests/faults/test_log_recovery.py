@@ -229,7 +229,7 @@ def test_an_accepted_loss_is_final_and_includes_page_servers_that_the_file_lacks
 
 def test_an_operator_accepts_the_loss_of_a_commit(create_cluster):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["flush_interval_ms=3600000"])
-    assert "nothing was changed" in cluster.run_command("log accept-data-loss").stdout
+    assert "no commit was discarded" in cluster.run_command("log accept-data-loss").stdout
     commit_without_log_3(cluster)
     commit_until_checkpointed(cluster)
     cluster.stop()

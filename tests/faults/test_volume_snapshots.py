@@ -84,7 +84,7 @@ def test_the_cluster_returns_to_the_commit_before_the_missing_publish(create_clu
     assert_table_rows(cluster, "u", [(key, -key) for key in range(1, 6)])
     assert query_rows(cluster.connect_primary, "SELECT to_regclass('lost')") == [(None,)]
     assert [get_load_state(cluster, label) for label in ("kept", "second")] == ["published", None]
-    assert "nothing was changed" in cluster.run_command("log accept-data-loss", "--force").stdout
+    assert "no commit was discarded" in cluster.run_command("log accept-data-loss", "--force").stdout
 
     load_text(cluster, "first", text, f"--mode={mode}")
     expected_rows = {
@@ -108,7 +108,7 @@ def test_a_load_that_one_replica_has_is_kept(create_cluster):
     restore_snapshots(cluster, excluded_names=["page-2"])
     query_rows(cluster.connect_primary, "SELECT 1")
     # page-2 may have the files of both loads.
-    assert "nothing was changed" in cluster.run_command("log accept-data-loss", "--force").stdout
+    assert "no commit was discarded" in cluster.run_command("log accept-data-loss", "--force").stdout
     cluster.start_node("page-2")
     output = discard_commits(cluster)
     assert '"second"' in output and '"first"' not in output

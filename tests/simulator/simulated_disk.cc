@@ -116,7 +116,6 @@ class SimulatedDisk::SimulatedFileSystem final : public FileSystem {
     }
     auto file = std::make_unique<SimulatedFile>(disk_, may_modify_, path, mode, caching);
     if (mode == OpenMode::kCreate) SIDEDB_TRY(file->truncate(0));
-    if (mode != OpenMode::kCreate) disk_.open_observer_();
     return file;
   }
 

@@ -40,8 +40,6 @@ class SimulatedDisk {
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // The next File::sync() fails and, as on Linux, a retry would succeed without having written anything.
   void fail_next_sync() { fails_next_sync_ = true; }
-  // observer is called whenever an existing file is opened, except with OpenMode::kCreate.
-  void set_open_observer(std::function<void()> observer) { open_observer_ = std::move(observer); }
 
  private:
   class SimulatedFile;
@@ -69,7 +67,6 @@ class SimulatedDisk {
   uint64_t capacity_bytes_ = uint64_t{1} << 40;
   uint64_t restore_count_ = 0;  // the FileStamp of every file
   bool fails_next_sync_ = false;
-  std::function<void()> open_observer_ = [] {};
 };
 
 }  // namespace sidedb

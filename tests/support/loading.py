@@ -87,3 +87,13 @@ def lock_row(cluster, table, item_id):
     with cluster.connect_primary(autocommit=False) as connection:
         assert connection.execute(f"SELECT id FROM {table} WHERE id = %s FOR UPDATE", [item_id]).fetchone()
         yield connection
+
+
+def read_since_option(cluster):
+    """The `--since` of an extract that is taken now."""
+    with cluster.connect_primary() as connection:
+        return f"--since={connection.execute('SELECT sidedb_current_lsn()').fetchone()[0]}"
+
+
+def list_policy_options(cluster, policy):
+    return [f"--on-conflict={policy}", *([read_since_option(cluster)] if policy == "keep-newer" else [])]

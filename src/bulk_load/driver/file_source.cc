@@ -79,7 +79,6 @@ class FileSource final : public InputSource {
     SIDEDB_CO_ASSIGN(files_, co_await list_input_files(context, streams_));
     streams_.clear();
     SIDEDB_CO_TRY(co_await complete_json_headers(context));
-    context.input_unix_microseconds = find_earliest_modification_time(files_);
     co_return compute_input_fingerprint(files_);
   }
 

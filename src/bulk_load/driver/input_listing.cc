@@ -196,8 +196,7 @@ Task<Status> add_objects(LoadContext& context, const std::string& table, const L
     co_return make_error(ErrorCode::kInvalidParameterValue, "--on-workers cannot read s3:// URLs");
   SIDEDB_CO_ASSIGN(const auto objects, co_await download_objects(context, request.pattern));
   for (const DownloadedObject& object : objects) {
-    const ListedFile listed{
-        .table = table, .spooled_file = object.file, .object_unix_seconds = object.modification_unix_seconds};
+    const ListedFile listed{.table = table, .spooled_file = object.file};
     SIDEDB_CO_TRY(co_await add_spooled_file(context, object.url, request.options, listed, listed_files));
   }
   co_return Ok{};
@@ -258,16 +257,6 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
   if (files.empty()) co_return make_error(ErrorCode::kInvalidParameterValue, "the load has no input files");
   SIDEDB_CO_TRY(remove_empty_parts(files));
   co_return files;
-}
-
-std::optional<int64_t> find_earliest_modification_time(std::span<const ListedFile> files) {
-  std::optional<int64_t> earliest_time;
-  for (const ListedFile& listed : files) {
-    const int64_t time =
-        listed.spooled_file ? listed.object_unix_seconds * 1'000'000 : listed.file->modification_time / 1000;
-    if (time > 0) earliest_time = std::min(time, earliest_time.value_or(time));
-  }
-  return earliest_time;
 }
 
 uint64_t compute_input_fingerprint(std::span<const ListedFile> files) {

@@ -14,7 +14,6 @@ struct ListedFile {
   std::vector<NodeName> helpers;        // imported files: further readers, which parse the decoder's text
   std::shared_ptr<File> spooled_file;   // files of the driver: the copy of a stream, and later the decoded text
   bool is_stream = false;
-  int64_t object_unix_seconds = 0;  // the modification time of an s3:// object, or zero
 
   // Blocks. Returns spooled_file, or else opens the file itself.
   Result<std::shared_ptr<File>> open_on_driver() const;
@@ -26,9 +25,6 @@ using SpooledStreams = std::vector<std::shared_ptr<File>>;
 // Every pattern must match a file. With is_on_workers, a file that several loaders see is listed once, and the listing
 // fails unless every loader responds or shares its host and import directories with one that does.
 Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, const SpooledStreams& streams);
-
-// The earliest modification time among files, in microseconds since 1970. A stream has none.
-std::optional<int64_t> find_earliest_modification_time(std::span<const ListedFile> files);
 
 // A hash of the tables' names and of the files' sizes and sampled contents, whatever their names and order. It selects
 // the checkpoint that a run may resume, and it is all that the labels of format 1 have.

@@ -15,7 +15,6 @@ struct DriverResources {
   Executor& file_pool;
   Semaphore streaming_memory;  // input bytes that have been read for a map task that has not ended
   SpillDirectory spool_directory;
-  std::string marker_directory;       // see RunMarkers; empty if the driver keeps none
   Executor* decoding_pool = nullptr;  // created at its first use
 };
 
@@ -27,12 +26,6 @@ struct LoadContext {
   std::shared_ptr<InputSource> source = options.source;
   LoadProgress progress;
   LoadId load;  // zero until the load is open
-  // Both are zero except for kKeepNewer without --since.
-  Lsn start_lsn;                                            // the end of the log before this run read any input
-  Lsn default_since_lsn;                                    // the least start_lsn among the known runs under the label
-  std::optional<int64_t> unrecorded_run_unix_microseconds;  // the earliest marker of another run under the label
-  std::optional<int64_t> input_unix_microseconds;           // the earliest modification time of the input files
-  int64_t start_unix_microseconds = 0;                      // when this run requested start_lsn
   uint64_t driver_token = 0;
   uint64_t command_hash = 0;   // see LoadCheckpoint
   uint32_t first_attempt = 0;  // above the attempts of the load's earlier drivers

@@ -63,10 +63,8 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, const LabelPage
   begin.reverted_label = options.reverted_label;
   begin.snapshot_lsn = options.snapshot_lsn;
   begin.is_corrected = options.is_corrected;
-  SIDEDB_CO_TRY(co_await describe_extract(context, labels, begin));
-  const Result<ProposalResult> result = co_await context.resources.clients.propose_change(begin);
-  if (!result) co_return explain_refused_begin(context, begin, result.get_error());
-  co_return result;
+  SIDEDB_CO_TRY(co_await describe_extract(context, begin));
+  co_return co_await context.resources.clients.propose_change(std::move(begin));
 }
 
 // If the lease of another driver's load has lapsed, proposes to resume it, or to abort it if it is of another command.
@@ -133,11 +131,6 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       co_await take_over_if_lapsed(context, *open);
       co_await sleep_for(kLabelPollInterval);
       continue;
-    }
-    // A table that was truncated or recreated has no record of the rows that were deleted since the extract position.
-    const auto is_changed = [&](const PlannedTable& planned) { return planned.table->schema_lsn > context.start_lsn; };
-    if (context.start_lsn && std::ranges::any_of(context.plan.tables, is_changed)) {
-      co_return context.make_aborted_error();
     }
     const Result<ProposalResult> result = co_await propose_begin(context, labels);
     if (result.has_error(ErrorCode::kInsufficientResources) && get_monotonic_time() < admission_deadline) {

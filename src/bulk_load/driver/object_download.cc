@@ -60,7 +60,6 @@ Task<Result<std::vector<DownloadedObject>>> download_objects(LoadContext& contex
   std::vector<Task<Status>> tasks;
   for (size_t i = 0; i < objects.size(); ++i) {
     downloads[i].url = fmt::format("{}/{}", bucket_url, objects[i].name);
-    downloads[i].modification_unix_seconds = objects[i].modification_unix_seconds;
     tasks.push_back(download_object(context, *store, objects[i], slots, downloads[i].file));
   }
   SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(tasks)));

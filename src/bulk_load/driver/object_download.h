@@ -10,7 +10,6 @@ constexpr std::string_view kS3UrlPrefix = "s3://";
 struct DownloadedObject {
   std::string url;
   std::shared_ptr<File> file;
-  int64_t modification_unix_seconds = 0;  // zero if it is unknown
 };
 
 // url starts with kS3UrlPrefix, and is a pattern as in list_local_files(). It fails if no object matches, or if one

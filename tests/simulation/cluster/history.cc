@@ -108,15 +108,10 @@ class HistoryChecker {
     return writes;
   }
 
-  // True if lsn follows every write that was acknowledged before the first run of load began, and none that was
-  // requested after any run had begun to read its input.
-  bool may_be_extract_position(Lsn lsn, const LoadRecord& load) const {
-    const Duration first_read_time = std::ranges::min(load.runs, {}, &LoadRun::first_read_time).first_read_time;
-    return first_read_time != kNever && std::ranges::all_of(write_times_, [&](const auto& entry) {
-             const auto& [write_lsn, times] = entry;
-             return write_lsn <= lsn ? times.request_time <= first_read_time
-                                     : times.acknowledged_time >= load.runs.front().begin_time;
-           });
+  // True if no write is between the load's --since and precedence.
+  bool may_be_extract_position(Lsn precedence, const LoadRecord& load) const {
+    const auto next_write = write_times_.upper_bound(load.since_lsn);
+    return precedence >= load.since_lsn && (next_write == write_times_.end() || next_write->first > precedence);
   }
 
   void replay_load(const LoggedWrite& write) {
@@ -133,8 +128,7 @@ class HistoryChecker {
     }
     if (write.load_since_lsn > write.load_begin_lsn ||
         (load.policy == ConflictPolicy::kKeepNewer && !may_be_extract_position(write.load_since_lsn, load))) {
-      report("extract position {} of load {} is not between its first start and its first read", write.load_since_lsn,
-             write.index);
+      report("extract position {} of load {} differs from its --since", write.load_since_lsn, write.index);
     }
     write_rows(list_load_writes(load, write.lsn), write.lsn,
                load.policy == ConflictPolicy::kKeepNewer ? write.load_since_lsn : write.lsn);
@@ -156,12 +150,12 @@ class HistoryChecker {
              std::ranges::any_of(load.rows, [&](const auto& row) { return keys_[row.first].has_had_row; });
     }
     if (load.policy != ConflictPolicy::kKeepNewer) return false;
-    const Lsn earliest_position = find_acknowledged_lsn(load.runs.front().begin_time);
+    const Lsn earliest_position = load.since_lsn;
     return std::ranges::any_of(history_.log, [&](const LoggedWrite& write) {
       if (write.lsn <= earliest_position || write_times_.at(write.lsn).request_time > load.refusal->time) return false;
       return load.refusal->cause == RefusalCause::kLaterUpdate
                  ? write.load_since_lsn >= earliest_position && is_conflicting_update(write, load)
-                 : load.runs.size() > 1 && replaces_loaded_table(write, load);
+                 : replaces_loaded_table(write, load);
     });
   }
 

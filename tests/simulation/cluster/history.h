@@ -45,13 +45,7 @@ struct TransactionRecord {
   std::optional<size_t> replaced_table;
 };
 
-// One call of LoadDriver::run_load().
-struct LoadRun {
-  Duration begin_time{};
-  Duration first_read_time = kNever;  // of an input file
-};
-
-enum class RefusalCause { kExistingKey, kFirstPositionTooOld, kLaterUpdate };
+enum class RefusalCause { kExistingKey, kReplacedTable, kLaterUpdate };
 
 // A permanent error of a load.
 struct LoadRefusal {
@@ -68,7 +62,7 @@ struct LoadRecord {
   uint64_t split_bytes = 0;      // of most of its runs, which can then resume each other
   Lsn acknowledged_lsn;          // zero if only abort_load() has reported the publish
   std::set<LoadId> aborted_ids;  // of the runs whose abort_load() succeeded
-  std::vector<LoadRun> runs;
+  Lsn since_lsn;                 // the --since of a kKeepNewer load
   std::optional<LoadRefusal> refusal;
 };
 

@@ -1,4 +1,3 @@
-#include "bulk_load/driver/extract_position.h"
 #include "bulk_load/load_driver.h"
 #include "runtime/file_system.h"
 #include "simulation/cluster/clients.h"
@@ -13,6 +12,7 @@ uint64_t draw_task_bytes(EventQueue& events) { return 2000 + events.draw_integer
 LoadRecord draw_load(Workload& workload) {
   EventQueue& events = workload.events;
   LoadRecord load{.policy = static_cast<ConflictPolicy>(events.draw_integer(3)), .begin_time = events.get_time()};
+  if (load.policy == ConflictPolicy::kKeepNewer) load.since_lsn = workload.history.observed_lsn;
   load.split_bytes = draw_task_bytes(events);
   if (load.policy != ConflictPolicy::kFail && events.draw_chance(0.5)) {
     load.mode = events.draw_chance(0.7) ? LoadMode::kUpdate : LoadMode::kDelete;
@@ -93,7 +93,7 @@ Task<Result<LoadResult>> resolve_refused_label(LoadDriver& driver, std::string l
 
 std::optional<RefusalCause> find_refusal_cause(const Error& error) {
   if (error.code == ErrorCode::kUniqueViolation) return RefusalCause::kExistingKey;
-  if (has_reason(error, kFirstPositionTooOld)) return RefusalCause::kFirstPositionTooOld;
+  if (error.message.find("truncated or rewritten") != std::string::npos) return RefusalCause::kReplacedTable;
   if (error.message.find("from a later extract") != std::string::npos) return RefusalCause::kLaterUpdate;
   return std::nullopt;
 }
@@ -110,12 +110,12 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       history.loads.push_back(draw_load(workload));
     }
     LoadRecord& load = history.loads[*unfinished_load];
-    load.runs.push_back({events.get_time()});
     Result<LoadResult> result = co_await driver.run_load(
         {.inputs = write_input_files(load),
          .label = std::to_string(*unfinished_load),
          .mode = load.mode,
          .policy = load.policy,
+         .since_lsn = load.since_lsn,
          .resume_window = kResumeWindow,
          .report_progress = make_progress_handler(workload, driver, *unfinished_load),
          .report_notice =
@@ -138,11 +138,6 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       if (events.draw_chance(0.9)) unfinished_load.reset();
     } else if (result.has_error(ErrorCode::kUndefinedTable) && workload.ddl_probability > 0) {
       continue;  // the next run loads the table that has replaced it
-    } else if (has_reason(result.get_error(), kDefaultPositionUnrecorded)) {
-      // The next run records the position, which is right only for input that has not been read.
-      if (load.policy != ConflictPolicy::kKeepNewer || load.runs.back().first_read_time != kNever) {
-        history.violations.push_back(fmt::format("load {} failed wrongly: {}", *unfinished_load, result.get_error()));
-      }
     } else if (!is_retryable(result.get_error().code)) {
       if (const std::optional<RefusalCause> cause = find_refusal_cause(result.get_error())) {
         load.refusal = {*cause, events.get_time()};

@@ -95,11 +95,6 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(Clust
       spawn(run_load_client(workload_, *node->driver, unfinished_load));
       return node;
     });
-    simulation_->get_machine(name).get_disk().set_open_observer([this, &unfinished_load] {
-      if (!unfinished_load) return;
-      Duration& first_read_time = workload_.history.loads[*unfinished_load].runs.back().first_read_time;
-      first_read_time = std::min(first_read_time, workload_.events.get_time());
-    });
   }
   add_client("analyst", [this] {
     spawn(run_scan_client(workload_, config_));

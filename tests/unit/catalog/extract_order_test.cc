@@ -158,25 +158,6 @@ TEST_F(ExtractOrderTest, EvictedExtractsStillConflict) {
   EXPECT_TRUE(catalog_->extracts.empty());
 }
 
-TEST_F(ExtractOrderTest, ALabelKeepsItsLeastDefaultPositionUntilItIsPublishedOrExpires) {
-  const std::string generated_label = format_generated_label(kDayMicroseconds, 1);
-  apply_change(RecordDefaultPosition{generated_label, Lsn(200)});
-  for (const uint64_t lsn : {300, 200, 400}) apply_change(RecordDefaultPosition{"night", Lsn(lsn)});
-  EXPECT_EQ(omit_labels(catalog_)->default_positions.at("night"), Lsn(200));
-  apply_change(RecordTime{9 * kDayMicroseconds});
-  EXPECT_EQ(catalog_->last_expired_label, generated_label);
-  EXPECT_EQ(catalog_->default_positions.at("night"), Lsn(200));
-
-  apply_change(BeginLoad{"night", {kExtractedTable}});
-  const LoadId load(catalog_->lsn.value);
-  apply_change(SealLoad{load, 77, catalog_->lsn});
-  ASSERT_TRUE(publish_load(load));
-  EXPECT_TRUE(catalog_->default_positions.empty());
-  // A run that finds its label published erases the position that it has recorded.
-  for (const uint64_t lsn : {500, 0}) apply_change(RecordDefaultPosition{"night", Lsn(lsn)});
-  EXPECT_TRUE(catalog_->default_positions.empty());
-}
-
 TEST_F(ExtractOrderTest, AnEvictedNameStillRefusesEarlierExtracts) {
   const Lsn since_lsn = catalog_->lsn;
   apply_change(DropTable{kExtractedTable});
