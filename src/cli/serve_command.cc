@@ -10,6 +10,7 @@
 #include "backup/archiver_election.h"
 #include "bench/loader_tasks.h"
 #include "cli/node_process.h"
+#include "cluster_admin/peer_versions.h"
 #include "controller/controller.h"
 #include "gateway/gateway.h"
 #include "loader/loader.h"
@@ -129,6 +130,8 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));
+  SIDEDB_TRY(run_synchronously(
+      get_main_loop(), [&] { return check_peers_support_version(cluster, name, kOldestWrittenClusterVersion); }));
   get_main_loop().post([&cluster, name, role = config->role] {
     start_following_membership(cluster);
     spawn(follow_setting_overrides(cluster));
@@ -138,6 +141,8 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
   SIDEDB_ASSIGN(const auto node,
                 run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config, cluster_path); }));
   spawn_on(get_main_loop(), [config] { return serve_metrics(*config); });
+  SIDEDB_TRY(run_synchronously(
+      get_main_loop(), [&] { return check_peers_support_version(cluster, name, kOldestWrittenClusterVersion); }));
   get_main_loop().post([&cluster, config] { start_archiver_election(cluster, *config); });
   SIDEDB_TRY(mark_node_listening(*config));
   spdlog::info("{} {} listens on {}", format_role(config->role), name, config->get_rpc_address());

@@ -4,6 +4,7 @@
 #include "protocol/failover_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/placement_messages.h"
+#include "runtime/version_marker.h"
 
 namespace sidedb {
 namespace {
@@ -33,6 +34,13 @@ Task<NodeConditions> sample_conditions(const ClusterSummary& summary) {
       nodes[node.role == Role::kStandby ? Role::kPrimary : node.role].push_back(node);
   }
   NodeConditions conditions;
+  for (const auto& [role, role_nodes] : nodes) {
+    const auto versions = co_await collect_answers(role_nodes, GetSupportedVersion{});
+    for (const auto& [name, version] : versions) {
+      if (version < kOldestWrittenClusterVersion)
+        conditions[name] = {"outdated", "it runs a release that cannot read what this one writes"};
+    }
+  }
   const auto healths = co_await collect_answers(nodes[Role::kPrimary], GetCandidateHealth{});
   for (const auto& [name, health] : healths) {
     if (health.stalled_percent < kSlowStalledPercent || health.stall_count < 2) continue;
