@@ -69,6 +69,35 @@ void remove_database_entries(AccessControl& access, ObjectId database) {
   std::erase_if(access.login_options, [](const auto& entry) { return entry.second == LoginOptions(); });
 }
 
+void add_definer_entries(Catalog& catalog, AccessControl& access) {
+  for (const auto& [id, view] : catalog.views) access.objects.try_emplace(id);
+  const auto is_routine = [](const auto& object) { return object->get_routine() != nullptr; };
+  for (const ObjectId id : catalog.user_objects.list_keys_if(is_routine)) {
+    const RoleId owner = access.objects[id].owner;
+    if (!catalog.user_objects.at(id)->has_body()) continue;
+    auto object = std::make_shared<UserObject>(*catalog.user_objects.at(id));
+    std::get<UserRoutine>(object->definition).owner = owner;
+    catalog.user_objects[id] = std::move(object);
+  }
+  access.has_definer_entries = true;
+}
+
+// catalog.access has the rules before the upgrade.
+void copy_default_database_rules(const Catalog& catalog, AccessControl& access, Database& database) {
+  database.connection_limit = get_login_options(access, kPublicRole).connection_limit;
+  access.objects[get_database_object(database.id)] = get_object_access(access, get_database_object(ObjectId()));
+  for (auto& [role, options] : access.login_options)
+    set_database_settings(options, database.id, options.database_settings);
+  for (const auto& [key, grants] : catalog.access->default_privileges) {
+    if (key.schema) {
+      const auto schema = std::ranges::find(catalog.schemas, *key.schema, &Schema::id);
+      if (schema == catalog.schemas.end() || schema->database != database.id) continue;
+      access.default_privileges.erase(key);
+    }
+    access.default_privileges[{key.creator, key.kind, key.schema, database.id}] = grants;
+  }
+}
+
 }  // namespace
 
 const AccessPointer& get_initial_access() {
@@ -154,18 +183,12 @@ AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& ch
   return access;
 }
 
-void add_definer_entries(Catalog& catalog) {
+void upgrade_access_control(Catalog& catalog) {
   auto access = std::make_shared<AccessControl>(*catalog.access);
-  for (const auto& [id, view] : catalog.views) access->objects.try_emplace(id);
-  const auto is_routine = [](const auto& object) { return object->get_routine() != nullptr; };
-  for (const ObjectId id : catalog.user_objects.list_keys_if(is_routine)) {
-    const RoleId owner = access->objects[id].owner;
-    if (!catalog.user_objects.at(id)->has_body()) continue;
-    auto object = std::make_shared<UserObject>(*catalog.user_objects.at(id));
-    std::get<UserRoutine>(object->definition).owner = owner;
-    catalog.user_objects[id] = std::move(object);
+  add_definer_entries(catalog, *access);
+  for (auto& [name, database] : access->databases) {
+    if (!database.is_dropped) copy_default_database_rules(catalog, *access, database);
   }
-  access->has_definer_entries = true;
   catalog.access = std::move(access);
 }
 

@@ -19,8 +19,10 @@ void replace_access_entries(AccessControl& access, const ChangeAccess& change);
 // maximum_dropped_count ones with the latest revocations.
 AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count = 0);
 
-// Gives every view and function its entry, and every function its owner, and sets has_definer_entries.
-void add_definer_entries(Catalog& catalog);
+// For roles and grants from before kClusterVersion2, also restored ones. It gives every view and function its entry and
+// every function its owner, and sets has_definer_entries. Each created database gets a copy of the privileges, defaults
+// and connection limit that all databases have shared until then.
+void upgrade_access_control(Catalog& catalog);
 
 // newest, plus the entries that it has removed and that earlier had at earlier_lsn, without the roles that have been
 // revoked since. It adds none if one of them might contain another privilege that has been revoked since.

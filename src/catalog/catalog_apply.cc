@@ -302,7 +302,7 @@ Result<CatalogPointer> Catalog::apply(std::span<const CatalogChange> changes, Ls
         std::visit([&](const auto& alternative) { return applier.check_version_and_apply(alternative); }, change));
   }
   if (next->cluster_version >= kClusterVersion1) track_table_names(*this, changes, *next);
-  if (next->cluster_version >= kClusterVersion2 && !next->access->has_definer_entries) add_definer_entries(*next);
+  if (next->cluster_version >= kClusterVersion2 && !next->access->has_definer_entries) upgrade_access_control(*next);
   if (next->schema_version != schema_version) update_held_maps(*next);
   request_image_of_unlogged_rows(*this, changes, *next);
   return next;
