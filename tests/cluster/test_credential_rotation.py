@@ -108,14 +108,15 @@ def test_a_rotation_ends_only_the_connections_without_the_new_secret(cluster, tm
 
         _, stable_url, scan_url = list_urls(cluster)
         member_sessions = [begin_transaction(stable_url), begin_transaction(scan_url)]
-        retired_sessions = [
-            begin_transaction(stable_url, host="127.0.0.2", port=member_sessions[0].info.port),
-            begin_transaction(scan_url, host="127.0.0.2", port=ports["scan-1"] + 2),
-        ]
+        begin_transaction(stable_url, host="127.0.0.2", port=member_sessions[0].info.port, application_name="retired")
+        retired_scan = begin_transaction(scan_url, host="127.0.0.2", port=ports["scan-1"] + 2)
+        administrator = stack.enter_context(cluster.connect_primary())
+        query = "SELECT FROM pg_stat_activity WHERE application_name = 'retired'"
+        assert administrator.execute(query).rowcount == 1
         for step in ("prepare", "activate", "finish"):
             rotate(cluster, step)
-        for session in retired_sessions:
-            wait_until(lambda session=session: not can_read(session), "the old secret gives no access", timeout=60)
+        wait_until(lambda: administrator.execute(query).rowcount == 0, "the retired gateway has lost its session")
+        wait_until(lambda: not can_read(retired_scan), "the retired scan worker cannot read")
         assert all(can_read(session) for session in member_sessions)
 
 

@@ -156,7 +156,7 @@ def test_view_cannot_name_a_private_function_by_its_oid(administrator, guest):
 
 def test_temporary_schema_belongs_to_its_session(cluster, administrator, guest):
     administrator.execute(f"""
-        CREATE TEMPORARY TABLE drafts (id int); GRANT ALL ON drafts TO PUBLIC; CREATE TYPE pg_temp.mode AS ENUM ();
+        CREATE TEMPORARY TABLE drafts (id serial); GRANT ALL ON drafts TO PUBLIC; CREATE TYPE pg_temp.mode AS ENUM ();
         CREATE FUNCTION pg_temp.get_salary() {READ_SALARY}""")
     (schema,) = administrator.execute("SELECT pg_my_temp_schema()::regnamespace::text").fetchone()
     guest.execute(f"CREATE TABLE own (); CREATE FUNCTION get_number() {READ_SALARY}")
@@ -176,8 +176,49 @@ def test_temporary_schema_belongs_to_its_session(cluster, administrator, guest):
             "ALTER TABLE {} ADD price int",
             "CREATE INDEX ON {} (id)",
             "COPY {} FROM STDIN",
+            "SELECT nextval('{}_id_seq')",
         ):
             assert run_simple_query(primary, statement.format(f"{schema}.drafts")).sqlstate == "0A000", statement
         assert run_simple_query(scan, f"COPY {schema}.drafts FROM STDIN").sqlstate == "0A000"
     result = cluster.run_command("load", "--table", f"{schema}.drafts", "-", input="id\n1\n", check=False)
     assert "temporary tables of other sessions" in result.stderr
+
+
+def test_session_copies_into_its_own_temporary_table(guest):
+    guest.execute("CREATE TEMPORARY TABLE drafts (id serial, price int)")
+    with guest.cursor().copy("COPY drafts (price) FROM STDIN") as copy:
+        copy.write_row([5])
+    assert guest.execute("TABLE drafts").fetchall() == [(1, 5)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE FUNCTION f(regclass DEFAULT '{}') RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE TRIGGER t BEFORE INSERT ON own FOR EACH ROW WHEN (NEW.id = '{}'::regclass) EXECUTE FUNCTION keep_row()",
+    ],
+)
+def test_stored_regclass_name_needs_its_schema(guest, statement):
+    guest.execute("""
+        CREATE TABLE own (id oid);
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'""")
+    with pytest.raises(errors.FeatureNotSupported, match="without a schema"):
+        guest.execute(statement.format("own"))
+    guest.execute(statement.format(f"{guest.info.user}.own"))
+
+
+@pytest.mark.xfail(strict=True, raises=errors.UndefinedTable, reason="the literal is stored as a name")
+def test_regclass_default_of_a_parameter_follows_a_rename(guest):
+    guest.execute(f"""
+        CREATE TABLE own ();
+        CREATE FUNCTION f(regclass DEFAULT '{guest.info.user}.own') RETURNS text LANGUAGE sql AS 'SELECT $1::text';
+        ALTER TABLE own RENAME TO renamed""")
+    assert guest.execute("SELECT f()").fetchone() == ("renamed",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the binder replaces the call by a built-in function")
+def test_check_needs_execute_on_a_function_of_an_extension(administrator, guest):
+    administrator.execute("CREATE EXTENSION pgcrypto")
+    guest.execute("CREATE TABLE notes (body text CHECK (digest(body, 'md5') IS NOT NULL))")
+    administrator.execute("REVOKE EXECUTE ON FUNCTION digest(text, text) FROM PUBLIC")
+    assert run_simple_query(guest, "INSERT INTO notes VALUES ('text')").sqlstate == "42501"

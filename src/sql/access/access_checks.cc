@@ -2,6 +2,7 @@
 
 #include "catalog/user_object_lookup.h"
 #include "sql/ddl/sequence_definition.h"
+#include "types/record.h"
 
 namespace sidedb {
 
@@ -30,7 +31,13 @@ DefinerRole get_function_definer(const SessionState& session, const UserObject& 
 }
 
 Status check_type_usage(const SessionState& session, SqlType type) {
-  const UserObjectPointer object = find_user_type(*session.engine.get_catalog(), type.id);
+  const CatalogPointer catalog = session.engine.get_catalog();
+  if (is_row_type(type)) {
+    const CatalogRelation relation =
+        find_relation(*catalog, ObjectId((-type.modifier - kFirstUserOid) / kOidsPerObject));
+    return relation ? check_relation_privileges(session, relation, 0) : Ok{};
+  }
+  const UserObjectPointer object = find_user_type(*catalog, type.id);
   return object ? check_schema_usage(session, object->schema_name) : Ok{};
 }
 
@@ -70,9 +77,13 @@ Status check_may_create_in(const SessionState& session, std::string_view schema_
 
 Status check_sequence_privileges(const SessionState& session, SequenceId sequence, PrivilegeSet privileges) {
   const SessionAuthorization& authorization = get_authorization(session);
-  if (authorization.has_any_privilege(ObjectKind::kSequence, ObjectId(sequence.value), privileges)) return Ok{};
   const Catalog& catalog = *session.engine.get_catalog();
   const auto entry = catalog.sequences.find(sequence);
+  if (entry != catalog.sequences.end() && is_temporary_schema(entry->second.schema_name)) {
+    SIDEDB_TRY(check_relation_session({.kind = RelationKind::kSequence, .sequence = &entry->second},
+                                      session.connection.get_settings().get_search_path()));
+  }
+  if (authorization.has_any_privilege(ObjectKind::kSequence, ObjectId(sequence.value), privileges)) return Ok{};
   if (entry == catalog.sequences.end()) {
     return make_error(ErrorCode::kUndefinedTable, "sequence with id {} does not exist", sequence);
   }

@@ -155,6 +155,7 @@ Task<Result<ExecutionResult>> copy_from_client(SessionState& session, const PgQu
   types.reserve(options.columns.size());
   for (const ResultColumn& column : options.columns) types.push_back(column.type.id);
   BindOptions bind_options{session.connection.get_settings().get_time_zone(), types};
+  bind_options.search_path = &session.connection.get_settings().get_search_path();
   bind_options.make_insert_input = [&] { return std::make_unique<CopyInputNode>(source); };
   SIDEDB_CO_ASSIGN(const auto plan,
                    plan_statement(tree->get_statement(0), *session.engine.get_catalog(), bind_options));

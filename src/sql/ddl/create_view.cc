@@ -46,12 +46,7 @@ void add_relation(View& view, const RelationUse& use) {
 
 // As in PostgreSQL, a regclass literal keeps denoting the relation that it names now.
 Status add_regclass_relations(const DdlContext& context, const Plan& plan, View& view) {
-  std::vector<QualifiedName> names;
-  for (const ExpressionPointer& call : plan.constant_checks) {
-    if (call->function != nullptr && call->function->name == kResolveObjectFunction)
-      std::ranges::move(list_regclass_names(*call->arguments[0]), std::back_inserter(names));
-  }
-  for (const QualifiedName& name : names) {
+  for (const QualifiedName& name : list_regclass_names(plan)) {
     if (find_system_relation(*context.get_catalog(), name, context.get_search_path()) != nullptr) continue;
     SIDEDB_ASSIGN(const CatalogRelation relation,
                   resolve_relation(*context.get_catalog(), name, context.get_search_path()));
@@ -109,6 +104,15 @@ Status keep_old_columns(const View& old_view, View& view) {
 }
 
 }  // namespace
+
+std::vector<QualifiedName> list_regclass_names(const Plan& plan) {
+  std::vector<QualifiedName> names;
+  for (const ExpressionPointer& call : plan.constant_checks) {
+    if (call->function != nullptr && call->function->name == kResolveObjectFunction)
+      std::ranges::move(list_regclass_names(*call->arguments[0]), std::back_inserter(names));
+  }
+  return names;
+}
 
 Status define_view(const DdlContext& context, std::string_view statement_text, const ParseNode& query,
                    ParseNodeList column_names, View& view) {

@@ -9,6 +9,7 @@
 #include "sql/access/access_checks.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/ddl/user_object_statements.h"
+#include "sql/ddl/view_definition.h"
 #include "sql/parser/expression_text.h"
 #include "sql/routines/routine_execution.h"
 #include "sql/routines/routine_types.h"
@@ -32,7 +33,7 @@ Result<RoutineParameter> read_routine_parameter(const DdlContext& context, const
   RoutineParameter parameter{.name = node.name,
                              .mode = kModes.at(node.mode - PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_IN)};
   SIDEDB_ASSIGN(parameter.type, resolve_routine_type(*node.arg_type, *catalog, context.get_search_path()));
-  SIDEDB_TRY(check_type_usage(context.get_session(), parameter.type));
+  if (node.arg_type->pct_type == 0) SIDEDB_TRY(check_type_usage(context.get_session(), parameter.type));
   if (!is_row_type(parameter.type)) parameter.type = {parameter.type.id};
   if (node.arg_type->setof != 0 || parameter.type.id == TypeId::kVoid || parameter.type.id == kTriggerType)
     return make_routine_error("a parameter cannot be a set, void or a trigger");
@@ -48,6 +49,7 @@ Result<RoutineParameter> read_routine_parameter(const DdlContext& context, const
     SIDEDB_TRY(binding.coerce_for_assignment(value, parameter.type, "argument of DEFAULT"));
   if (!plan.sequences.empty() || plan.calls_routines || binding.has_local_time_literal())
     return make_unsupported_error("a parameter's default with a sequence, a user-defined function or a local time");
+  SIDEDB_TRY(check_regclass_qualifiers(*catalog, context.get_search_path(), plan));
   SIDEDB_ASSIGN(const std::string text, format_expression(*node.defexpr));
   SIDEDB_ASSIGN(parameter.default_expression, qualify_names_with_oids(context.get_session(), {}, text));
   return parameter;
@@ -83,7 +85,7 @@ Status set_result_type(const DdlContext& context, const PgQuery__CreateFunctionS
   if (statement.return_type != nullptr) {
     SIDEDB_ASSIGN(const SqlType type,
                   resolve_routine_type(*statement.return_type, *context.get_catalog(), context.get_search_path()));
-    SIDEDB_TRY(check_type_usage(context.get_session(), type));
+    if (statement.return_type->pct_type == 0) SIDEDB_TRY(check_type_usage(context.get_session(), type));
     routine.result_type = is_row_type(type) ? type : SqlType{type.id};
     routine.returns_set = statement.return_type->setof != 0;
   }
@@ -147,6 +149,9 @@ Status apply_routine_option(const DdlContext& context, const PgQuery__DefElem& o
   if (name == "parallel") routine.parallel_safety = value[0];
   if (name == "strict") routine.is_strict = value == "true";
   if (name == "security") routine.is_security_definer = value == "true";
+  if (name == "leakproof" && value == "true" &&
+      !get_authorization(context.get_session()).get_current_roles().is_superuser)
+    return Error{ErrorCode::kInsufficientPrivilege, "only superuser can define a leakproof function"};
   if (name == "leakproof") routine.is_leakproof = value == "true";
   if (name == "cost" || name == "rows") {
     double& estimate = name == "cost" ? routine.cost : routine.row_estimate;
@@ -185,6 +190,17 @@ Status check_replacement(const UserRoutine& previous, const UserRoutine& routine
 }
 
 }  // namespace
+
+Status check_regclass_qualifiers(const Catalog& catalog, const SearchPath& search_path, const Plan& plan) {
+  for (const QualifiedName& name : list_regclass_names(plan)) {
+    if (!name.schema_name.empty() || !find_relation(catalog, name, search_path)) continue;
+    Error error = make_unsupported_error(
+        fmt::format("regclass literal '{}' without a schema in a parameter's default or a trigger's condition", name));
+    error.hint = "Qualify the name with its schema.";
+    return error;
+  }
+  return Ok{};
+}
 
 Task<Status> create_routine(DdlContext& context, const PgQuery__CreateFunctionStmt& statement) {
   if (statement.sql_body != nullptr)

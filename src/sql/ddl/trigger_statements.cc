@@ -41,6 +41,7 @@ Result<std::string> build_trigger_condition(const DdlContext& context, const Tab
     Plan plan;
     BindContext binding(*catalog, options, plan);
     SIDEDB_TRY(ExpressionBinder(binding, {"trigger WHEN conditions"}).bind_predicate(&condition));
+    SIDEDB_TRY(check_regclass_qualifiers(*catalog, context.get_search_path(), plan));
     if (binding.has_local_time_literal())
       return make_unsupported_error("a timestamptz literal without a UTC offset in a trigger's condition");
     for (const VariableBindings::Parameter& parameter : bindings.take_parameters()) {

@@ -9,4 +9,7 @@ namespace sidedb {
 Status define_view(const DdlContext& context, std::string_view statement_text, const ParseNode& query,
                    ParseNodeList column_names, View& view);
 
+// The names in the regclass literals that have been bound into plan.
+std::vector<QualifiedName> list_regclass_names(const Plan& plan);
+
 }  // namespace sidedb

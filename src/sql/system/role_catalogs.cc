@@ -96,7 +96,9 @@ std::vector<DefaultPrivilegeEntry> list_default_privileges(const SystemCatalog& 
   for (auto [key, grants] : get_access(catalog).default_privileges) {
     const auto schema = std::ranges::find(schemas, key.schema, &Schema::id);
     if (key.database != catalog.get_catalog().database || (key.schema && schema == schemas.end())) continue;
-    if (!key.schema) grants[key.creator] = get_all_privileges(key.kind);
+    // An entry for all schemas also lists the privileges that a new object has without one.
+    for (const auto& [role, privileges] : key.schema ? Grants() : get_grants({key.creator}, key.kind))
+      grants[role] |= privileges;
     entries.push_back({++oid, key.schema ? catalog.find_schema(schema->name)->oid : 0, key, std::move(grants)});
   }
   return entries;

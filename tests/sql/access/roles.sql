@@ -235,3 +235,9 @@ GRANT SELECT ON locked_view TO locker; GRANT UPDATE ON locked_rows TO locker
 RESET ROLE; SET LOCAL ROLE locker; SELECT * FROM locked_view FOR UPDATE -- error 42501
 GRANT UPDATE ON locked_view TO locker; REVOKE UPDATE ON locked_rows FROM locker
 RESET ROLE; SET LOCAL ROLE locker; SELECT * FROM locked_view FOR UPDATE
+
+-- The default privileges for all schemas include those of PUBLIC.
+RESET SESSION AUTHORIZATION; CREATE ROLE authors; CREATE ROLE callers
+ALTER DEFAULT PRIVILEGES FOR ROLE authors GRANT EXECUTE ON FUNCTIONS TO callers
+SELECT unnest(defaclacl)::text FROM pg_default_acl WHERE defaclrole = 'authors'::regrole
+ALTER DEFAULT PRIVILEGES FOR ROLE authors REVOKE EXECUTE ON FUNCTIONS FROM callers; DROP ROLE authors, callers
