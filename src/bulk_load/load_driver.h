@@ -70,9 +70,10 @@ struct LoadOptions {
   bool allows_empty_input = false;             // kReplaceTable: a table or a stream may have no rows
   std::optional<uint64_t> expected_row_count;  // of all inputs, including repeated keys
 
-  Lsn snapshot_lsn;            // see BeginLoad; the caller has a read lease for it
-  bool is_corrected = false;   // see BeginLoad
-  std::string reverted_label;  // see BeginLoad
+  Lsn snapshot_lsn;                        // see BeginLoad; the caller has a read lease for it
+  bool is_corrected = false;               // see BeginLoad
+  std::string reverted_label;              // see BeginLoad
+  std::optional<LoadStatement> statement;  // see BeginLoad
 
   // If the driver dies, a run of the same command reuses its work until this long after its lease has lapsed.
   std::chrono::milliseconds resume_window{0};
@@ -81,9 +82,9 @@ struct LoadOptions {
   std::function<void(const LoadProgress&)> report_progress;
   // Optional. Called on the driver's loop, with a sentence for the user.
   std::function<void(std::string_view)> report_notice;
-  // Optional. Awaited on the driver's loop before each attempt to publish. Its error, which is not retryable, aborts
-  // the load.
-  std::function<Task<Status>(uint64_t row_count)> confirm_publish;
+  // Optional. Awaited on the driver's loop before each attempt to publish, and again while it returns false. Its error,
+  // which is not retryable, aborts the load.
+  std::function<Task<Result<bool>>(uint64_t row_count)> confirm_publish;
   // Optional. Any thread or signal handler may set it; the load then aborts with kLoadAborted, unless it has already
   // been published.
   const std::atomic<bool>* is_canceled = nullptr;

@@ -51,6 +51,7 @@ class ChangeApplier {
       access->forgotten_revocation_lsn = catalog_.lsn;
       catalog_.access = std::move(access);
     }
+    std::erase_if(catalog_.open_loads, [](const auto& entry) { return entry.second.begin.statement.has_value(); });
     for (auto& [id, load] : catalog_.open_loads) load.seal_lsn = {};
     const auto is_staging = [](const auto& table) { return table->is_staging; };
     for (const MapId table : catalog_.tables.list_keys_if(is_staging)) SIDEDB_TRY(apply(DropTable{table}));

@@ -8,6 +8,7 @@
 
 #include "catalog/access_control.h"
 #include "catalog/backup_state.h"
+#include "catalog/load_statement.h"
 #include "catalog/retention_hold.h"
 #include "catalog/schema.h"
 #include "common/cluster_version.h"
@@ -17,7 +18,7 @@
 namespace sidedb {
 
 // The first record of every term. Invalidates all seals: the new primary knows no writes made since them. Drops
-// all staging tables and temporary schemas, whose sessions have ended.
+// all staging tables, temporary schemas and loads of statements, whose sessions have ended.
 struct StartTerm {
   Term term;
   NodeName primary;
@@ -184,6 +185,7 @@ struct BeginLoad {
   bool is_corrected = false;
   // If set, this kKeepNewer upsert undoes that load. It takes that load's precedence, and its empty rows are deletions.
   std::string reverted_label;
+  std::optional<LoadStatement> statement;  // of a large write
 };
 
 // Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.

@@ -107,6 +107,10 @@ Status apply_load_change(Catalog& catalog, const BeginLoad& change) {
                  fmt::format("a load cannot fire the triggers of table \"{}\"", table->name), "",
                  "Use COPY on the primary, or run ALTER TABLE ... DISABLE TRIGGER USER first."};
   }
+  if (change.statement && change.statement->term != catalog.term) {
+    return make_error(ErrorCode::kLoadAborted, "the statement of load \"{}\" ran in term {}, not in term {}",
+                      change.label, change.statement->term, catalog.term);
+  }
   if (change.label_check_term && change.label_check_term != catalog.term) {
     return make_error(ErrorCode::kPreconditionFailed, "label \"{}\" was checked in term {}, not in term {}",
                       change.label, change.label_check_term, catalog.term);

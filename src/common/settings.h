@@ -38,6 +38,9 @@ struct Settings {
 
   // Primary.
   OnlineSetting statement_row_budget = 100'000;
+  // 1 offloads even the smallest statement, and runs only those on the primary that workers refuse. Off because that
+  // only adds to their cost; the tests turn it on. See journal/forced-offloading.md.
+  uint64_t force_offload = 0;
   OnlineSetting slow_transaction_ms = 1000;  // a slower one is logged with its time by cause; 0 logs none
   uint64_t latency_target_percent = 125;     // the accepted p95 during bulk work, relative to the unloaded one
   OnlineSetting publish_warmup_ms = 5'000;   // before a publish, cached keys are checked against the load for this long

@@ -494,11 +494,17 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
     co_return Ok{};
   }
   if (bound.portal.statement->returns_rows) bound.completed_command = result->command;
+  // Only the commit knows the row count of a large write, so it does not wait for the Sync that follows.
+  if (result->excluded_row_count && is_processing_execute_ && !was_in_block) [[unlikely]] {
+    SIDEDB_CO_ASSIGN(const bool has_request, co_await has_pipelined_request());
+    ends_implicit_transaction =
+        !has_request && static_cast<FrontendType>(channel_.get_unread_input().front()) == FrontendType::kSync;
+  }
   if (ends_implicit_transaction && !channel_.is_closed()) SIDEDB_CO_TRY(co_await end_implicit_transaction());
   if (reporter_ != nullptr) reporter_->report_changes();
   append_command_complete(
       channel_.get_output(), result->command,
-      result->excluded_row_count ? *result->row_count - *result->excluded_row_count : result->row_count);
+      result->excluded_row_count ? *result->row_count - result->excluded_row_count->report_count() : result->row_count);
   if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle)
     portals_.close_transaction_portals();
   co_return Ok{};

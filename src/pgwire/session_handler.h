@@ -13,6 +13,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "pgwire/backend_messages.h"
+#include "pgwire/excluded_row_count.h"
 #include "pgwire/read_settings.h"
 #include "pgwire/session_settings.h"
 #include "pgwire/startup.h"
@@ -109,7 +110,7 @@ struct ExecutionResult {
   // The row limit was reached. The next Execute calls execute_portal() again, with the same portal.
   bool is_suspended = false;
   // If it is set, the commit may find that this many of row_count are not written after all.
-  std::shared_ptr<const std::atomic<uint64_t>> excluded_row_count;
+  std::shared_ptr<ExcludedRowCount> excluded_row_count;
 };
 
 class PortalStore;

@@ -341,6 +341,10 @@ Session::CatalogCommit Session::begin_commit_record(std::string& record) {
     catalog_commit = {catalog_.list_changes(), catalog_.list_new_maps()};
     if (transaction_.writes) transaction_.writes->remove_dropped_maps(*catalog_.get_catalog());
   }
+  if (relocations_ && transaction_.writes) {
+    const DetachableSection section(reserved_bytes_);
+    for (const auto& [map, key] : relocations_->list_old_keys()) transaction_.writes->record_removal(map, key);
+  }
   begin_log_record(record, catalog_commit.changes);
   return catalog_commit;
 }

@@ -87,7 +87,7 @@ struct TransactionEngine::Components {
     const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
     const OpenLoad* load = catalog->find_open_load(seal.load);
     // The loads of files and of COPY have an identity. Those of statements are undone by statements.
-    if (load == nullptr || (!seal.identity && load->begin.reverted_label.empty())) return seal;
+    if (load == nullptr || load->begin.statement || (!seal.identity && load->begin.reverted_label.empty())) return seal;
     const std::chrono::seconds lifetime(std::min<uint64_t>(shared.settings.load_revert_seconds, UINT32_MAX));
     seal.revertible_until = seal.unix_microseconds + lifetime / 1us;
     return seal;
@@ -157,7 +157,9 @@ struct TransactionEngine::Components {
 
 TransactionEngine::TransactionEngine(const Settings& settings, LogWriter& log, const ClusterConfig& cluster,
                                      PageClientFactory create_page_client)
-    : components_(std::make_unique<Components>(settings, log, cluster, std::move(create_page_client))) {}
+    : components_(std::make_unique<Components>(settings, log, cluster, std::move(create_page_client))) {
+  components_->shared.load_correctors.set_maintenance_loop(components_->maintenance_loop);
+}
 
 TransactionEngine::~TransactionEngine() = default;
 

@@ -39,6 +39,7 @@ struct SessionDescription {
   int64_t transaction_timestamp = 0;
   int64_t statement_timestamp = 0;
   std::string temporary_schema;
+  RoleId definer_role;  // as in SessionAuthorization
 };
 
 struct OffloadedQuery {
@@ -81,6 +82,7 @@ struct PrepareQueryLoad {
   LoadMode mode = LoadMode::kUpsert;  // which only inserts; the others fail if a row changes after the snapshot
   std::string label;
   bool is_corrected = false;  // see BeginLoad
+  Term term;                  // of the primary
 };
 
 struct PublishQueryLoad {

@@ -39,25 +39,4 @@ Result<std::string> CursorContext::get_setting_value(std::string_view name) {
   return std::move(setting.value);
 }
 
-Status visit_query_and_views(const ParseNode& query, const Plan& plan,
-                             absl::FunctionRef<void(const ParseNode&)> visit_node) {
-  visit_nodes(query, visit_node);
-  for (const std::shared_ptr<const View>& view : plan.views) {
-    SIDEDB_ASSIGN(const auto tree, ParseTree::parse(view->definition));
-    visit_nodes(tree->get_statement(0), visit_node);
-  }
-  return Ok{};
-}
-
-std::string_view get_called_name(const ParseNode& node) {
-  if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return {};
-  return get_string(*SIDEDB_NODE_LIST(*node.func_call, funcname).back());
-}
-
-bool may_change_settings(const ParseNode& query, const Plan& plan) {
-  bool has_call = false;
-  const auto check_node = [&](const ParseNode& node) { has_call |= get_called_name(node) == "set_config"; };
-  return !visit_query_and_views(query, plan, check_node) || has_call;
-}
-
 }  // namespace sidedb

@@ -48,12 +48,4 @@ class CursorContext final : public SessionContext {
 // Whether the zones always have the same offset and abbreviation, as UTC and Etc/UTC.
 bool are_time_zones_equivalent(TimeZone left, TimeZone right);
 
-// Visits the nodes of query and those of the views of its plan.
-Status visit_query_and_views(const ParseNode& query, const Plan& plan,
-                             absl::FunctionRef<void(const ParseNode&)> visit_node);
-// The unqualified name of a function. Empty unless node is a call.
-std::string_view get_called_name(const ParseNode& node);
-// Whether query, or one of the views of its plan, may call set_config().
-bool may_change_settings(const ParseNode& query, const Plan& plan);
-
 }  // namespace sidedb

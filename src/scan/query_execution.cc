@@ -171,7 +171,8 @@ Task<Result<ExecutionResult>> QueryExecution::run_row_executor(Portal& portal, R
   if (result && result->is_suspended) {
     const auto& statement = static_cast<const ScanStatement&>(*portal.statement);
     if (portal.is_holdable && pending_result == nullptr)
-      state.must_complete_at_commit = may_change_settings(statement.get_node(), *statement.plan);
+      state.must_complete_at_commit =
+          std::ranges::any_of(statement.plan->volatile_functions, &Function::uses_session_state);
     co_return result;
   }
   if (result) ++context_.services.metrics.completed_queries;

@@ -261,7 +261,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
   Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) override {
     const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
     if (portal.state) return static_cast<PendingResult&>(*portal.state).write_rows(writer);
-    if (statement.plan) return execute_plan(state_, portal, writer);
+    if (statement.plan) return execute_plan(state_, portal, writer, is_in_block());
     const ParseNode& node = statement.get_node();
     if (node.node_case == PG_QUERY__NODE__NODE_LISTEN_STMT || node.node_case == PG_QUERY__NODE__NODE_NOTIFY_STMT)
       return execute_notification_statement(state_, node);

@@ -373,7 +373,6 @@ def test_failover_discards_uncommitted_large_writes(cluster, primary, other):
         assert fetch_value(session, "SELECT to_regclass('copied')") is None
 
 
-@pytest.mark.xfail(strict=True, raises=errors.ProgramLimitExceeded, reason="the budget ends after the first writes")
 def test_insert_of_a_series_slightly_beyond_the_budget(primary):
     row_count = 60 * ROW_BUDGET
     primary.execute(f"INSERT INTO events SELECT n FROM generate_series(1, {row_count}) n")

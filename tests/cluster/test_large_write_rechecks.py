@@ -68,18 +68,41 @@ def check_all_read_paths(cluster, expected_rows):
             assert not row or (key,) in primary.execute("SELECT id FROM bookings WHERE price = %s", [row[3]]).fetchall()
 
 
-def run_behind_open_transaction(server, large_write, short_writes, is_waiting):
+def run_behind_open_transaction(server, large_write, short_writes, is_waiting, is_prepared=False):
     """Commits short_writes after the snapshot of large_write, and returns its result."""
     with server() as large, ThreadPoolExecutor() as pool, server() as short:
         short.execute("BEGIN;" + short_writes)
-        future = pool.submit(lambda: large.execute(large_write).rowcount)
+        future = pool.submit(lambda: large.execute(large_write, prepare=is_prepared).rowcount)
         wait_until(lambda: future.done() or is_waiting(), "the large write waits", timeout=20)
         short.execute("COMMIT")
         return future.result()
 
 
-@pytest.mark.parametrize("large_write", [UPDATE, JOINED_UPDATE, DELETE])
-def test_rows_and_count_are_those_of_postgresql(cluster, other, postgres, large_write):
+def run_after_snapshot(cluster, large_write, short_writes):
+    """Commits short_writes while large_write runs in a transaction block, and returns the latter's row count."""
+    loader_pids = [node["pid"] for node in cluster.list_nodes("loader")]
+    with cluster.connect_primary() as large, cluster.connect_primary() as short, ThreadPoolExecutor() as pool:
+        large.execute("BEGIN")
+        for pid in loader_pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            result = pool.submit(large.execute, large_write)
+            wait_until(
+                lambda: '"open"' in cluster.run_command("loads list", "--json").stdout, "the load is open", timeout=20
+            )
+            short.execute(f"BEGIN; {short_writes}; COMMIT")
+        finally:
+            for pid in loader_pids:
+                os.kill(pid, signal.SIGCONT)
+        row_count = result.result().rowcount
+        large.execute("COMMIT")
+    return row_count
+
+
+@pytest.mark.parametrize(
+    ("large_write", "is_prepared"), [(UPDATE, False), (JOINED_UPDATE, False), (DELETE, False), (UPDATE, True)]
+)
+def test_rows_and_count_are_those_of_postgresql(cluster, other, postgres, large_write, is_prepared):
     with postgres.connect() as oracle:
         oracle.execute(SCHEMA)
         expected_count = run_behind_open_transaction(
@@ -94,6 +117,7 @@ def test_rows_and_count_are_those_of_postgresql(cluster, other, postgres, large_
         large_write,
         SHORT_WRITES,
         lambda: "sealed" in cluster.run_command("loads list", "--json").stdout,
+        is_prepared,
     )
     assert row_count == expected_count
     check_all_read_paths(cluster, expected_rows)
@@ -142,30 +166,41 @@ def test_parameters_and_settings_are_those_of_the_statement(cluster, other):
 
 def test_a_change_before_the_seal_is_found_without_a_later_commit(cluster, other):
     """The outdated price in the load exceeds the new cap."""
-    loader_pids = [node["pid"] for node in cluster.list_nodes("loader")]
-    with cluster.connect_primary() as large, ThreadPoolExecutor() as pool:
-        for pid in loader_pids:
-            os.kill(pid, signal.SIGSTOP)
-        try:
-            update = pool.submit(large.execute, UPDATE)
-            wait_until(
-                lambda: '"open"' in cluster.run_command("loads list", "--json").stdout, "the load is open", timeout=20
-            )
-            other.execute("UPDATE bookings SET price = 1, cap = 2 WHERE id = 7")
-        finally:
-            for pid in loader_pids:
-                os.kill(pid, signal.SIGCONT)
-        update.result()
+    run_after_snapshot(cluster, UPDATE, "UPDATE bookings SET price = 1, cap = 2 WHERE id = 7")
     assert other.execute("SELECT price FROM bookings WHERE id = 7").fetchone() == (2,)
 
 
-def test_a_new_row_with_a_deleted_key_is_kept(cluster, other):
-    with cluster.connect_primary() as large:
-        large.execute("BEGIN;" + DELETE)
-        other.execute("DELETE FROM bookings WHERE id = 7")
-        other.execute("INSERT INTO bookings VALUES (7, 1, 'open', 1, 1)")
-        large.execute("COMMIT")
-    assert other.execute("SELECT id FROM bookings WHERE id < 2500").fetchall() == [(7,)]
+@pytest.mark.parametrize("large_write", [UPDATE, DELETE])
+@pytest.mark.parametrize(
+    "short_writes",
+    [
+        "DELETE FROM bookings WHERE id = 2007; COMMIT AND CHAIN; INSERT INTO bookings VALUES (2007, 1, 'open', 1, 9)",
+        "DELETE FROM bookings WHERE id = 2007; INSERT INTO bookings VALUES (2007, 1, 'open', 1, 9)",
+        """INSERT INTO bookings VALUES (9000, 1, 'open', 1, 9); DELETE FROM bookings WHERE id = 2007;
+           UPDATE bookings SET id = 2007 WHERE id = 9000""",
+    ],
+)
+def test_a_new_row_with_a_deleted_key_is_kept(cluster, other, large_write, short_writes):
+    assert run_after_snapshot(cluster, large_write, short_writes) == 2498
+    assert other.execute("SELECT price FROM bookings WHERE id = 2007").fetchall() == [(1,)]
+
+
+def test_an_undone_deletion_keeps_its_row_selected(cluster, other):
+    short_writes = """UPDATE bookings SET price = 3 WHERE id = 2007; SAVEPOINT s; DELETE FROM bookings WHERE id = 2007;
+        INSERT INTO bookings VALUES (2007, 1, 'open', 1, 9); ROLLBACK TO s"""
+    assert run_after_snapshot(cluster, UPDATE, short_writes) == 2499
+    assert other.execute("SELECT price FROM bookings WHERE id = 2007").fetchall() == [(6,)]
+
+
+@pytest.mark.parametrize("large_write", [UPDATE, DELETE])
+@pytest.mark.parametrize("short_write", ["UPDATE bookings SET status = NULL", "DELETE FROM bookings"])
+def test_commit_fails_if_the_reported_count_has_become_wrong(cluster, other, large_write, short_write):
+    with cluster.connect_primary() as large, cluster.connect_scan() as scan:
+        large.execute(f"BEGIN; {large_write}")
+        other.execute(f"{short_write} WHERE id = 7")
+        rows = read_bookings(scan)
+        assert run_simple_query(large, "COMMIT").sqlstate == "40001"
+        assert read_bookings(scan) == rows
 
 
 def test_an_earlier_extract_keeps_the_corrected_rows(cluster, other, tmp_path):
@@ -251,11 +286,9 @@ def test_a_backup_has_the_corrected_rows(cluster, other, tmp_path):
     url = f"file://{tmp_path}/archive"
     cluster.run_command("backup start", "--to", url)
     for deselected_id, large_write in [(1, UPDATE), (2, DELETE + " AND id < 2005")]:
-        with cluster.connect_primary() as large:
-            large.execute("BEGIN;" + large_write)
-            other.execute("UPDATE bookings SET price = price + 1 WHERE id IN (2001, 2007)")
-            other.execute("UPDATE bookings SET status = NULL WHERE id = %s", [deselected_id])
-            large.execute("COMMIT")
+        short_writes = f"""UPDATE bookings SET price = price + 1 WHERE id IN (2001, 2007);
+            UPDATE bookings SET status = NULL WHERE id = {deselected_id}"""
+        run_after_snapshot(cluster, large_write, short_writes)
     cluster.run_command("backup stop")
     with cluster.connect_scan() as scan, run_restored_cluster(tmp_path / "target", url) as target:
         check_all_read_paths(target, read_bookings(scan))

@@ -68,9 +68,9 @@ Task<Result<SortedKeys>> collect_prefixes(const PreviewReader& reader, MapId tab
   co_return prefixes;
 }
 
-// By element of column_sets: those of rows that the state of other lacks, or has with other cells in these columns.
+// By element of column_sets: those of rows that selection of other lacks, or has with other cells in these columns.
 Task<Result<std::vector<std::vector<PreviewRow>>>> list_differing_rows(
-    const PreviewReader& other, const CheckedTable& table, std::span<const PreviewRow> rows,
+    const PreviewReader& other, PreviewRows selection, const CheckedTable& table, std::span<const PreviewRow> rows,
     const std::vector<std::vector<ColumnId>>& column_sets) {
   const MapId map = table.definition->id;
   SortedKeys keys(rows.size());
@@ -89,7 +89,7 @@ Task<Result<std::vector<std::vector<PreviewRow>>>> list_differing_rows(
     }
     return Ok{};
   };
-  SIDEDB_CO_TRY(co_await other.read_prefixes(map, kWithLoad, keys, /*are_whole_keys=*/true, [&](auto& other_rows) {
+  SIDEDB_CO_TRY(co_await other.read_prefixes(map, selection, keys, /*are_whole_keys=*/true, [&](auto& other_rows) {
     return other.run_computation([&] { return other.decode_rows(map, other_rows, compare_row); });
   }));
   std::vector<std::vector<PreviewRow>> differing_rows(column_sets.size());
@@ -162,7 +162,17 @@ Task<Status> ConstraintChecker::check_loaded_entries(const CheckedUniqueIndex& i
 Task<Status> ConstraintChecker::check_loaded_rows(MapId table, Rows rows) {
   SIDEDB_CO_TRY(co_await evaluate_checks(table, rows));
   for (const CheckedForeignKey& key : constraints_.get_foreign_keys()) {
-    if (key.child == table && key.adds_references) SIDEDB_CO_TRY(co_await check_parents_exist(key, rows, true));
+    if (key.child != table || !key.adds_references) continue;
+    if (key.definition->is_validated || !constraints_.get_statement() || constraints_.get_mode() != LoadMode::kUpdate) {
+      SIDEDB_CO_TRY(co_await check_parents_exist(key, rows, true));
+      continue;
+    }
+    // An UPDATE may leave a row without a parent as it is.
+    const std::vector<std::vector<ColumnId>> column_sets(1, key.definition->columns);
+    SIDEDB_CO_ASSIGN(
+        const auto changed_rows,
+        co_await list_differing_rows(reader_, kWithoutLoad, constraints_.get_table(table), rows, column_sets));
+    SIDEDB_CO_TRY(co_await check_parents_exist(key, changed_rows.front(), true));
   }
   co_return Ok{};
 }
@@ -175,8 +185,9 @@ Task<Status> ConstraintChecker::check_replaced_rows(MapId table, Rows old_rows) 
     keys.push_back(&key);
     column_sets.push_back(key.definition->referenced_columns);
   }
-  SIDEDB_CO_ASSIGN(const auto changed_rows,
-                   co_await list_differing_rows(reader_, constraints_.get_table(table), old_rows, column_sets));
+  SIDEDB_CO_ASSIGN(
+      const auto changed_rows,
+      co_await list_differing_rows(reader_, kWithLoad, constraints_.get_table(table), old_rows, column_sets));
   for (size_t i = 0; i < keys.size(); ++i) {
     SIDEDB_CO_TRY(co_await check_values_are_unreferenced(*keys[i], changed_rows[i]));
   }
@@ -194,7 +205,8 @@ Task<Status> ConstraintChecker::check_written_rows(MapId table, Rows rows, const
     column_sets.push_back(key.definition->columns);
   }
   column_sets.push_back(checked.columns);
-  SIDEDB_CO_ASSIGN(const auto changed_rows, co_await list_differing_rows(previous, checked, rows, column_sets));
+  SIDEDB_CO_ASSIGN(const auto changed_rows,
+                   co_await list_differing_rows(previous, kWithLoad, checked, rows, column_sets));
   for (size_t i = 0; i < keys.size(); ++i) SIDEDB_CO_TRY(co_await check_parents_exist(*keys[i], changed_rows[i], true));
   for (const CheckedUniqueIndex& index : checked.unique_indexes) {
     const auto encode_row = [&](Cells cells) { return index.encode_value(cells); };
@@ -210,8 +222,8 @@ Task<Status> ConstraintChecker::evaluate_checks(MapId table, Rows rows) {
   const int64_t timestamp = get_current_timestamp();
   co_return co_await reader_.run_computation([&]() -> Status {
     SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone_or_utc(constraints_.get_time_zone_name()));
-    SIDEDB_ASSIGN(const auto evaluator,
-                  CheckEvaluator::create(checked.definition, checked.checks, timestamp, time_zone));
+    const SessionlessSettings settings = make_load_settings(timestamp, time_zone, constraints_.get_statement());
+    SIDEDB_ASSIGN(const auto evaluator, CheckEvaluator::create(checked.definition, checked.checks, settings));
     return reader_.decode_rows(table, rows, [&](const std::string& key, Cells cells) -> Status {
       const Status status = evaluator->check_row(cells);
       return status ? status : add_violating_row(status.get_error(), table, key);

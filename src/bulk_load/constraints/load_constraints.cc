@@ -97,8 +97,9 @@ class LoadConstraints::Builder {
   }
 
   void add_foreign_key(const TablePointer& child, const ForeignKey& key, const TablePointer& parent) {
-    const bool adds_references = writes_any_column(*child, key.columns);
-    const bool removes_values = removes_any_value(*parent, key.referenced_columns);
+    const auto is_enforced = [&](const Table& table) { return !load_.statement || !table.has_disabled_foreign_keys; };
+    const bool adds_references = is_enforced(*child) && writes_any_column(*child, key.columns);
+    const bool removes_values = is_enforced(*parent) && removes_any_value(*parent, key.referenced_columns);
     if (!adds_references && !removes_values) return;
     add_columns(child, key.columns);
     add_columns(parent, key.referenced_columns);
@@ -148,7 +149,7 @@ class LoadConstraints::Builder {
 };
 
 LoadConstraints::LoadConstraints(const Catalog& catalog, const BeginLoad& load, const UpdatedColumns& updated_columns)
-    : mode_(load.mode), policy_(load.policy), time_zone_name_(load.time_zone) {
+    : mode_(load.mode), policy_(load.policy), time_zone_name_(load.time_zone), statement_(load.statement) {
   Builder builder(*this, load, updated_columns);
   for (const auto& [id, table] : list_related_tables(catalog, load)) {
     builder.add_unique_indexes(table);

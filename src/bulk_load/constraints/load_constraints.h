@@ -60,6 +60,7 @@ class LoadConstraints {
   LoadMode get_mode() const { return mode_; }
   // As BeginLoad::time_zone.
   const std::string& get_time_zone_name() const { return time_zone_name_; }
+  const std::optional<LoadStatement>& get_statement() const { return statement_; }
   // The tables that the checks read, loaded or not.
   const std::map<MapId, CheckedTable>& get_tables() const { return tables_; }
   const CheckedTable& get_table(MapId id) const { return tables_.at(id); }
@@ -82,6 +83,7 @@ class LoadConstraints {
   LoadMode mode_;
   ConflictPolicy policy_;
   std::string time_zone_name_;
+  std::optional<LoadStatement> statement_;
   std::map<MapId, CheckedTable> tables_;
   std::vector<CheckedForeignKey> foreign_keys_;
 };

@@ -11,6 +11,7 @@
 #include "bulk_load/input/input_errors.h"
 #include "bulk_load/input/key_sampler.h"
 #include "bulk_load/key_spellings.h"
+#include "catalog/databases.h"
 #include "catalog/materialized_view.h"
 #include "catalog/name_resolution.h"
 
@@ -43,7 +44,7 @@ Status check_conditions_are_supported(const std::shared_ptr<const Table>& table,
   const auto is_written = [&](ColumnId id) { return std::ranges::count(written_table.columns, id, &Column::id) > 0; };
   for (const CheckConstraint& check : table->checks) {
     if (mode != LoadMode::kDelete && (check.columns.empty() || std::ranges::any_of(check.columns, is_written))) {
-      SIDEDB_TRY(CheckEvaluator::create(table, std::span(&check, 1), 0, {}));
+      SIDEDB_TRY(CheckEvaluator::create(table, std::span(&check, 1), {}));
     }
   }
   return Ok{};
@@ -101,8 +102,10 @@ class FileSource final : public InputSource {
           binding_options.try_emplace(table->id, options.read_options, options.mode, options.policy);
       entry->second.add_file(*listed.file);
       if (!is_new) continue;
+      // A stored default names its sequence within the table's database.
+      const CatalogPointer database = select_database(std::make_shared<const Catalog>(catalog), table->database);
       for (const Column& column : table->columns) {
-        if (const auto sequence = find_default_sequence(catalog, column))
+        if (const auto sequence = find_default_sequence(*database, column))
           entry->second.default_sequences[column.id] = *sequence;
       }
     }

@@ -63,6 +63,7 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, const LabelPage
   begin.reverted_label = options.reverted_label;
   begin.snapshot_lsn = options.snapshot_lsn;
   begin.is_corrected = options.is_corrected;
+  begin.statement = options.statement;
   SIDEDB_CO_TRY(co_await describe_extract(context, begin));
   co_return co_await context.resources.clients.propose_change(std::move(begin));
 }
@@ -121,6 +122,7 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       if (open->resume_count == 0) context.earlier_checkpoint.reset();
       context.first_attempt = open->resume_count << kAttemptBits;
       context.plan.seed = draw_generation_seed(context.load);
+      context.plan.seed.statement = options.statement;
       context.plan.schema_version = catalog->schema_version;
       context.enter_phase(LoadPhase::kPlanning);
       co_return std::nullopt;

@@ -127,7 +127,7 @@ class PublishStage {
       checked_seal_lsn_ = sealed.lsn;
     }
     if (context_.options.is_dry_run) co_return LoadResult{LoadState::kValidated, row_count};
-    if (context_.options.confirm_publish) SIDEDB_CO_TRY(co_await context_.options.confirm_publish(row_count));
+    if (context_.options.confirm_publish) SIDEDB_CO_TRY(co_await wait_for_publish_request(row_count));
 
     if (get_monotonic_time() > confirmation_time_ + kConfirmationInterval) {
       // A server that is down keeps the files that it has confirmed.
@@ -164,19 +164,30 @@ class PublishStage {
     return preparation;
   }
 
+  // While the load waits, its replicas keep confirming it, which also replaces the files that one of them lacks.
+  void repeat_confirmations_if_due() {
+    const bool is_running = repeated_confirmations_ && !repeated_confirmations_->is_ready();
+    if (is_running || get_monotonic_time() < std::max(confirmation_time_, repetition_time_) + kConfirmationInterval)
+      return;
+    const CatalogPointer catalog = clients_.get_cached_catalog();
+    if (!context_.check_is_running() || catalog->find_open_load(context_.load) == nullptr) return;
+    repeated_confirmations_ = start_task(start_confirmations(*catalog, /*skips_unreachable_servers=*/true));
+    repetition_time_ = get_monotonic_time();
+  }
+
+  Task<Status> wait_for_publish_request(uint64_t row_count) {
+    for (;; repeat_confirmations_if_due()) {
+      SIDEDB_CO_TRY(context_.check_is_running());
+      SIDEDB_CO_ASSIGN(const bool is_requested, co_await context_.options.confirm_publish(row_count));
+      if (is_requested) co_return Ok{};
+    }
+  }
+
   // A publish may take long, so its timeout would be slow to reveal a paused primary; a new term does.
-  // Meanwhile the replicas keep confirming the load, which also replaces the files that one of them loses.
   Task<Result<ProposalResult>> propose_publish(PublishLoad publish, const Catalog& catalog) {
     const Future<Result<ProposalResult>> response = start_task(clients_.propose_change(std::move(publish)));
-    std::optional<Future<Confirmations>> confirmations;
-    TimePoint next_confirmation_time = confirmation_time_ + kConfirmationInterval;
-    while (clients_.get_cached_catalog()->term == catalog.term) {
+    for (; clients_.get_cached_catalog()->term == catalog.term; repeat_confirmations_if_due()) {
       if (auto result = co_await response.wait_for(kRetryInterval)) co_return *std::move(result);
-      if (get_monotonic_time() < next_confirmation_time || (confirmations && !confirmations->is_ready())) continue;
-      const CatalogPointer latest_catalog = clients_.get_cached_catalog();
-      if (!context_.check_is_running() || latest_catalog->find_open_load(context_.load) == nullptr) continue;
-      confirmations = start_task(start_confirmations(*latest_catalog, /*skips_unreachable_servers=*/true));
-      next_confirmation_time = get_monotonic_time() + kConfirmationInterval;
     }
     co_return make_error(ErrorCode::kLoadNotSealed, "the primary of term {} was replaced", catalog.term);
   }
@@ -256,6 +267,8 @@ class PublishStage {
   std::string last_notice_;
   Lsn checked_seal_lsn_;         // a seal of manifest_ that has passed the checks
   TimePoint confirmation_time_;  // the end of the last successful prepare_replicas()
+  std::optional<Future<Confirmations>> repeated_confirmations_;
+  TimePoint repetition_time_;  // their start
   int outdated_check_count_ = 0;
   std::optional<TimePoint> unavailable_since_;
 };

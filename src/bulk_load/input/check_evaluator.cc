@@ -1,6 +1,5 @@
 #include "bulk_load/input/check_evaluator.h"
 
-#include "bulk_load/input/sessionless_expression.h"
 #include "sql/constraints/foreign_key_access.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/expression/evaluator.h"
@@ -12,13 +11,14 @@ constexpr size_t kMaximumReportedCharacters = 500;
 
 class ConditionEvaluator final : public CheckEvaluator {
  public:
-  ConditionEvaluator(std::shared_ptr<const Table> table, TimeZone time_zone) : expressions_(std::move(table)) {
-    context_.sessionless_text_options.time_zone = time_zone;
+  ConditionEvaluator(std::shared_ptr<const Table> table, const TextOptions& text_options)
+      : expressions_(std::move(table)) {
+    context_.sessionless_text_options = text_options;
   }
 
-  Status add_check(const CheckConstraint& check, int64_t timestamp) {
+  Status add_check(const CheckConstraint& check, const SessionlessSettings& settings) {
     Result<ExpressionPointer> condition = expressions_.bind_check(make_expression_catalog(get_table()), check);
-    if (condition) condition = make_sessionless_expression(**condition, timestamp);
+    if (condition) condition = make_sessionless_expression(**condition, settings);
     if (!condition) return add_constraint_name(condition.get_error(), check);
     conditions_.emplace_back(check, *std::move(condition));
     context_.frame.slots.resize(expressions_.get_plan().slot_count);
@@ -68,9 +68,9 @@ class ConditionEvaluator final : public CheckEvaluator {
 
 Result<std::unique_ptr<CheckEvaluator>> CheckEvaluator::create(std::shared_ptr<const Table> table,
                                                                std::span<const CheckConstraint> checks,
-                                                               int64_t timestamp, TimeZone time_zone) {
-  auto evaluator = std::make_unique<ConditionEvaluator>(std::move(table), time_zone);
-  for (const CheckConstraint& check : checks) SIDEDB_TRY(evaluator->add_check(check, timestamp));
+                                                               const SessionlessSettings& settings) {
+  auto evaluator = std::make_unique<ConditionEvaluator>(std::move(table), settings.text_options);
+  for (const CheckConstraint& check : checks) SIDEDB_TRY(evaluator->add_check(check, settings));
   return evaluator;
 }
 

@@ -1,7 +1,5 @@
 #include "bulk_load/input/default_evaluator.h"
 
-#include <absl/algorithm/container.h>
-
 #include "bulk_load/input/sessionless_expression.h"
 #include "sql/binder/assignment_binder.h"
 #include "sql/expression/evaluator.h"
@@ -9,8 +7,6 @@
 
 namespace sidedb {
 namespace {
-
-constexpr std::string_view kRandomFunctions[] = {"random", "gen_random_uuid"};
 
 class ExpressionEvaluator final : public DefaultEvaluator {
  public:
@@ -22,13 +18,14 @@ class ExpressionEvaluator final : public DefaultEvaluator {
     BindContext binder(catalog, {.time_zone = time_zone}, plan);
     SIDEDB_ASSIGN(const ExpressionPointer expression, bind_column_default(binder, column));
     const auto replace_random_call = [&](const Expression& call) -> ExpressionPointer {
-      if (!call.arguments.empty() || !absl::c_linear_search(kRandomFunctions, call.function->name)) return nullptr;
+      if (!call.arguments.empty() || !call.function->has_flag(Function::kIsRandom)) return nullptr;
       random_slots_.emplace_back(binder.allocate_slots(), call.type.id);
       return make_slot_reference(call.type, random_slots_.back().first);
     };
-    SIDEDB_ASSIGN(expression_, make_sessionless_expression(*expression, seed_.timestamp, replace_random_call));
+    const SessionlessSettings settings = make_load_settings(seed_.timestamp, time_zone, seed_.statement);
+    SIDEDB_ASSIGN(expression_, make_sessionless_expression(*expression, settings, replace_random_call));
     context_.frame.slots.resize(binder.allocate_slots(0));
-    context_.sessionless_text_options.time_zone = time_zone;
+    context_.sessionless_text_options = settings.text_options;
     return Ok{};
   }
 

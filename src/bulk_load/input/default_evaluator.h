@@ -7,7 +7,7 @@
 
 namespace sidedb {
 
-// The clock functions return seed.timestamp, and random values are a function of seed and the record's index.
+// The clock functions return the times of seed, and random values are a function of seed and the record's index.
 class DefaultEvaluator {
  public:
   virtual ~DefaultEvaluator() = default;

@@ -63,8 +63,9 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const Inp
                   DefaultEvaluator::create(*layout.table, column, layout.seed, converter.time_zone_));
   }
   if (!layout.table->checks.empty()) {
-    SIDEDB_ASSIGN(converter.checks_, CheckEvaluator::create(layout.table, layout.table->checks, layout.seed.timestamp,
-                                                            converter.time_zone_));
+    const SessionlessSettings settings =
+        make_load_settings(layout.seed.timestamp, converter.time_zone_, layout.seed.statement);
+    SIDEDB_ASSIGN(converter.checks_, CheckEvaluator::create(layout.table, layout.table->checks, settings));
   }
   return converter;
 }

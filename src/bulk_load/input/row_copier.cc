@@ -74,7 +74,8 @@ Status RowCopier::convert_cells() {
   }
   if (copy_.target->checks.empty()) return Ok{};
   if (!checks_) {
-    SIDEDB_ASSIGN(checks_, CheckEvaluator::create(copy_.target, copy_.target->checks, timestamp_, *time_zone_));
+    SIDEDB_ASSIGN(checks_, CheckEvaluator::create(copy_.target, copy_.target->checks,
+                                                  make_load_settings(timestamp_, *time_zone_, std::nullopt)));
   }
   return checks_->check_row(cells_);
 }

@@ -7,6 +7,7 @@
 
 #include "bulk_load/input/input_file.h"
 #include "catalog/catalog_change.h"
+#include "catalog/load_statement.h"
 
 namespace sidedb {
 
@@ -32,9 +33,10 @@ struct ColumnSource {
 // Everything that generated values depend on, so that a repeated task produces the same rows.
 struct GenerationSeed {
   LoadId load;
-  int64_t timestamp = 0;  // the value of now()
+  int64_t timestamp = 0;  // of the clock
   std::pair<uint64_t, uint64_t> random_bits;
   uint32_t split = 0;
+  std::optional<LoadStatement> statement;
 };
 
 struct RowLayout {

@@ -112,7 +112,8 @@ Fragment ExpressionWriter::write_call(const Expression& call) {
 OptionalFragment ExpressionWriter::write_session_function(const Expression& call) {
   const std::string_view name = call.function->name;
   if (!call.arguments.empty() || call.volatility == Volatility::kImmutable) return std::nullopt;
-  if (name == "random" || name == "gen_random_uuid") return Fragment{fmt::format("{}()", name), {call.type.id}};
+  if (call.function->has_flag(Function::kIsRandom))
+    return Fragment{call.type.id == kUuid ? "gen_random_uuid()" : "random()", {call.type.id}};
   const auto value = request_.session_functions.find(name);
   if (value == request_.session_functions.end()) throw_unsupported_error(fmt::format("function {} in a scan", name));
   // The search path may name the current user's schema.

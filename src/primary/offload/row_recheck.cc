@@ -23,13 +23,17 @@ bool has_constraint_across_rows(const Table& table, const TableReference& target
          std::ranges::any_of(table.foreign_keys, is_key_changed);
 }
 
-ExpressionPointer bind_statement_values(Expression expression, const ExecutionContext& context) {
+ExpressionPointer bind_statement_parameters(Expression expression, const ExecutionContext& context) {
   if (expression.kind == ExpressionKind::kParameter)
     return make_constant(expression.type, context.parameters[expression.index]);
-  if (expression.kind == ExpressionKind::kCall && expression.function->name == "statement_timestamp")
-    return make_constant(expression.type, Value::make_integer(context.session->transaction.statement_timestamp));
-  for (ExpressionPointer& argument : expression.arguments) argument = bind_statement_values(*argument, context);
+  for (ExpressionPointer& argument : expression.arguments) argument = bind_statement_parameters(*argument, context);
   return make_expression(std::move(expression));
+}
+
+SessionlessSettings describe_statement_settings(const ExecutionContext& context) {
+  const TransactionProperties& transaction = context.session->transaction;
+  return {transaction.start_timestamp, transaction.statement_timestamp, get_current_timestamp(),
+          context.get_text_options()};
 }
 
 }  // namespace
@@ -54,8 +58,7 @@ Result<std::unique_ptr<RowRecheck>> RowRecheck::create(const Plan& plan, const T
   recheck->context_.sessionless_text_options = context.get_text_options();
   recheck->can_evaluate_ = recheck->prepare_expressions(context);
   if (is_deletion || table.checks.empty()) return recheck;
-  auto checks = CheckEvaluator::create(target.table, table.checks, context.session->transaction.start_timestamp,
-                                       context.get_time_zone());
+  auto checks = CheckEvaluator::create(target.table, table.checks, describe_statement_settings(context));
   if (checks.has_error(ErrorCode::kFeatureNotSupported)) return std::unique_ptr<RowRecheck>();
   SIDEDB_ASSIGN(recheck->checks_, std::move(checks));
   return recheck;
@@ -66,7 +69,7 @@ bool RowRecheck::prepare_expressions(const ExecutionContext& context) {
     if (!expression) return true;
     if (expression->is_asynchronous || expression->volatility == Volatility::kVolatile) return false;
     const Result<ExpressionPointer> prepared = make_sessionless_expression(
-        *bind_statement_values(*expression, context), context.session->transaction.start_timestamp);
+        *bind_statement_parameters(*expression, context), describe_statement_settings(context));
     if (prepared) expression = *prepared;
     return bool(prepared);
   };

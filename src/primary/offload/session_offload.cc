@@ -76,6 +76,15 @@ Status SessionOffload::check_may_prepare_load() const {
                "a large write needs a transaction without other writes, DDL, LOCK or row locks, below SERIALIZABLE"};
 }
 
+void SessionOffload::discard_writes() {
+  const DetachableSection section(session_.reserved_bytes_);
+  if (session_.savepoints_) session_.undo_writes(session_.savepoints_->stack.back());
+  session_.transaction_.writes = nullptr;
+  session_.release_row_locks_after(0);
+  session_.memory_.reset();
+  session_.reserved_bytes_ = 0;
+}
+
 Status SessionOffload::begin_row_rechecks(const Plan& plan, const TableReference& target,
                                           const ExecutionContext& context) {
   SIDEDB_ASSIGN(std::unique_ptr<RowRecheck> recheck, RowRecheck::create(plan, target, context));
@@ -85,13 +94,19 @@ Status SessionOffload::begin_row_rechecks(const Plan& plan, const TableReference
 
 Task<Result<uint64_t>> SessionOffload::prepare_load(PrepareQueryLoad request) {
   request.is_corrected = corrector_ != nullptr;
+  request.term = session_.shared_.term;
   load_.emplace("", request.table.id);
-  const Result<uint64_t> row_count = co_await call_any_worker(request, load_->connection);
+  Result<uint64_t> row_count = co_await call_any_worker(request, load_->connection);
+  if (row_count && corrector_) {
+    const Status status = co_await await_interruptibly(
+        session_.transaction_.owner, session_.shared_.load_correctors.count_excluded_rows(corrector_, load_->label));
+    if (!status) row_count = status.get_error();
+  }
   if (!row_count) discard_prepared_load();
   co_return row_count;
 }
 
-std::shared_ptr<const std::atomic<uint64_t>> SessionOffload::get_excluded_row_count() const {
+std::shared_ptr<ExcludedRowCount> SessionOffload::get_excluded_row_count() const {
   return corrector_ ? corrector_->get_excluded_row_count() : nullptr;
 }
 
@@ -112,10 +127,7 @@ Task<Status> SessionOffload::publish_load() {
   WorkerConnection& connection = load_->connection;
   const auto response = start_task(connection.channel->call(PublishQueryLoad{load_->label}, kWatchedCallTimeout));
   const Status status = co_await wait_for_worker(*connection.worker, response);
-  if (close_load() || status) {
-    session_.observe_latest_commit();
-    co_return Ok{};
-  }
+  if (close_load() || status) co_return Ok{};
   if (!is_node_failure(status.get_error())) co_return status;
   co_return Error{ErrorCode::kSerializationFailure, "the scan worker of a large write has failed",
                   status.get_error().message, "Nothing was written. Retry the transaction."};
@@ -131,7 +143,9 @@ bool SessionOffload::close_load() {
   const CatalogPointer catalog = sequencer.get_catalog().catalog;
   if (const OpenLoad* load = catalog->find_open_load(label))
     std::ignore = sequencer.append_changes({AbortLoad{load->id}});
-  return sequencer.get_catalog().catalog->find_published_load(label) != nullptr;
+  const bool is_published = sequencer.get_catalog().catalog->find_published_load(label) != nullptr;
+  session_.observe_latest_commit();  // the client learns of either outcome only once it is durable
+  return is_published;
 }
 
 Status SessionOffload::check_may_wait() const {

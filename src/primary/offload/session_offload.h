@@ -20,8 +20,9 @@ class SessionOffload final : public OffloadService {
   Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) override;
   Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) override;
   Status check_may_prepare_load() const override;
+  void discard_writes() override;
   Status begin_row_rechecks(const Plan& plan, const TableReference& target, const ExecutionContext& context) override;
-  std::shared_ptr<const std::atomic<uint64_t>> get_excluded_row_count() const override;
+  std::shared_ptr<ExcludedRowCount> get_excluded_row_count() const override;
 
   bool has_prepared_load() const { return load_.has_value(); }
   // kFeatureNotSupported if a statement with this lock could miss the prepared load, or not commit together with it.

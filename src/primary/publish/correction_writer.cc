@@ -32,7 +32,9 @@ Task<Result<bool>> CorrectionWriter::write_parts() {
 
 Result<bool> CorrectionWriter::collect_last_mutations() {
   SIDEDB_TRY(corrector_->append_mutations(mutations_, kMaximumLastMutationBytes));
-  return !corrector_->has_pending_rows();
+  if (corrector_->has_pending_rows()) return false;
+  SIDEDB_TRY(corrector_->check_row_count());
+  return true;
 }
 
 Result<Lsn> CorrectionWriter::append_publish(const PublishLoad& publish) {

@@ -13,6 +13,7 @@ constexpr size_t kCollectedCommitCount = 1024;
 constexpr size_t kIndividualProbeCount = 128;
 constexpr size_t kBulkProbeKeyCount = 512;
 constexpr size_t kConcurrentBulkProbeCount = 4;
+constexpr size_t kRecheckedRowsPerStep = 256;
 constexpr uint64_t kCorrectorMemoryDivisor = 4;
 constexpr uint64_t kChangedRowOverheadBytes = 128;
 
@@ -40,6 +41,9 @@ Lsn LoadCorrector::collect_commits() {
     }
     for (const WriteSetPointer& commit : commits) {
       collected_lsn_ = commit->get_commit_lsn();
+      for (const auto& [map, key] : commit->get_reused_keys()) {
+        if (map == table) record_write(*key, nullptr);
+      }
       if (const WriteSet::VersionMap* versions = commit->find_map_writes(table)) {
         for (const auto& [key, version] : *versions) record_write(key, version.row);
       }
@@ -193,13 +197,40 @@ Status LoadCorrector::append_mutations(std::string& output, size_t maximum_bytes
   return status_;
 }
 
-Status LoadCorrector::append_correction(std::string& output, Entry& entry) {
-  auto& [key, changed] = entry;
+Result<RowRecheck::Outcome> LoadCorrector::recheck_row(ChangedRow& changed) {
   RowRecheck::Outcome outcome;
   if (!changed.was_deleted) {
     SIDEDB_ASSIGN(outcome, recheck_->recheck_row({*changed.current, *changed.at_snapshot, *changed.loaded}));
   }
-  *excluded_row_count_ += uint64_t{!outcome.is_selected} - std::exchange(changed.is_excluded, !outcome.is_selected);
+  excluded_row_count_->add_rows(int64_t{!outcome.is_selected} -
+                                std::exchange(changed.is_excluded, !outcome.is_selected));
+  return outcome;
+}
+
+Task<Status> LoadCorrector::count_excluded_rows(LoopState& loop, std::string label) {
+  const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+  const OpenLoad* load = catalog->find_open_load(label);
+  if (load == nullptr || !load->seal_lsn) co_return Ok{};
+  // The publish repeats a probe or a recheck that fails here, perhaps for a later version of the row.
+  std::ignore = co_await probe_changed_keys(loop, *load);
+  for (size_t i = 0, row_count = pending_rows_.size(); i < std::min(row_count, pending_rows_.size()); ++i) {
+    std::ignore = recheck_row(pending_rows_[i]->second);
+    if ((i + 1) % kRecheckedRowsPerStep == 0) co_await yield_to_loop();
+  }
+  co_return status_;
+}
+
+Status LoadCorrector::check_row_count() const {
+  if (excluded_row_count_->matches_report()) return Ok{};
+  Error error = make_concurrent_write_error(recheck_->get_table());
+  error.detail = "A concurrent transaction has changed the number of rows that the large write has reported.";
+  error.hint = "Nothing was written. Retry the transaction, or run the statement outside a transaction block.";
+  return error;
+}
+
+Status LoadCorrector::append_correction(std::string& output, Entry& entry) {
+  auto& [key, changed] = entry;
+  SIDEDB_ASSIGN(const RowRecheck::Outcome outcome, recheck_row(changed));
   const RowPointer row = outcome.is_selected ? outcome.row : changed.current;
   const bool is_load_correct =
       changed.current && changed.loaded ? row && *row == update_row_columns(*changed.current, *changed.loaded) : !row;

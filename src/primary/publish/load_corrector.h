@@ -5,6 +5,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "pgwire/excluded_row_count.h"
 #include "primary/locks/lock_owner.h"
 #include "primary/offload/row_recheck.h"
 #include "primary/publish/corrected_rows.h"
@@ -25,12 +26,16 @@ class LoadCorrector {
   // Thread-safe.
   Lsn get_snapshot_lsn() const { return snapshot_lsn_; }
   // Thread-safe. The load's rows that the statement no longer selects.
-  std::shared_ptr<const std::atomic<uint64_t>> get_excluded_row_count() const { return excluded_row_count_; }
+  std::shared_ptr<ExcludedRowCount> get_excluded_row_count() const { return excluded_row_count_; }
 
   // Records the rows of the commits so far, and returns the position after which it still needs them.
   Lsn collect_commits();
   // Collects the commits so far, and finds out which of their keys load has.
   Task<Status> probe_changed_keys(LoopState& loop, const OpenLoad& load);
+  // Brings get_excluded_row_count() up to date with the commits so far. An error is final.
+  Task<Status> count_excluded_rows(LoopState& loop, std::string label);
+  // Call it once no row is pending. kSerializationFailure if the client has got a command tag with another row count.
+  Status check_row_count() const;
 
   // The mutations of all earlier calls of append_mutations() have been discarded.
   void reset_mutations();
@@ -64,6 +69,8 @@ class LoadCorrector {
   Task<Result<size_t>> probe_individually(LoopState& loop, const OpenLoad& load, std::span<Entry* const> entries);
   Task<Status> store_probe_results(LoopState& loop, std::span<Entry* const> entries,
                                    std::span<const std::optional<RowVersion>> versions);
+  // Also counts the row if it is excluded.
+  Result<RowRecheck::Outcome> recheck_row(ChangedRow& changed);
   Status append_correction(std::string& output, Entry& entry);
   Status check_no_row_has_moved() const;
 
@@ -80,10 +87,10 @@ class LoadCorrector {
   std::vector<Entry*> unknown_rows_;
   std::deque<Entry*> pending_rows_;
   std::shared_ptr<CorrectedRows> corrected_rows_ = std::make_shared<CorrectedRows>();
-  const std::shared_ptr<std::atomic<uint64_t>> excluded_row_count_ = std::make_shared<std::atomic<uint64_t>>();
+  const std::shared_ptr<ExcludedRowCount> excluded_row_count_ = std::make_shared<ExcludedRowCount>();
 };
 
-// For a load whose statement has ended, or ran on an earlier primary.
+// For a load whose statement has ended.
 Error make_missing_corrector_error(const OpenLoad& load);
 
 }  // namespace sidedb

@@ -5,6 +5,11 @@
 
 namespace sidedb {
 
+void LoadCorrectors::set_maintenance_loop(LoopState& loop) {
+  event_loop_ = &get_current_loop();
+  loop_state_ = &loop;
+}
+
 std::shared_ptr<LoadCorrector> LoadCorrectors::create_corrector(SharedState& shared,
                                                                 std::unique_ptr<RowRecheck> recheck) {
   // Under the mutex, so a concurrent collect_commits() that misses the corrector precedes its snapshot.
@@ -23,6 +28,10 @@ std::shared_ptr<LoadCorrector> LoadCorrectors::find_corrector(std::string_view l
   const std::scoped_lock lock(mutex_);
   const auto entry = std::ranges::find_if(labels_, [&](const auto& candidate) { return candidate.second == label; });
   return entry == labels_.end() ? nullptr : entry->first.lock();
+}
+
+Task<Status> LoadCorrectors::count_excluded_rows(std::shared_ptr<LoadCorrector> corrector, std::string label) const {
+  co_return co_await run_on_loop(*event_loop_, [&] { return corrector->count_excluded_rows(*loop_state_, label); });
 }
 
 Lsn LoadCorrectors::collect_commits() {

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <deque>
+#include <ranges>
 
 #include "primary/locks/spinning_mutex.h"
 #include "sql/engine.h"
@@ -25,6 +26,7 @@ class TransactionRelocations {
   // Undoes all but the first kept_count calls of add_relocation().
   void undo_relocations(size_t kept_count) { relocations_.resize(kept_count); }
   NewKeys compute_new_keys() const;
+  auto list_old_keys() const { return std::views::keys(relocations_); }
 
  private:
   std::vector<std::pair<MapKey, std::optional<std::string>>> relocations_;

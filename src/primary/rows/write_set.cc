@@ -70,6 +70,13 @@ void WriteSet::retain_replaced_row(MapId map, std::string_view key, const RowPoi
   replaced_row_bytes_ += get_row_size(row);
 }
 
+void WriteSet::record_removal(MapId map, std::string_view key) {
+  const VersionMap* versions = find_map_writes(map);
+  if (versions == nullptr) return;
+  if (const auto write = versions->find(key); write != versions->end() && write->second.row)
+    reused_keys_.emplace_back(map, &write->first);
+}
+
 void WriteSet::remove_dropped_maps(const Catalog& catalog) {
   const auto is_dropped = [&](const MapWrites& writes) { return catalog.find_map(writes.map->get_id()) == nullptr; };
   maps_.erase(std::remove_if(maps_.begin(), maps_.end(), is_dropped), maps_.end());

@@ -28,6 +28,11 @@ class WriteSet {
   // Discards the writes to maps that catalog does not have.
   void remove_dropped_maps(const Catalog& catalog);
 
+  // Call it before the commit for each key from which the transaction has removed a row.
+  void record_removal(MapId map, std::string_view key);
+  // Those of these keys that have a row again, which is not a version of the removed one.
+  std::span<const std::pair<MapId, const std::string*>> get_reused_keys() const { return reused_keys_; }
+
   // Null if there is no such write.
   VersionMap* find_map_writes(MapId map);
   RecentVersion* find_write(MapId map, std::string_view key);
@@ -52,6 +57,7 @@ class WriteSet {
   std::array<std::byte, 448> initial_buffer_;
   std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
   absl::InlinedVector<MapWrites, 4> maps_;
+  std::vector<std::pair<MapId, const std::string*>> reused_keys_;  // into maps_
   uint64_t write_count_ = 0;  // includes removed writes, whose nodes stay in arena_
   uint64_t payload_bytes_ = 0;
   uint64_t replaced_row_bytes_ = 0;

@@ -4,22 +4,12 @@
 #include "scan/duckdb_calls.h"
 #include "scan/offload/transaction_tables.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/parser/expression_text.h"
 #include "sql/parser/source_query.h"
 #include "types/binary_format.h"
 
 namespace sidedb {
 namespace {
-
-// These use state of the primary that a worker's row executor would silently replace by its own.
-constexpr std::string_view kPrimaryFunctions[] = {"set_config",
-                                                  "currval",
-                                                  "lastval",
-                                                  "nextval",
-                                                  "setval",
-                                                  "pg_advisory_unlock",
-                                                  "pg_advisory_unlock_shared",
-                                                  "pg_advisory_unlock_all"};
-constexpr std::string_view kUnrepeatableFunctions[] = {"random", "gen_random_uuid", "clock_timestamp", "any_value"};
 
 bool selects_some_rows(const PgQuery__SelectStmt& select) {
   const bool has_distinct_on =
@@ -30,21 +20,26 @@ bool selects_some_rows(const PgQuery__SelectStmt& select) {
 
 // Which rows a LIMIT, DISTINCT ON or window function picks among ties depends on the executor.
 bool may_choose_arbitrarily(const ParseNode& node) {
-  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL)
-    return node.func_call->over != nullptr || std::ranges::count(kUnrepeatableFunctions, get_called_name(node)) > 0;
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) return node.func_call->over != nullptr;
   return node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT && selects_some_rows(*node.select_stmt);
 }
 
 Status check_can_offload(const ParseNode& query, const Plan& plan, bool must_be_repeatable) {
-  Status status = Ok{};
-  SIDEDB_TRY(visit_query_and_views(query, plan, [&](const ParseNode& node) {
-    if (std::ranges::count(kPrimaryFunctions, get_called_name(node)) > 0)
-      status = make_error(ErrorCode::kFeatureNotSupported, "its query calls {}()", get_called_name(node));
-    if (must_be_repeatable && may_choose_arbitrarily(node))
-      status = Error{ErrorCode::kFeatureNotSupported,
-                     "its rows depend on LIMIT, DISTINCT ON, a window or a volatile function"};
-  }));
-  return status;
+  for (const Function* function : plan.volatile_functions) {
+    if (function->uses_session_state())
+      return make_error(ErrorCode::kFeatureNotSupported, "its query calls {}()", function->name);
+  }
+  if (!must_be_repeatable) return Ok{};
+  bool is_repeatable = plan.volatile_functions.empty();
+  const auto check_node = [&](const ParseNode& node) { is_repeatable &= !may_choose_arbitrarily(node); };
+  visit_nodes(query, check_node);
+  for (const std::shared_ptr<const View>& view : plan.views) {
+    SIDEDB_ASSIGN(const auto tree, ParseTree::parse(view->definition));
+    visit_nodes(tree->get_statement(0), check_node);
+  }
+  if (is_repeatable) return Ok{};
+  return Error{ErrorCode::kFeatureNotSupported,
+               "its rows depend on LIMIT, DISTINCT ON, a window or a volatile function"};
 }
 
 // A * or a whole-row reference in the statement would include the key column.
@@ -87,6 +82,7 @@ Status OffloadedStatement::restore_session(const SessionDescription& session) {
   context_.access = tables_->get_catalog().access;
   settings_.set_login({session.session_role, session.session_user_name, context_.access});
   for (const auto& [name, value] : session.settings) SIDEDB_TRY(settings_.set_startup_value(name, value));
+  if (session.definer_role) settings_.push_definer_role({session.definer_role});
   settings_.set_temporary_schema(session.temporary_schema);
   startup_request_.user = session.session_user_name;
   startup_request_.database = session.database;

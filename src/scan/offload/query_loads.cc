@@ -76,11 +76,12 @@ Error convert_load_error(Error error, const SessionAuthorization& authorization,
 }  // namespace
 
 struct QueryLoads::RunningLoad {
-  Task<Status> wait_for_confirmation(uint64_t row_count) {
+  // As LoadOptions::confirm_publish.
+  Task<Result<bool>> wait_for_confirmation(uint64_t row_count) {
     preparation.set_value(row_count);
-    while (!is_confirmed && !is_canceled) co_await confirmation.wait_for(kDisconnectCheckInterval);
+    if (!is_confirmed && !is_canceled) co_await confirmation.wait_for(kDisconnectCheckInterval);
     if (is_canceled) co_return Error{ErrorCode::kQueryCanceled, "the primary has abandoned the load"};
-    co_return Ok{};
+    co_return is_confirmed;
   }
 
   void watch_connection() {
@@ -128,12 +129,17 @@ Task<> QueryLoads::run_and_remove_load(PrepareQueryLoad request, std::shared_ptr
 Task<Status> QueryLoads::run_load(PrepareQueryLoad request, std::shared_ptr<RunningLoad> state) {
   OffloadedStatement statement(services_, state->is_disconnected);
   const Lsn snapshot_lsn = request.query.view.snapshot_lsn;
+  const int64_t transaction_timestamp = request.query.session.transaction_timestamp;
+  const int64_t statement_timestamp = request.query.session.statement_timestamp;
   SIDEDB_CO_TRY(co_await statement.prepare_query(std::move(request.query)));
   const SessionAuthorization& authorization = statement.get_settings().get_authorization();
   const auto table = std::make_shared<const Table>(std::move(request.table));
   LoadOptions options;
   options.label = request.label;
   options.mode = request.mode;
+  const TextOptions& text_options = statement.get_settings().get_text_options();
+  options.statement = {request.term, transaction_timestamp, statement_timestamp, text_options.extra_float_digits,
+                       text_options.has_iso_intervals};
   if (request.mode != LoadMode::kUpsert) {
     options.policy = ConflictPolicy::kReplace;
     options.snapshot_lsn = snapshot_lsn;

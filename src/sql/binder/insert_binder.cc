@@ -43,6 +43,7 @@ class InsertBinder {
       SIDEDB_TRY(add_row(values));
       input = plan_query_input(std::move(query));
     }
+    if (rows_.size() == 1) context_.get_plan().target_write.column_values = rows_.front();
     add_constant_checks(!input && rows_.size() == 1);
     if (!input) input = context_.get_query_state().planner.describe_node(make_single_row_node(), 0, "Result");
     SIDEDB_ASSIGN(ConflictClause conflict_clause, bind_conflict_clause());

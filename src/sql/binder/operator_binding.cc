@@ -73,6 +73,9 @@ Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, Ex
                                              : context_.coerce_expression(argument, {type}));
   }
   collect_read_settings(function, function->result_type, arguments, context_.get_plan().read_settings);
+  if (auto& functions = context_.get_plan().volatile_functions;
+      function->has_flag(Function::kVolatile) && std::ranges::count(functions, function) == 0)
+    functions.push_back(function);
   if ((function->flags & Function::kUsesCharacterRules) == 0) return function;
   return &context_.get_options().functions->get_variant(
       *function, get_character_rules(combine_collations(arguments), context_.get_catalog().character_rules));

@@ -1,8 +1,10 @@
 #include "sql/ddl/query_result_table.h"
 
+#include "catalog/staging_tables.h"
 #include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/bulk_ddl.h"
+#include "sql/ddl/user_object_usage.h"
 #include "sql/executor/deferred_output.h"
 #include "sql/executor/table_writer.h"
 #include "sql/expression/constant_folding.h"
@@ -36,6 +38,11 @@ class ResultTableBuilder {
     get_system_catalog(execution_);  // now, so that the query does not find the new table in the system catalogs
     for (const ExpressionPointer& expression : query_.constant_checks)
       SIDEDB_CO_TRY(check_constant_subexpressions(*expression, execution_));
+
+    if (session_.settings.force_offload != 0) [[unlikely]] {
+      const Result<uint64_t> row_count = co_await load_table();
+      if (row_count || !is_offload_refusal(row_count.get_error())) co_return row_count;
+    }
 
     const auto write_row = [this] { return write_current_row(); };
     FrameLayout layout;
@@ -96,16 +103,15 @@ class ResultTableBuilder {
     SIDEDB_CO_TRY(offloader.check_can_load(table_.columns.size()));
     BulkDdlService& service = *session_.engine.get_bulk_ddl_service();
     PrepareQueryLoad request;
-    Table layout{.name = table_.name, .schema_name = ""};
     std::vector<TypeId> types;
     for (const Column& column : table_.columns) {
-      layout.columns.push_back({column.id, column.name, column.type});
       request.column_names.push_back(column.name);
       types.push_back(column.type.id);
     }
     SIDEDB_CO_ASSIGN(request.query, co_await offloader.describe_query({}, std::move(types)));
+    update_environment(*context_.get_catalog(), table_);
     SIDEDB_CO_ASSIGN(const StagingTablePointer staging_table,
-                     service.create_staging_table(table_.get_object_id(), std::move(layout)));
+                     service.create_staging_table(table_.get_object_id(), make_staging_layout(table_)));
     request.table = *context_.get_catalog()->find_table(staging_table->id);
     SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await offloader.get_service().fill_staging_table(std::move(request)));
     service.keep_until_transaction_ends(staging_table);

@@ -19,10 +19,10 @@ struct RelationLock {
   size_t view_depth = 0;                      // the number of views through which the statement reads the relation
 };
 
-// What an UPDATE or DELETE does with a row of its target.
+// What an INSERT, UPDATE or DELETE does with a row of its target.
 struct TargetWrite {
   ExpressionPointer predicate;   // may be null
-  ExpressionList column_values;  // as in RowAssignments; empty for DELETE
+  ExpressionList column_values;  // as in RowAssignments; empty for DELETE, and for an INSERT of several rows
   bool has_join = false;
 };
 
@@ -45,6 +45,7 @@ struct Plan {
   TargetWrite target_write;
   std::vector<std::shared_ptr<const Function>> subqueries;  // those that its expressions call
   std::vector<std::shared_ptr<const Function>> routines;    // the same
+  std::vector<const Function*> volatile_functions;          // the built-in ones that it calls, without repetitions
   std::shared_ptr<PlanDescription> description;             // only for EXPLAIN
   size_t slot_count = 0;
   std::vector<TypeId> parameter_types;

@@ -78,13 +78,13 @@ Result<Value> get_nil_uuid(const FunctionCall& /*call*/) { return Value::make_st
 
 // The name of each is "EXTENSION", that of the extension, and its own. Those without a computation are refused.
 std::vector<Function> list_extension_functions() {
-  constexpr uint8_t kVolatile = Function::kVolatile;
+  constexpr uint16_t kRandomFlags = Function::kVolatile | Function::kIsNodeIndependent | Function::kIsRandom;
   return {
       {"EXTENSION pgcrypto digest", {kText, kText}, kBytea, compute_crypto_digest},
       {"EXTENSION pgcrypto digest", {kBytea, kText}, kBytea, compute_crypto_digest},
       {"EXTENSION pgcrypto hmac", {kText, kText, kText}, kBytea, compute_crypto_hmac},
       {"EXTENSION pgcrypto hmac", {kBytea, kBytea, kText}, kBytea, compute_crypto_hmac},
-      {"EXTENSION pgcrypto gen_random_bytes", {kInteger}, kBytea, generate_random_bytes, kVolatile},
+      {"EXTENSION pgcrypto gen_random_bytes", {kInteger}, kBytea, generate_random_bytes, kRandomFlags},
       {"EXTENSION pgcrypto crypt", {kText, kText}, kText},
       {"EXTENSION pgcrypto gen_salt", {kText}, kText},
       {"EXTENSION pgcrypto gen_salt", {kText, kInteger}, kText},

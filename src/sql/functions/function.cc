@@ -7,6 +7,7 @@
 #include "types/input_error.h"
 
 namespace sidedb {
+namespace {
 
 void register_scalar_functions(FunctionRegistry& registry) {
   register_arithmetic_functions(registry);
@@ -31,6 +32,8 @@ void register_scalar_functions(FunctionRegistry& registry) {
   register_string_functions(registry);
 }
 
+}  // namespace
+
 const FunctionRegistry& FunctionRegistry::get_instance() {
   static const FunctionRegistry instance = [] {
     FunctionRegistry registry;
@@ -43,18 +46,25 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
     register_definition_functions(registry);
     register_lookup_functions(registry);
     register_privilege_functions(registry);
-    register_scalar_functions(registry);
+    registry.add_sessionless_functions(register_scalar_functions);
     register_sequence_functions(registry);
     register_session_functions(registry);
-    register_set_returning_functions(registry);
-    register_statistical_aggregates(registry);
+    registry.add_sessionless_functions(register_set_returning_functions);
+    registry.add_sessionless_functions(register_statistical_aggregates);
     register_window_functions(registry);
     return registry;
   }();
   return instance;
 }
 
+void FunctionRegistry::add_sessionless_functions(void (*register_functions)(FunctionRegistry& registry)) {
+  added_flags_ = Function::kNeedsNoSession;
+  register_functions(*this);
+  added_flags_ = 0;
+}
+
 void FunctionRegistry::add_function(Function function) {
+  function.flags |= added_flags_;
   std::deque<Function>& overloads = overloads_[function.name];
   std::erase_if(overloads, [&](const Function& other) { return other.parameter_types == function.parameter_types; });
   if ((function.flags & Function::kUsesCharacterRules) != 0) {

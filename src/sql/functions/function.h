@@ -64,13 +64,20 @@ struct Aggregate {
 };
 
 struct Function {
-  enum Flags : uint8_t {
+  enum Flags : uint16_t {
     kStable = 1,
     kVolatile = 2,
     kAcceptsNull = 4,
     kVariadic = 8,             // the last parameter repeats
     kUsesCharacterRules = 16,  // the registry adds an overload with kIsUnicodeVariant, which the collation selects
     kIsUnicodeVariant = 32,
+    // The others decide which nodes can evaluate a call.
+    kNeedsNoSession = 64,  // it reads only its arguments and the TextOptions; the registry sets this
+    kReadsTransactionTime = 128,
+    kReadsStatementTime = 256,
+    kReadsClock = 512,
+    kIsRandom = 1024,
+    kIsNodeIndependent = 2048,  // of a volatile function: it neither reads nor changes state of the session or node
   };
 
   std::string_view name;  // of an operator: its symbol
@@ -79,7 +86,7 @@ struct Function {
   // At most one of compute, compute_asynchronously, aggregate and set_returning is set. With none, the entry is an
   // overload that PostgreSQL has and SideDB refuses.
   Result<Value> (*compute)(const FunctionCall& call) = nullptr;
-  uint8_t flags = 0;
+  uint16_t flags = 0;
   Task<Result<Value>> (*compute_asynchronously)(FunctionCall call) = nullptr;
   std::optional<Aggregate> aggregate;
   std::shared_ptr<const SetReturningFunction> set_returning;
@@ -89,6 +96,9 @@ struct Function {
     if ((flags & kVolatile) != 0) return Volatility::kVolatile;
     return (flags & kStable) != 0 ? Volatility::kStable : Volatility::kImmutable;
   }
+  bool has_flag(Flags flag) const { return (flags & flag) != 0; }
+  // A worker that has a copy of the session cannot evaluate such a call in its stead.
+  bool uses_session_state() const { return has_flag(kVolatile) && !has_flag(kIsNodeIndependent); }
   bool is_strict() const { return (flags & kAcceptsNull) == 0; }
   bool is_unicode_variant() const { return (flags & kIsUnicodeVariant) != 0; }
   CharacterRules get_character_rules() const {
@@ -116,7 +126,10 @@ class FunctionRegistry {
   const std::map<std::string_view, std::deque<Function>>& get_all_overloads() const { return overloads_; }
 
  private:
+  void add_sessionless_functions(void (*register_functions)(FunctionRegistry& registry));
+
   std::map<std::string_view, std::deque<Function>> overloads_;
+  uint16_t added_flags_ = 0;  // add_function() sets these
 };
 
 // The functions behind SQL syntax, which take any type.
@@ -142,9 +155,6 @@ constexpr std::string_view kSequenceIdFunction = "SEQUENCE ID";
 
 // The type of a call whose arguments have been coerced. It differs from Function::result_type if that is polymorphic.
 TypeId get_call_result_type(const Function& function, const ExpressionList& arguments);
-
-// The scalar functions that need no session, which both endpoints have.
-void register_scalar_functions(FunctionRegistry& registry);
 
 void register_advisory_lock_functions(FunctionRegistry& registry);
 void register_notification_functions(FunctionRegistry& registry);

@@ -97,15 +97,17 @@ Task<Result<Value>> sleep_for_seconds(FunctionCall call) {
 }  // namespace
 
 void register_session_functions(FunctionRegistry& registry) {
-  constexpr uint8_t kStable = Function::kStable;
-  constexpr uint8_t kVolatile = Function::kVolatile;
-  registry.add_function({"now", {}, kTimestampTz, get_transaction_timestamp, kStable});
-  registry.add_function({"transaction_timestamp", {}, kTimestampTz, get_transaction_timestamp, kStable});
-  registry.add_function({"statement_timestamp", {}, kTimestampTz, get_statement_timestamp, kStable});
-  registry.add_function({"clock_timestamp", {}, kTimestampTz, get_clock_timestamp, kVolatile});
-  registry.add_function({"random", {}, kDouble, draw_random_fraction, kVolatile});
+  using enum Function::Flags;
+  constexpr uint16_t kRandomFlags = kVolatile | kIsNodeIndependent | kIsRandom;
+  for (const std::string_view name : {"now", "transaction_timestamp"})
+    registry.add_function({name, {}, kTimestampTz, get_transaction_timestamp, kStable | kReadsTransactionTime});
+  registry.add_function(
+      {"statement_timestamp", {}, kTimestampTz, get_statement_timestamp, kStable | kReadsStatementTime});
+  registry.add_function(
+      {"clock_timestamp", {}, kTimestampTz, get_clock_timestamp, kVolatile | kIsNodeIndependent | kReadsClock});
+  registry.add_function({"random", {}, kDouble, draw_random_fraction, kRandomFlags});
   for (const TypeId type : {kInteger, kBigint, kNumeric}) registry.add_function({"random", {type, type}, type});
-  registry.add_function({"gen_random_uuid", {}, kUuid, generate_random_uuid, kVolatile});
+  registry.add_function({"gen_random_uuid", {}, kUuid, generate_random_uuid, kRandomFlags});
   registry.add_function({"version", {}, kText, get_version, kStable});
   registry.add_function({"sidedb_current_lsn", {}, kBigint, get_current_lsn, kVolatile});
   registry.add_function({"current_user", {}, kName, get_current_user, kStable});
@@ -116,8 +118,8 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function({"current_setting", {kText}, kText, get_setting_value, kStable});
   registry.add_function({"current_setting", {kText, kBoolean}, kText, get_setting_value, kStable});
   registry.add_function(
-      {"set_config", {kText, kText, kBoolean}, kText, assign_setting_value, kVolatile | Function::kAcceptsNull});
-  registry.add_function({"pg_sleep", {kDouble}, kVoid, nullptr, kVolatile, sleep_for_seconds});
+      {"set_config", {kText, kText, kBoolean}, kText, assign_setting_value, kVolatile | kAcceptsNull});
+  registry.add_function({"pg_sleep", {kDouble}, kVoid, nullptr, kVolatile | kIsNodeIndependent, sleep_for_seconds});
 }
 
 }  // namespace sidedb

@@ -1,8 +1,11 @@
 #include "sql/offload/large_write.h"
 
+#include "sql/constraints/foreign_key_queue.h"
+#include "sql/expression/evaluator.h"
 #include "sql/offload/query_offloader.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
+#include "types/text_format.h"
 
 namespace sidedb {
 namespace {
@@ -48,14 +51,27 @@ struct LoadColumns {
   std::vector<TypeId> types;
 };
 
-Result<LoadColumns> list_inserted_columns(const PgQuery__InsertStmt& statement, const TableReference& target) {
+// As a column of a subquery, an untyped literal would be text, whose cast takes the time zone of the execution.
+Result<std::string> format_inserted_value(const Expression& value, size_t source_index, ExecutionContext& context) {
+  if (value.reads_slots || value.is_asynchronous || value.volatility != Volatility::kImmutable)
+    return fmt::format("c{}", source_index);
+  SIDEDB_ASSIGN(const Value constant, evaluate_synchronously(value, context));
+  return constant.is_null() ? "NULL" : quote_literal(format_value(value.type.id, constant));
+}
+
+Result<LoadColumns> list_inserted_columns(const PgQuery__InsertStmt& statement, const ExpressionList& values,
+                                          const TableReference& target, ExecutionContext& context) {
+  if (values.empty()) return make_offload_refusal("it has several rows of VALUES");
   if (statement.on_conflict_clause != nullptr || statement.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
     return make_offload_refusal("a large INSERT can have neither ON CONFLICT nor OVERRIDING USER VALUE");
   LoadColumns columns;
-  for (size_t i = 0; const size_t column_index : target.assigned_columns) {
-    const Column& column = statement.n_cols == 0 ? target.table->columns[column_index]
-                                                 : *target.table->find_column(statement.cols[i]->res_target->name);
-    columns.add_column(column, fmt::format("c{}", i++));
+  const Table& table = *target.table;
+  for (size_t i = 0; i < target.assigned_columns.size(); ++i) {
+    const Column& column =
+        statement.n_cols == 0 ? table.columns[i] : *table.find_column(statement.cols[i]->res_target->name);
+    SIDEDB_ASSIGN(const std::string value,
+                  format_inserted_value(*values[table.get_column_index(column.id)], i, context));
+    columns.add_column(column, value);
   }
   return columns;
 }
@@ -94,9 +110,10 @@ Result<LoadColumns> list_updated_columns(const PgQuery__UpdateStmt& statement, c
   return columns;
 }
 
-Result<LoadColumns> list_load_columns(const ParseNode& statement, const TableReference& target) {
+Result<LoadColumns> list_load_columns(const ParseNode& statement, const Plan& plan, const TableReference& target,
+                                      ExecutionContext& context) {
   if (statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT)
-    return list_inserted_columns(*statement.insert_stmt, target);
+    return list_inserted_columns(*statement.insert_stmt, plan.target_write.column_values, target, context);
   if (target.table->primary_key.empty()) return make_offload_refusal("a large UPDATE or DELETE needs a primary key");
   for (const KeyColumn& part : target.table->primary_key) {
     if (target.table->get_column(part.column).is_generated())
@@ -109,10 +126,15 @@ Result<LoadColumns> list_load_columns(const ParseNode& statement, const TableRef
   return columns;
 }
 
+// The node state of the plan of an INSERT ... SELECT.
+struct InsertStart {
+  bool could_prepare_load = false;
+};
+
 // A load changes no referencing row, and checks foreign keys only against its result. That cannot enforce ON UPDATE
 // RESTRICT, because another row may take over a referenced value.
 Status check_has_no_referential_action(const Catalog& catalog, const Table& table, const LoadColumns& columns) {
-  if (columns.mode == LoadMode::kUpsert) return Ok{};
+  if (columns.mode == LoadMode::kUpsert || table.has_disabled_foreign_keys) return Ok{};
   for (const ObjectId child : table.referencing_tables) {
     for (const ForeignKey& key : catalog.find_table(child)->foreign_keys) {
       const ReferentialAction action = columns.mode == LoadMode::kDelete ? key.on_delete : key.on_update;
@@ -135,7 +157,7 @@ Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan
   const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
   // The load would wait for the index, and the index for this transaction.
   if (!target.table->pending_indexes.empty()) co_return make_offload_refusal("an index of its table is being built");
-  SIDEDB_CO_ASSIGN(LoadColumns columns, list_load_columns(statement, target));
+  SIDEDB_CO_ASSIGN(LoadColumns columns, list_load_columns(statement, plan, target, context));
   SIDEDB_CO_TRY(check_has_no_referential_action(*context.get_engine().get_catalog(), *target.table, columns));
   SIDEDB_CO_TRY(offloader.check_can_load(columns.names.size()));
   PrepareQueryLoad request{.table = *target.table, .column_names = std::move(columns.names), .mode = columns.mode};
@@ -151,17 +173,63 @@ Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan
   co_return co_await service.prepare_load(std::move(request));
 }
 
+// After a load, which has drawn values that the session does not know. currval() must not return an older one.
+void forget_sequence_values(SessionState& session, const Plan& plan) {
+  const auto forget_value = [&](SequenceId sequence) {
+    session.current_sequence_values.erase(sequence);
+    session.last_used_sequence = sequence;
+  };
+  for (const auto& [sequence, name] : plan.sequences) forget_value(sequence);
+  if (plan.writing_command != "INSERT") return;
+  const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
+  for (size_t i = 0; i < target.table->columns.size(); ++i) {
+    const ColumnDefault& value = target.table->columns[i].default_value;
+    if (value.kind == DefaultKind::kSequence && !target.assigned_columns.contains(i)) forget_value(value.sequence);
+  }
+}
+
+bool is_loadable(const ParseNode& statement) {
+  return statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ||
+         statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
+         statement.node_case == PG_QUERY__NODE__NODE_DELETE_STMT;
+}
+
+// The transaction had no writes before the statement.
+void discard_inserted_rows(SessionState& session) {
+  session.engine.get_offload_service()->discard_writes();
+  if (const auto& queue = session.transaction.foreign_key_queue)
+    queue->roll_back_to_mark({.timing = queue->get_mark().timing});
+}
+
 }  // namespace
+
+Task<Result<ExecutionResult>> run_as_load(const ParseNode& statement, const Plan& plan, ExecutionContext& context) {
+  if (!is_loadable(statement)) co_return make_offload_refusal("it is no INSERT, UPDATE or DELETE");
+  SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await prepare_load(statement, plan, context));
+  forget_sequence_values(*context.session, plan);
+  co_return ExecutionResult{plan.command_tag, row_count, /*is_suspended=*/false,
+                            context.get_engine().get_offload_service()->get_excluded_row_count()};
+}
+
+void record_insert_start(const Plan& plan, ExecutionContext& context) {
+  const OffloadService* service = context.get_engine().get_offload_service();
+  context.get_node_state<InsertStart>(&plan).could_prepare_load =
+      service != nullptr && service->check_may_prepare_load();
+}
 
 Task<Result<ExecutionResult>> retry_as_load(const ParseNode& statement, const Plan& plan, ExecutionContext& context,
                                             Error error) {
-  constexpr std::array kLoadableTypes = {PG_QUERY__NODE__NODE_INSERT_STMT, PG_QUERY__NODE__NODE_UPDATE_STMT,
-                                         PG_QUERY__NODE__NODE_DELETE_STMT};
-  if (!is_too_large_for_primary(error) || std::ranges::count(kLoadableTypes, statement.node_case) == 0) co_return error;
-  const Result<uint64_t> row_count = co_await prepare_load(statement, plan, context);
-  if (!row_count) co_return combine_offload_errors(std::move(error), row_count.get_error());
-  co_return ExecutionResult{plan.command_tag, *row_count, /*is_suspended=*/false,
-                            context.get_engine().get_offload_service()->get_excluded_row_count()};
+  // Generated rows count little against the budget, so their INSERT meets a limit only after it has written some.
+  const bool can_undo_insert = statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT &&
+                               context.get_node_state<InsertStart>(&plan).could_prepare_load;
+  const bool is_too_large =
+      is_too_large_for_primary(error) || (can_undo_insert && error.code == ErrorCode::kOutOfMemory);
+  if (!is_too_large || !is_loadable(statement)) co_return error;
+  if (can_undo_insert && QueryOffloader(plan, context).check_is_possible(plan.command_tag))
+    discard_inserted_rows(*context.session);
+  Result<ExecutionResult> result = co_await run_as_load(statement, plan, context);
+  if (!result) co_return combine_offload_errors(std::move(error), result.get_error());
+  co_return result;
 }
 
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 #include "sql/offload/offload_nodes.h"
 
 #include "sql/executor/deferred_output.h"
+#include "sql/offload/large_write.h"
 #include "sql/offload/query_offloader.h"
 
 namespace sidedb {
@@ -29,10 +30,22 @@ class OffloadNode final : public PlanNode {
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
     if (context.get_row_budget() == UINT64_MAX) return input_->produce_rows(context, expected_row_count, consume_row);
+    if (shape_.command_tag != "SELECT") record_insert_start(plan_, context);
+    if (context.session->settings.force_offload != 0) [[unlikely]]
+      return try_workers_first(context, expected_row_count, consume_row);
     return try_input_first(context, expected_row_count, consume_row);
   }
 
  private:
+  Task<Status> try_workers_first(ExecutionContext& context, uint64_t expected_row_count,
+                                 RowConsumer consume_row) const {
+    const Result<OffloadedRows> rows = co_await run_on_workers(context);
+    if (rows) co_return co_await produce_offloaded_rows(context, *rows, consume_row);
+    if (!is_offload_refusal(rows.get_error()) && !is_too_large_for_primary(rows.get_error()))
+      co_return rows.get_error();
+    co_return co_await try_input_first(context, expected_row_count, consume_row);
+  }
+
   Task<Status> try_input_first(ExecutionContext& context, uint64_t expected_row_count, RowConsumer consume_row) const {
     DeferredOutput output(layout_, context, consume_row, expected_row_count, maximum_buffered_bytes_);
     const auto add_row = [&] { return output.add_current_row(); };
@@ -44,9 +57,14 @@ class OffloadNode final : public PlanNode {
     }
     const Result<OffloadedRows> rows = co_await run_on_workers(context);
     if (!rows) co_return combine_offload_errors(status.get_error(), rows.get_error());
+    co_return co_await produce_offloaded_rows(context, *rows, consume_row);
+  }
+
+  Task<Status> produce_offloaded_rows(ExecutionContext& context, const OffloadedRows& rows,
+                                      RowConsumer consume_row) const {
     context.examined_row_count = context.memory_row_count = 0;
     QueryOffloader offloader(plan_, context);
-    co_return co_await offloader.produce_rows(*rows, shape_.types,
+    co_return co_await offloader.produce_rows(rows, shape_.types,
                                               std::span(context.frame.slots).subspan(shape_.first_slot), consume_row);
   }
 

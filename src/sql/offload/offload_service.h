@@ -1,6 +1,7 @@
 // The part of an EngineSession that runs a statement's query on scan workers.
 #pragma once
 
+#include "pgwire/excluded_row_count.h"
 #include "protocol/offload_messages.h"
 #include "runtime/task.h"
 
@@ -27,12 +28,14 @@ class OffloadService {
   virtual Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) = 0;
   // kFeatureNotSupported with the obstacle, unless one publish can be the whole commit of the transaction.
   virtual Status check_may_prepare_load() const = 0;
+  // Undoes all writes and row locks of the transaction. None precedes its last savepoint.
+  virtual void discard_writes() = 0;
   // Precedes the export_view() of an UPDATE or DELETE under READ COMMITTED, and may advance its snapshot. If the
   // statement allows it, its load then takes account of concurrent writes instead of failing.
   virtual Status begin_row_rechecks(const Plan& plan, const TableReference& target,
                                     const ExecutionContext& context) = 0;
   // For ExecutionResult, after prepare_load().
-  virtual std::shared_ptr<const std::atomic<uint64_t>> get_excluded_row_count() const = 0;
+  virtual std::shared_ptr<ExcludedRowCount> get_excluded_row_count() const = 0;
   // Also undoes begin_row_rechecks().
   virtual void discard_prepared_load() = 0;
 };

@@ -29,14 +29,17 @@ SessionDescription describe_session(const SessionState& session) {
                                  transaction.is_deferrable,
                                  transaction.start_timestamp,
                                  transaction.statement_timestamp,
-                                 settings.get_temporary_schema()};
+                                 settings.get_temporary_schema(),
+                                 authorization.get_definer_role()};
   for (SessionSettings::Setting& setting : settings.list_assigned_settings()) {
     if (!is_role_setting(setting.name))
       description.settings.emplace_back(std::move(setting.name), std::move(setting.value));
   }
   // The parameter has the name that the role had when it was set.
-  if (settings.get_setting(kRoleSetting)->value != "none")
-    description.settings.emplace_back(kRoleSetting, authorization.get_current_user_name());
+  const std::string role_name = settings.get_setting(kRoleSetting)->value;
+  const bool names_current_user = role_name != "none" && !description.definer_role;
+  description.settings.emplace_back(kRoleSetting,
+                                    names_current_user ? authorization.get_current_user_name() : role_name);
   return description;
 }
 

@@ -20,6 +20,8 @@ class TargetOffloadNode final : public PlanNode {
       has_produced_row = true;
       return consume_row();
     };
+    if (context.session->settings.force_offload != 0) [[unlikely]]
+      SIDEDB_CO_TRY(co_await try_workers_first(context));
     for (bool has_candidates = false;; has_candidates = true) {
       const Status status = co_await input_->produce_rows(context, expected_row_count, pass_row);
       if (status || !has_reason(status.get_error(), kRowBudgetExceeded)) co_return status;
@@ -29,8 +31,7 @@ class TargetOffloadNode final : public PlanNode {
         context.node_states = initial_node_states;
       }
       QueryOffloader offloader(plan_, context);
-      Status offload_status = offloader.check_is_possible(
-          plan_.command_tag == "DELETE" || plan_.command_tag == "MERGE" ? plan_.command_tag : "UPDATE");
+      Status offload_status = check_is_possible(offloader);
       // No transaction must wait for these locks while the workers run.
       if (offload_status) context.get_engine().release_row_locks_after(initial_lock_count);
       // Another table or a subquery is too large then, which leaves only a load.
@@ -42,6 +43,20 @@ class TargetOffloadNode final : public PlanNode {
   }
 
  private:
+  Status check_is_possible(const QueryOffloader& offloader) const {
+    return offloader.check_is_possible(plan_.command_tag == "DELETE" || plan_.command_tag == "MERGE" ? plan_.command_tag
+                                                                                                     : "UPDATE");
+  }
+
+  Task<Status> try_workers_first(ExecutionContext& context) const {
+    QueryOffloader offloader(plan_, context);
+    Status status = check_is_possible(offloader);
+    if (status) status = co_await find_candidates(offloader, context);
+    if (status || is_offload_refusal(status.get_error()) || is_too_large_for_primary(status.get_error()))
+      co_return Ok{};
+    co_return status;
+  }
+
   Task<Status> find_candidates(QueryOffloader& offloader, ExecutionContext& context) const {
     const Table& table = *target_.table;
     std::vector<std::string> select_list;

@@ -6,11 +6,15 @@
 namespace sidedb {
 
 EnumColumns::EnumColumns(const Table& table) {
-  for (const UserObjectPointer& object : table.environment.objects) {
-    for (size_t i = 0; i < table.columns.size() && object->get_enum() != nullptr; ++i) {
-      const TypeId type = table.columns[i].type.id;
-      if (type == get_type_id(*object) || get_element_type(type) == get_type_id(*object))
-        definitions_[i] = {type, encode_enum_definition(*object)};
+  for (size_t i = 0; i < table.columns.size(); ++i) {
+    const TypeId type = table.columns[i].type.id;
+    const TypeId scalar_type = is_array_type(type) ? get_element_type(type) : type;
+    if (!is_enum_type(scalar_type)) continue;
+    // A definition without labels refuses every value, which would otherwise be stored without its sort key.
+    definitions_[i] = {type, "without a definition"};
+    for (const UserObjectPointer& object : table.environment.objects) {
+      if (object->get_enum() != nullptr && get_type_id(*object) == scalar_type)
+        definitions_[i].second = encode_enum_definition(*object);
     }
   }
 }

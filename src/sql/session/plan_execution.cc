@@ -8,6 +8,7 @@
 #include "sql/executor/plan_iterator.h"
 #include "sql/expression/constant_folding.h"
 #include "sql/offload/large_write.h"
+#include "sql/offload/query_offloader.h"
 #include "sql/routines/running_statement.h"
 #include "sql/session/plan_variants.h"
 #include "sql/system/system_catalog.h"
@@ -198,21 +199,6 @@ class SuspendedQuery final : public PendingResult {
   BufferedResult remaining_rows_;
 };
 
-// After a load, which has drawn values that the session does not know. currval() must not return an older one.
-void forget_sequence_values(SessionState& session, const Plan& plan) {
-  const auto forget_value = [&](SequenceId sequence) {
-    session.current_sequence_values.erase(sequence);
-    session.last_used_sequence = sequence;
-  };
-  for (const auto& [sequence, name] : plan.sequences) forget_value(sequence);
-  if (plan.writing_command != "INSERT") return;
-  const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
-  for (size_t i = 0; i < target.table->columns.size(); ++i) {
-    const ColumnDefault& value = target.table->columns[i].default_value;
-    if (value.kind == DefaultKind::kSequence && !target.assigned_columns.contains(i)) forget_value(value.sequence);
-  }
-}
-
 bool can_suspend(const Plan& plan) {
   return plan.returns_rows && !plan.must_run_to_completion && !plan.calls_routines && !plan.description;
 }
@@ -278,7 +264,8 @@ Task<Status> start_plan(SessionState& session, Portal& portal) {
   co_return Ok{};
 }
 
-Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer) {
+Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer,
+                                           bool is_in_block) {
   ExecutionContext context{.session = &session};
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(portal, context));
   SIDEDB_CO_TRY(begin_execution(portal, plan, context));
@@ -292,6 +279,11 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     const DetachableSection section;
     context.node_states.clear();
   };
+  // After a load, a transaction block could not go on.
+  if (session.settings.force_offload != 0 && !is_in_block) [[unlikely]] {
+    Result<ExecutionResult> result = co_await run_as_load(get_parsed_statement(portal).get_node(), *plan, context);
+    if (result || !is_offload_refusal(result.get_error())) co_return result;
+  }
   uint64_t row_count = 0;
   const auto write_row = [&]() -> Task<Result<Flow>> {
     ++row_count;
@@ -303,9 +295,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
   const Status status = co_await plan->root->produce_rows(context, kAllRows, write_row);
   if (!status) {
     const ParseNode& node = get_parsed_statement(portal).get_node();
-    SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await retry_as_load(node, *plan, context, status.get_error()));
-    forget_sequence_values(session, *plan);
-    co_return result;
+    co_return co_await retry_as_load(node, *plan, context, status.get_error());
   }
   if (!plan->returns_rows && row_count > 0 && !context.depends_on_undurable_row)
     session.engine.set_result_dependency(plan->result_dependency);

@@ -29,7 +29,8 @@ struct BufferedResult final : PendingResult {
 
 // Takes the table locks and the snapshot, planning the statement again if the schema has changed. If the client limits
 // the rows, portal gets a PendingResult.
-Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer);
+Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer,
+                                           bool is_in_block = true);
 
 // An index that was created or rebuilt after the snapshot has no entries in it. Unless the transaction has only one,
 // there is none after the table's lock, apart from a statement that keeps_snapshot.

@@ -124,6 +124,16 @@ TEST_F(CatalogTest, AReplicaChangeOrANewTermInvalidatesASeal) {
   EXPECT_TRUE(apply(seal_load(load)));
 }
 
+TEST_F(CatalogTest, TheLoadOfAStatementExistsOnlyInItsTerm) {
+  ASSERT_TRUE(apply(StartTerm{Term(1), "primary"}));
+  const BeginLoad begin{.label = "insert", .tables = {kTable}, .statement = LoadStatement{Term(1)}};
+  ASSERT_TRUE(apply(begin));
+  const PublishLoad publish = seal_load(LoadId(catalog_->lsn.value));
+  ASSERT_TRUE(apply(StartTerm{Term(2), "standby"}));
+  EXPECT_TRUE(apply(publish).has_error(ErrorCode::kLoadAborted));
+  EXPECT_TRUE(apply(begin).has_error(ErrorCode::kLoadAborted));
+}
+
 TEST_F(CatalogTest, AnUnderReplicatedShardPreventsASeal) {
   const LoadId load = begin_load("night");
   ASSERT_TRUE(change_replicas({"a"}, {}));
