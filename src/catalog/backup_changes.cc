@@ -11,6 +11,7 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumPendingImageCount = 256;
+constexpr size_t kMaximumClaimIdCount = 64;
 
 std::string format_image_hold_name(Lsn lsn) { return fmt::format("{}backup-{}", kSystemHoldPrefix, lsn); }
 
@@ -37,6 +38,8 @@ class BackupEditor {
   Status apply(const ClaimArchiver& action) {
     state_->archiver = action.archiver;
     state_->epoch = catalog_.lsn;
+    if (action.id) state_->claim_ids.push_back(action.id);
+    if (state_->claim_ids.size() > kMaximumClaimIdCount) state_->claim_ids.erase(state_->claim_ids.begin());
     return Ok{};
   }
 
@@ -49,6 +52,7 @@ class BackupEditor {
     state_->timeline = action.timeline;
     state_->base_lsn = state_->archived_lsn = catalog_.lsn;
     state_->gap_lsn = {};
+    state_->follows_gap = action.follows_gap;
     add_image({catalog_.lsn, list_full_layers([](MapId) { return true; })});
     return Ok{};
   }
@@ -65,6 +69,7 @@ class BackupEditor {
   Status apply(const RecordBackupProgress& action) {
     state_->archived_lsn = std::max(state_->archived_lsn, action.archived_lsn);
     state_->error = action.error;
+    state_->has_other_writer |= action.has_other_writer;
     remove_images([&](const PendingImage& image) { return std::ranges::count(action.finished_images, image.lsn) > 0; });
     return Ok{};
   }
@@ -119,6 +124,17 @@ void restore_labels(Catalog& catalog, const PublishedLoads& source, const Restor
   }
 }
 
+// The target keeps the settings that it has overridden itself, and replica_count, which depends on its page servers.
+void restore_settings(Catalog& catalog, const SettingOverrides& source) {
+  const SettingOverrides own = catalog.settings;
+  for (const auto& [key, value] : source.values) {
+    const auto has_same_name = [&](const auto& entry) { return entry.first.name == key.name; };
+    if (key.name == "replica_count" || std::ranges::any_of(own.values, has_same_name)) continue;
+    catalog.settings.values.emplace(key, value);
+    catalog.settings.version = catalog.lsn;
+  }
+}
+
 }  // namespace
 
 Status apply_backup_change(Catalog& catalog, const ChangeBackup& change) {
@@ -143,6 +159,7 @@ Status apply_backup_change(Catalog& catalog, const RestoreCatalog& change) {
     Sequence& restored = catalog.sequences[id] = sequence;
     restored.owner_table = owner == change.tables.end() ? MapId() : owner->second;
   }
+  if (catalog.cluster_version >= kClusterVersion2) restore_settings(catalog, source.settings);
   catalog.schemas = source.schemas;
   catalog.views = source.views;
   catalog.user_objects = source.user_objects;

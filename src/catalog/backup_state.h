@@ -15,6 +15,10 @@ namespace sidedb {
 // Names one contiguous part of an archive. A later timeline has a greater id.
 using TimelineId = StrongInteger<struct TimelineIdTag, uint64_t>;
 
+// Random, for each claim of an archiver. Unlike an epoch, it differs between two histories of one log. Zero before
+// cluster version 2.
+using ClaimId = StrongInteger<struct ClaimIdTag, uint64_t>;
+
 // kLoad has the rows and tombstones that one record has published, and kLog those of a part of the log.
 enum class LayerKind : uint8_t { kFull, kLoad, kLog };
 
@@ -36,6 +40,9 @@ struct BackupState {
   std::vector<PendingImage> pending_images;  // by position
   Lsn gap_lsn;                               // the first record whose image was omitted, because too many were pending
   std::string error;                         // why the archiver cannot advance
+  std::vector<ClaimId> claim_ids;            // the latest ones; the last is that of epoch
+  bool follows_gap = false;                  // timeline is not the first of this backup
+  bool has_other_writer = false;             // a copy of the cluster was seen writing, so the archiver writes nothing
 };
 
 // Starts a backup or changes its retention. kObjectInUse if one to another URL is on. An empty url stops it.
@@ -46,11 +53,13 @@ struct ConfigureBackup {
 
 struct ClaimArchiver {
   NodeName archiver;
+  ClaimId id;
 };
 
 // Requests an image of all tables, and discards the pending ones.
 struct BeginTimeline {
   TimelineId timeline;
+  bool follows_gap = false;
 };
 
 // Requests an optional image of those of tables that still exist.
@@ -62,6 +71,7 @@ struct RecordBackupProgress {
   Lsn archived_lsn;
   std::vector<Lsn> finished_images;
   std::string error;
+  bool has_other_writer = false;  // it stays set until the backup is stopped
 };
 
 // Except for ConfigureBackup, it is kPreconditionFailed unless a backup is on and has this epoch.

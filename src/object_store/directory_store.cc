@@ -14,17 +14,12 @@ class DirectoryStore final : public ObjectStore {
       : environment_(environment), file_system_(environment.get_file_system()), root_(std::move(path)) {}
 
   Status put_object(const std::string& name, std::string_view contents) override {
-    SIDEDB_ASSIGN(const std::string path, get_path(name));
-    const std::string directory = path.substr(0, std::max<size_t>(path.rfind('/'), 1));
-    SIDEDB_TRY(file_system_.create_directories(directory));
-    // Several nodes may write the same object at once.
-    const std::string temporary_path =
-        fmt::format("{}/.{:016x}{}", directory, environment_.draw_random(), kUnfinishedObjectSuffix);
-    Status status = write_file(temporary_path, contents);
-    if (status) status = file_system_.rename_file(temporary_path, path);
-    if (status) return file_system_.sync_directory(directory);
-    std::ignore = file_system_.remove_path(temporary_path);  // listings skip it
-    return status;
+    SIDEDB_TRY(write_object(name, contents, /*replaces=*/true));
+    return Ok{};
+  }
+
+  Result<bool> create_object(const std::string& name, std::string_view contents) override {
+    return write_object(name, contents, /*replaces=*/false);
   }
 
   Result<ObjectInfo> get_object_info(const std::string& name) override {
@@ -68,6 +63,24 @@ class DirectoryStore final : public ObjectStore {
   }
 
  private:
+  Result<bool> write_object(const std::string& name, std::string_view contents, bool replaces) {
+    SIDEDB_ASSIGN(const std::string path, get_path(name));
+    const std::string directory = path.substr(0, std::max<size_t>(path.rfind('/'), 1));
+    SIDEDB_TRY(file_system_.create_directories(directory));
+    // Several nodes may write the same object at once.
+    const std::string temporary_path =
+        fmt::format("{}/.{:016x}{}", directory, environment_.draw_random(), kUnfinishedObjectSuffix);
+    const Result<bool> is_renamed = [&]() -> Result<bool> {
+      SIDEDB_TRY(write_file(temporary_path, contents));
+      if (!replaces) return file_system_.rename_file_without_replacing(temporary_path, path);
+      SIDEDB_TRY(file_system_.rename_file(temporary_path, path));
+      return true;
+    }();
+    if (!is_renamed || !*is_renamed) std::ignore = file_system_.remove_path(temporary_path);  // listings skip it
+    if (is_renamed) SIDEDB_TRY(file_system_.sync_directory(directory));
+    return is_renamed;
+  }
+
   Result<std::string> get_path(const std::string& name) const {
     SIDEDB_TRY(check_object_name(name));
     return root_ + "/" + name;

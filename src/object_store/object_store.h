@@ -28,6 +28,9 @@ class ObjectStore {
 
   // Atomic and durable. It replaces an existing object. S3 limits contents to 5 GiB.
   virtual Status put_object(const std::string& name, std::string_view contents) = 0;
+  // As put_object(), but it returns false and changes nothing if the object exists. That object can be the result of
+  // this call's own earlier attempt, so the caller compares its contents.
+  virtual Result<bool> create_object(const std::string& name, std::string_view contents) = 0;
   virtual Result<ObjectInfo> get_object_info(const std::string& name) = 0;
   virtual Result<std::string> read_object(const std::string& name) = 0;
   // Reads from exactly the version that object names. The result is shorter only at the object's end.

@@ -1,7 +1,10 @@
 #include "object_store/s3_client.h"
 
+#include <absl/strings/escaping.h>
 #include <curl/curl.h>
+#include <openssl/evp.h>
 
+#include <array>
 #include <cstdlib>
 
 namespace sidedb {
@@ -26,8 +29,19 @@ size_t append_response_bytes(char* bytes, size_t /*size*/, size_t count, void* b
 }
 
 bool is_transient_response(const S3Response& response) {
-  return response.status_code >= 500 || response.status_code == 408 || response.status_code == 429 ||
+  return (response.status_code >= 500 && response.status_code != 501) || response.status_code == 408 ||
+         response.status_code == 429 ||
+         (response.status_code == 409 &&
+          response.body.find("<Code>ConditionalRequestConflict<") != std::string::npos) ||
          (response.status_code == 400 && response.body.find("<Code>RequestTimeout<") != std::string::npos);
+}
+
+// In base64. nullopt if OpenSSL has no MD5, as in FIPS mode.
+std::optional<std::string> compute_content_md5(std::string_view body) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned size_bytes = 0;
+  if (EVP_Digest(body.data(), body.size(), digest.data(), &size_bytes, EVP_md5(), nullptr) != 1) return std::nullopt;
+  return absl::Base64Escape(std::string(digest.begin(), digest.begin() + size_bytes));
 }
 
 ErrorCode classify_transfer_error(CURLcode code) {
@@ -90,6 +104,8 @@ Result<S3Response> S3Client::send_once(const S3Request& request) {
     curl_easy_setopt(curl, CURLOPT_POSTFIELDS, request.body.empty() ? "" : &request.body.front());
     curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     add_header("Content-Type: application/octet-stream");
+    // A bucket with Object Lock refuses an upload without it.
+    if (const auto digest = compute_content_md5(request.body)) add_header("Content-MD5: " + *digest);
   }
   if (!settings_.access_key_id.empty()) {
     curl_easy_setopt(curl, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", settings_.region).c_str());

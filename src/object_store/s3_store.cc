@@ -47,6 +47,8 @@ Error describe_s3_refusal(const S3Response& response) {
     error.code = ErrorCode::kUndefinedFile;
   } else if (response.status_code == 412 || response.status_code == 416) {
     error = {ErrorCode::kObjectNotInPrerequisiteState, "the object has changed"};
+  } else if (response.status_code == 501) {
+    error.code = ErrorCode::kFeatureNotSupported;
   } else if (response.status_code == 401 || response.status_code == 403) {
     error.code = ErrorCode::kInsufficientPrivilege;
     error.hint = "Check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.";
@@ -76,6 +78,19 @@ class S3Store final : public ObjectStore {
   Status put_object(const std::string& name, std::string_view contents) override {
     SIDEDB_TRY(send_object_request(name, {.method = "PUT", .body = contents}));
     return Ok{};
+  }
+
+  Result<bool> create_object(const std::string& name, std::string_view contents) override {
+    // Some S3-compatible stores ignore the condition, and others answer it with 501.
+    const Result<ObjectInfo> existing = get_object_info(name);
+    if (existing) return false;
+    if (!existing.has_error(ErrorCode::kUndefinedFile)) return existing.get_error();
+    Result<S3Response> response = send_object_request(name, {"PUT", "", {"If-None-Match: *"}, contents});
+    if (response.has_error(ErrorCode::kFeatureNotSupported))
+      response = send_object_request(name, {.method = "PUT", .body = contents});
+    if (response.has_error(ErrorCode::kObjectNotInPrerequisiteState)) return false;
+    SIDEDB_TRY(response);
+    return true;
   }
 
   Result<ObjectInfo> get_object_info(const std::string& name) override {

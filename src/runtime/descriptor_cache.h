@@ -27,6 +27,9 @@ class DescriptorCache final : public FileSystem {
   // such a file needs a new descriptor while as many as the capacity are kept already.
   Status rename_file(const std::string& source, const std::string& destination) override;
   Status remove_path(const std::string& path) override;
+  Result<bool> rename_file_without_replacing(const std::string& source, const std::string& destination) override {
+    return base_.rename_file_without_replacing(source, destination);
+  }
   Status sync_directory(const std::string& path) override { return base_.sync_directory(path); }
   Result<uint64_t> get_free_bytes(const std::string& path) override { return base_.get_free_bytes(path); }
   Result<FileStamp> get_file_stamp(const std::string& path) override { return base_.get_file_stamp(path); }

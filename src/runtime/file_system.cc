@@ -10,6 +10,14 @@ Result<std::string> FileSystem::resolve_path(const std::string& path) {
   return std::filesystem::path(path).lexically_normal().string();
 }
 
+Result<bool> FileSystem::rename_file_without_replacing(const std::string& source, const std::string& destination) {
+  const auto existing = open_file(destination, OpenMode::kRead, Caching::kBuffered);
+  if (existing) return false;
+  if (!existing.has_error(ErrorCode::kUndefinedFile)) return existing.get_error();
+  SIDEDB_TRY(rename_file(source, destination));
+  return true;
+}
+
 Status replace_file(FileSystem& file_system, const std::string& path, std::string_view contents) {
   const std::string temporary_path = path + ".tmp";
   SIDEDB_ASSIGN(const auto file, file_system.open_file(temporary_path, OpenMode::kCreate, Caching::kBuffered));

@@ -88,6 +88,8 @@ class FileSystem {
   // The names of the entries, sorted.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Status rename_file(const std::string& source, const std::string& destination) = 0;
+  // For a file that is not open. Returns false, and keeps source, if destination exists. The default is not atomic.
+  virtual Result<bool> rename_file_without_replacing(const std::string& source, const std::string& destination);
   // Removes a file or a directory tree. A missing path is not an error.
   virtual Status remove_path(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;

@@ -226,6 +226,17 @@ class SystemFileSystem final : public FileSystem {
     return check_system_call(rename(source.c_str(), destination.c_str()), "rename", source);
   }
 
+  // NFS has hard links but no RENAME_NOREPLACE. Some FUSE file systems have neither.
+  Result<bool> rename_file_without_replacing(const std::string& source, const std::string& destination) override {
+    if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0) return true;
+    if (errno != EEXIST && link(source.c_str(), destination.c_str()) == 0) {
+      SIDEDB_TRY(check_system_call(unlink(source.c_str()), "remove", source));
+      return true;
+    }
+    if (errno == EEXIST) return false;
+    return FileSystem::rename_file_without_replacing(source, destination);
+  }
+
   Status remove_path(const std::string& path) override {
     FileDescriptor file(open(path.c_str(), O_CLOEXEC | O_WRONLY | O_NOFOLLOW | O_NONBLOCK));
     std::error_code error;

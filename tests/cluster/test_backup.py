@@ -170,6 +170,21 @@ def test_restore_has_types_and_triggers_but_no_temporary_tables(tmp_path):
         assert query_rows(target, "SELECT count(*) FROM pg_class WHERE relname = 'scratch'") == [(0,)]
 
 
+def test_restore_has_the_settings_that_the_target_has_not_set(tmp_path):
+    url = f"file://{tmp_path}/archive"
+    with run_cluster(tmp_path / "source", *SMALL_CLUSTER) as source:
+        for assignment in ("statement_row_budget=1234", "slow_transaction_ms=2345", "replica_count=1"):
+            source.run_command("settings set", assignment)
+        source.run_command("backup start", "--to", url)
+    with run_cluster(tmp_path / "target", *SMALL_CLUSTER) as target:
+        target.run_command("settings set", "slow_transaction_ms=3456")
+        replica_count = target.run_command("settings get", "replica_count").stdout
+        target.run_command("restore", "--from", url)
+        wait_until(lambda: "1234" in target.run_command("settings get", "statement_row_budget").stdout, "it applies")
+        assert "2345" not in target.run_command("settings get", "slow_transaction_ms").stdout
+        assert target.run_command("settings get", "replica_count").stdout == replica_count
+
+
 def test_restore_keeps_databases_apart(tmp_path):
     url = f"file://{tmp_path}/archive"
     with run_cluster(tmp_path / "source", *SMALL_CLUSTER) as source:

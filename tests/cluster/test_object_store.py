@@ -1,5 +1,7 @@
 """The object store's unit tests, on an S3 server."""
 
+import base64
+import hashlib
 import itertools
 import os
 from pathlib import Path
@@ -50,3 +52,14 @@ def test_wrong_credentials_are_refused_and_not_shown(s3_port, variable):
     output = run_store_tests(s3_port, "*PutsAnObject", **{variable: "wrong-value"}).stdout
     assert "HTTP status 403" in output and "(42501)" in output
     assert not any(value in output for value in ["wrong-value", *CREDENTIALS.values()])
+
+
+def test_uploads_have_the_digest_that_object_lock_requires(s3_port):
+    digests = []
+
+    def record_digest(request, body):
+        digests.append((request.headers["Content-MD5"], base64.b64encode(hashlib.md5(body).digest()).decode()))
+
+    with run_faulty_proxy(s3_port, itertools.repeat(record_digest)) as port:
+        assert run_store_tests(port, "*PutsAnObject").returncode == 0
+    assert digests[0][0] == digests[0][1]

@@ -70,12 +70,17 @@ def run_s3_server(directory):
 
 @contextlib.contextmanager
 def run_faulty_proxy(server_port, faults):
-    """Yields its port. Each request takes the next of faults: None, an HTTP status, or "truncate"."""
+    """Yields its port. Each request takes the next of faults: None, an HTTP status, or "truncate".
+
+    A fault can also be a function that gets the request and its body, and returns one of those.
+    """
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def forward_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             fault = next(faults)
+            if callable(fault):
+                fault = fault(self, body)
             if isinstance(fault, int):
                 self.send_error(fault)
                 return

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "runtime/system_environment.h"
 
@@ -41,6 +42,26 @@ class ObjectStoreTest : public testing::Test {
 };
 
 TEST_F(ObjectStoreTest, PutsAnObject) { put_object("name", "contents"); }
+
+TEST_F(ObjectStoreTest, CreatesAnObjectOnlyOnce) {
+  EXPECT_TRUE(*store_->create_object("a/claim", "first"));
+  EXPECT_FALSE(*store_->create_object("a/claim", "second"));
+  EXPECT_EQ(*store_->read_object("a/claim"), "first");
+}
+
+TEST_F(ObjectStoreTest, OneOfSeveralThreadsCreatesAFile) {
+  store_ = *open_object_store("file://" + path_, *environment_);
+  std::array<bool, 4> is_created{};
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(is_created.size());
+    for (size_t index = 0; index < is_created.size(); ++index)
+      threads.emplace_back(
+          [&, index] { is_created[index] = *store_->create_object("a/claim", std::to_string(index)); });
+  }
+  ASSERT_EQ(std::ranges::count(is_created, true), 1);
+  EXPECT_EQ(*store_->read_object("a/claim"), std::to_string(std::ranges::find(is_created, true) - is_created.begin()));
+}
 
 TEST_F(ObjectStoreTest, KeepsNamesAndContents) {
   const std::string large_contents((size_t{9} << 20) + 1, '\xff');
