@@ -48,7 +48,8 @@ Log batches had no times. A reserved filter now returns whole records with them,
 
 A default cluster has one controller, so the first two loaders are candidates too. An epoch in the catalog fences the records.
 The store has no fence. Instead every object is a true statement about committed records, data objects have random names, and
-expiry deletes by position. A former archiver can therefore only write an older head, which the next one replaces.
+expiry deletes by position. A former archiver can therefore only write an older head, which the next one replaces. That was wrong:
+see [Fencing the writers of an archive](backup-fencing.md).
 
 After an accepted loss another record can get the LSN, and so the layer name, of a lost publish. An image therefore starts only
 once the head covers its record: then `confirm_follower` fails after the loss, and a new timeline begins.

@@ -17,6 +17,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} runs, but does not count for the primary's commits"}
+      - alert: SideDBBackupLagging
+        expr: max(sidedb_backup_lag_seconds) > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The backup can restore no commit of the last {{ $value }} s"}
       - alert: SideDBNodeRecovering
         expr: sidedb_recovering == 1
         for: 10m

@@ -4,8 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <zstd.h>
 
-#include <set>
-
 namespace sidedb {
 namespace {
 
@@ -15,27 +13,37 @@ constexpr size_t kObjectHeaderBytes = kObjectPrefix.size() + sizeof(uint64_t);
 constexpr int kCompressionLevel = 1;
 constexpr std::string_view kClusterObjectName = "cluster";
 
-// The numbers in the first component of name after directory. nullopt for an object that is not ours.
-template <size_t Count>
+// The numbers in the first component of name after directory; the last OptionalCount are zero if they are absent.
+// nullopt for an object that is not ours.
+template <size_t Count, size_t OptionalCount>
 std::optional<std::array<uint64_t, Count>> parse_name_numbers(std::string_view name, std::string_view directory) {
   name.remove_prefix(directory.size() + 1);
   const std::vector<std::string_view> parts = absl::StrSplit(name.substr(0, name.find('/')), '-');
   std::array<uint64_t, Count> numbers{};
-  if (parts.size() != Count) return std::nullopt;
-  for (size_t i = 0; i < Count; ++i) {
+  if (parts.size() > Count || parts.size() + OptionalCount < Count) return std::nullopt;
+  for (size_t i = 0; i < parts.size(); ++i) {
     if (!absl::SimpleAtoi(parts[i], &numbers[i])) return std::nullopt;
   }
   return numbers;
 }
 
 // Calls visit(numbers, name) for each object of directory whose name has Count numbers.
-template <size_t Count>
+template <size_t Count, size_t OptionalCount = 0>
 Status visit_numbered_objects(const Archive& archive, const std::string& directory, const auto& visit) {
   SIDEDB_ASSIGN(const std::vector<ObjectInfo> objects, archive.get_store().list_objects(directory));
   for (const ObjectInfo& object : objects) {
-    if (const auto numbers = parse_name_numbers<Count>(object.name, directory)) visit(*numbers, object.name);
+    if (const auto numbers = parse_name_numbers<Count, OptionalCount>(object.name, directory))
+      visit(*numbers, object.name);
   }
   return Ok{};
+}
+
+std::string format_optional_number(uint64_t number) { return number == 0 ? "" : fmt::format("-{}", number); }
+
+bool is_chunk_in_segments(const ChunkName& chunk, std::span<const LogSegment> segments) {
+  const auto next = std::ranges::upper_bound(segments, chunk.begin_lsn, {}, &LogSegment::begin_lsn);
+  const ClaimId claim_id = next == segments.begin() ? ClaimId() : std::prev(next)->claim_id;
+  return chunk.claim_id == claim_id && (next == segments.end() || chunk.end_lsn <= next->begin_lsn);
 }
 
 }  // namespace
@@ -62,15 +70,43 @@ Result<Archive> Archive::open_archive(std::string url) {
   return Archive(std::move(store), std::move(url));
 }
 
+Result<Archive> Archive::open_for_writing(std::string url) {
+  SIDEDB_ASSIGN(Archive archive, open_archive(std::move(url)));
+  archive.writer_cluster_ = get_environment().log_identity.get_identity().cluster_id;
+  return archive;
+}
+
 Error Archive::make_damage_error(std::string_view name, std::string_view problem) const {
+  if (const Status identity = check_identity(); !identity) return identity.get_error();
   return make_error(ErrorCode::kDataCorrupted, "{}/{} {}", url_, name, problem);
 }
 
-Status Archive::write_payload(const std::string& name, std::string_view payload) const {
+Status Archive::check_identity() const {
+  if (!writer_cluster_) return Ok{};
+  const Result<ClusterId> owner = Archive(store_, url_).read_cluster_id();
+  if (owner.has_error(ErrorCode::kDataCorrupted)) {
+    return make_error(ErrorCode::kUnavailable, "{}; mount the archive's volume, or stop the backup and start a new one",
+                      owner.get_error().message);
+  }
+  SIDEDB_TRY(owner);
+  if (*owner == *writer_cluster_) return Ok{};
+  return make_error(ErrorCode::kUnavailable, "{} is the archive of cluster {}, not of cluster {}", url_, *owner,
+                    *writer_cluster_);
+}
+
+// The first check keeps objects out of an empty mount point, and the second notices an unmount during the write.
+Status Archive::write_object(const std::string& name, std::string_view contents) const {
+  SIDEDB_TRY(check_identity());
+  SIDEDB_TRY(store_->put_object(name, contents));
+  return check_identity();
+}
+
+std::string Archive::encode_payload(const std::string& name, std::string_view payload) {
   const std::string stored = compress_archive_bytes(payload);
   std::string contents(kObjectPrefix);
   append_fixed(contents, compute_checksum(stored, compute_checksum(name)));
-  return store_->put_object(name, contents.append(stored));
+  contents += stored;
+  return contents;
 }
 
 Result<std::string> Archive::read_payload(const std::string& name) const {
@@ -93,7 +129,7 @@ Status Archive::claim_for_cluster(ClusterId cluster) const {
   const Result<ObjectInfo> object = store_->get_object_info(name);
   if (object.has_error(ErrorCode::kUndefinedFile)) {
     SIDEDB_ASSIGN(const std::vector<TimelineId> timelines, list_timelines());
-    return timelines.empty() ? write_value(name, cluster) : make_damage_error(name, "is missing");
+    if (timelines.empty()) SIDEDB_TRY(create_value(name, cluster));
   }
   SIDEDB_ASSIGN(const ClusterId owner, read_cluster_id());
   if (owner == cluster) return Ok{};
@@ -103,13 +139,22 @@ Status Archive::claim_for_cluster(ClusterId cluster) const {
 Result<std::vector<TimelineId>> Archive::list_timelines() const {
   std::set<TimelineId> timelines;
   for (const char* directory : {"heads", "checkpoints"}) {
-    SIDEDB_TRY(visit_numbered_objects<1>(*this, directory,
-                                         [&](const auto& numbers, const auto&) { timelines.emplace(numbers[0]); }));
+    SIDEDB_TRY((visit_numbered_objects<2, 1>(
+        *this, directory, [&](const auto& numbers, const auto&) { timelines.emplace(numbers[0]); })));
   }
   return std::vector(timelines.begin(), timelines.end());
 }
 
-std::string Timeline::format_head_name() const { return format_directory("heads"); }
+Result<std::map<TimelineId, std::set<Lsn>>> Archive::list_heads() const {
+  std::map<TimelineId, std::set<Lsn>> heads;
+  const auto add_head = [&](const auto& numbers, const auto&) { heads[TimelineId(numbers[0])].emplace(numbers[1]); };
+  SIDEDB_TRY((visit_numbered_objects<2, 1>(*this, "heads", add_head)));
+  return heads;
+}
+
+std::string Timeline::format_head_name(Lsn epoch) const {
+  return format_directory("heads") + format_optional_number(epoch.value);
+}
 
 std::string Timeline::format_directory(std::string_view kind) const { return fmt::format("{}/{}", kind, id); }
 
@@ -119,12 +164,33 @@ std::string Timeline::format_name(const CheckpointName& checkpoint) const {
 }
 
 std::string Timeline::format_name(const ChunkName& chunk) const {
-  return fmt::format("{}/{:020}-{:020}", format_directory("log"), chunk.begin_lsn.value, chunk.end_lsn.value);
+  return fmt::format("{}/{:020}-{:020}{}", format_directory("log"), chunk.begin_lsn.value, chunk.end_lsn.value,
+                     format_optional_number(chunk.claim_id.value));
 }
 
 std::string Timeline::format_layer_directory(const LayerId& layer) const {
   return fmt::format("{}/{:020}-{}-{}-{}", format_directory("layers"), layer.lsn.value, layer.map,
-                     static_cast<int>(layer.kind), layer.since_lsn);
+                     static_cast<int>(layer.kind), layer.attempt);
+}
+
+Result<TimelineHead> Timeline::read_head() const {
+  Result<TimelineHead> head = make_error(ErrorCode::kDataCorrupted, "no head was read");
+  // A new archiver deletes the former head after it has written its own. A listing at that time can lack both.
+  for (std::optional<Lsn> read_epoch; head.has_error(ErrorCode::kDataCorrupted);) {
+    SIDEDB_ASSIGN(const auto heads, archive.list_heads());
+    const Lsn epoch = heads.contains(id) ? *heads.at(id).rbegin() : Lsn();
+    if (std::exchange(read_epoch, epoch) == epoch) break;
+    head = archive.read_value<TimelineHead>(format_head_name(epoch));
+  }
+  return head;
+}
+
+Status Timeline::delete_heads_before(Lsn epoch) const {
+  SIDEDB_ASSIGN(auto heads, archive.list_heads());
+  for (const Lsn earlier : heads[id]) {
+    if (earlier < epoch) SIDEDB_TRY(archive.get_store().delete_object(format_head_name(earlier)));
+  }
+  return Ok{};
 }
 
 Result<std::vector<CheckpointName>> Timeline::list_checkpoints() const {
@@ -135,11 +201,19 @@ Result<std::vector<CheckpointName>> Timeline::list_checkpoints() const {
   return names;
 }
 
-Result<std::vector<ChunkName>> Timeline::list_chunks() const {
+Result<std::vector<ChunkName>> Timeline::list_all_chunks() const {
   std::vector<ChunkName> names;
-  SIDEDB_TRY(visit_numbered_objects<2>(archive, format_directory("log"), [&](const auto& numbers, const auto&) {
-    names.push_back({Lsn(numbers[0]), Lsn(numbers[1])});
-  }));
+  const auto add_name = [&](const auto& numbers, const auto&) {
+    names.push_back({Lsn(numbers[0]), Lsn(numbers[1]), ClaimId(numbers[2])});
+  };
+  SIDEDB_TRY((visit_numbered_objects<3, 1>(archive, format_directory("log"), add_name)));
+  return names;
+}
+
+Result<std::vector<ChunkName>> Timeline::list_chunks() const {
+  SIDEDB_ASSIGN(const TimelineHead head, read_head());
+  SIDEDB_ASSIGN(std::vector<ChunkName> names, list_all_chunks());
+  std::erase_if(names, [&](const ChunkName& chunk) { return !is_chunk_in_segments(chunk, head.segments); });
   return names;
 }
 
@@ -155,7 +229,7 @@ Result<std::map<LayerId, std::vector<std::string>>> Timeline::list_layer_objects
   std::map<LayerId, std::vector<std::string>> layers;
   const auto add_object = [&](const auto& numbers, const std::string& name) {
     const LayerId layer{Lsn(numbers[0]), MapId(static_cast<uint32_t>(numbers[1])), static_cast<LayerKind>(numbers[2]),
-                        Lsn(numbers[3])};
+                        numbers[3]};
     layers[layer].push_back(name);
   };
   SIDEDB_TRY(visit_numbered_objects<4>(archive, format_directory("layers"), add_object));

@@ -29,6 +29,7 @@ struct WriteCheckpoint {
   CheckpointName previous;
   Lsn lsn;
   std::vector<LayerId> full_layers;
+  int64_t maximum_time = 0;
 };
 
 }  // namespace sidedb

@@ -55,15 +55,39 @@ Status delete_directory(const Timeline& timeline, std::string_view kind) {
   return Ok{};
 }
 
+// It precedes the deletions, so that an interrupted one does not look like damage. A full store needs them first.
+Status write_head_before_expiry(const Timeline& timeline, const TimelineHead& head) {
+  const Status status = timeline.write_head(head);
+  return status.has_error(ErrorCode::kDiskFull) ? Ok{} : status;
+}
+
+Status delete_timeline(const Timeline& timeline, const TimelineHead& head) {
+  SIDEDB_TRY(write_head_before_expiry(timeline, {.epoch = head.epoch, .claim_id = head.claim_id}));
+  for (const char* kind : {"checkpoints", "log", "layers"}) SIDEDB_TRY(delete_directory(timeline, kind));
+  return timeline.delete_heads_before(Lsn::get_maximum());
+}
+
+Status shorten_timeline(const Timeline& timeline, TimelineHead head, int64_t unix_microseconds) {
+  SIDEDB_ASSIGN(std::vector<CheckpointName> checkpoints, timeline.list_checkpoints());
+  std::erase_if(checkpoints, [&](const CheckpointName& name) { return name.position.lsn > head.last.lsn; });
+  const ArchivePosition first = find_first_retained_position(checkpoints, head.first, unix_microseconds);
+  if (std::exchange(head.first, first) == first) return Ok{};
+  SIDEDB_TRY(write_head_before_expiry(timeline, head));
+  SIDEDB_TRY(delete_objects_before(timeline, first.lsn));
+  return timeline.write_head(head);  // the store may have been full before
+}
+
 }  // namespace
 
 Result<CheckpointResult> write_checkpoint(const Timeline& timeline, const CheckpointName& previous, Lsn lsn,
-                                          std::span<const LayerId> full_layers) {
+                                          std::span<const LayerId> full_layers, int64_t maximum_time) {
   const Archive& archive = timeline.archive;
   SIDEDB_ASSIGN(const std::vector<ChunkName> chunks, timeline.list_chunks());
   SIDEDB_ASSIGN(ArchiveState previous_state, archive.read_value<ArchiveState>(timeline.format_name(previous)));
   LogReplay replay{timeline, chunks, std::move(previous_state)};
   SIDEDB_TRY(replay.advance_to({lsn, kUnlimitedTime}));
+  // Otherwise the time of a primary whose clock was ahead would pass to all later checkpoints, and none would expire.
+  replay.state.position.unix_microseconds = std::min(replay.state.position.unix_microseconds, maximum_time);
   for (const LayerId& full : full_layers) {
     if (!is_future_full_layer(replay.state, full)) continue;
     std::vector<LayerReference>& layers = replay.state.layers[full.map];
@@ -80,7 +104,7 @@ Result<CheckpointResult> write_checkpoint(const Timeline& timeline, const Checkp
     SIDEDB_TRY(merge_small_layers(replay, table, merged_bytes));
   }
   for (const auto& [table, entries] : replay.entries) {
-    const LayerId layer{lsn, table, LayerKind::kLog, previous.position.lsn};
+    const LayerId layer{lsn, table, LayerKind::kLog, get_environment().draw_random()};
     SIDEDB_ASSIGN(const LayerSlice slice, entries.write_slice({archive, timeline.format_layer_directory(layer)}));
     SIDEDB_TRY(archive.write_value(timeline.format_index_name(layer), LayerIndex{slice.blocks}));
     replay.state.layers[table].push_back({layer, sum_entry_bytes(slice.blocks)});
@@ -89,7 +113,7 @@ Result<CheckpointResult> write_checkpoint(const Timeline& timeline, const Checkp
   for (const auto& [table, layers] : replay.state.layers) {
     if (is_fragmented(layers)) result.fragmented_tables.push_back(table);
   }
-  SIDEDB_TRY(archive.write_value(timeline.format_name(result.name), replay.state));
+  SIDEDB_TRY(archive.create_value(timeline.format_name(result.name), replay.state));
   return result;
 }
 
@@ -116,7 +140,7 @@ Status delete_objects_before(const Timeline& timeline, Lsn first_lsn) {
       }
     }
   }
-  SIDEDB_ASSIGN(const std::vector<ChunkName> chunks, timeline.list_chunks());
+  SIDEDB_ASSIGN(const std::vector<ChunkName> chunks, timeline.list_all_chunks());
   for (const ChunkName& chunk : chunks) {
     if (chunk.end_lsn <= first_lsn) SIDEDB_TRY(store.delete_object(timeline.format_name(chunk)));
   }
@@ -127,7 +151,15 @@ Status delete_objects_before(const Timeline& timeline, Lsn first_lsn) {
   return Ok{};
 }
 
-Status delete_expired_timelines(const Timeline& current, int64_t unix_microseconds) {
+ArchivePosition find_first_retained_position(std::span<const CheckpointName> checkpoints, ArchivePosition first,
+                                             int64_t unix_microseconds) {
+  for (const auto& [position, previous_lsn] : checkpoints) {
+    if (position.unix_microseconds <= unix_microseconds && position.lsn > first.lsn) first = position;
+  }
+  return first;
+}
+
+Status expire_earlier_timelines(const Timeline& current, bool is_current_restorable, int64_t unix_microseconds) {
   SIDEDB_ASSIGN(const std::vector<TimelineId> timelines, current.archive.list_timelines());
   for (const TimelineId id : timelines) {
     if (id >= current.id) break;
@@ -135,11 +167,12 @@ Status delete_expired_timelines(const Timeline& current, int64_t unix_microsecon
     const Result<TimelineHead> head = timeline.read_head();
     if (head.has_error(ErrorCode::kDataCorrupted)) continue;  // its age is unknown
     SIDEDB_TRY(head);
-    if (head->is_restorable() && head->last.unix_microseconds >= unix_microseconds) continue;
-    // In this order an interrupted deletion is continued, and does not look like damage.
-    SIDEDB_TRY(current.archive.write_value(timeline.format_head_name(), TimelineHead()));
-    for (const char* kind : {"checkpoints", "log", "layers"}) SIDEDB_TRY(delete_directory(timeline, kind));
-    SIDEDB_TRY(current.archive.get_store().delete_object(timeline.format_head_name()));
+    if (!head->is_restorable() || (is_current_restorable && head->last.unix_microseconds < unix_microseconds)) {
+      SIDEDB_TRY(delete_timeline(timeline, *head));
+    } else if (const Status status = shorten_timeline(timeline, *head, unix_microseconds);
+               !status.has_error(ErrorCode::kDataCorrupted)) {  // a damaged timeline expires as a whole
+      SIDEDB_TRY(status);
+    }
   }
   return Ok{};
 }

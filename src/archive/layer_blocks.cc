@@ -10,6 +10,10 @@ constexpr size_t kLayerObjectBytes = size_t{16} << 20;
 // A merge has one such buffer for each slice.
 constexpr uint64_t kBlockReadBytes = uint64_t{4} << 20;
 
+std::string format_block_object_name(std::string_view directory, uint64_t object) {
+  return fmt::format("{}/{:016x}", directory, object);
+}
+
 // Returns the stored bytes of a slice's blocks in order, and reads adjacent ones together.
 class BlockFetcher {
  public:
@@ -41,7 +45,7 @@ class BlockFetcher {
       size_bytes += block.stored_bytes;
       ++buffer_end_index_;
     }
-    if (const std::string name = fmt::format("{}/{:016x}", slice_.directory, first.object); name != object_.name) {
+    if (const std::string name = format_block_object_name(slice_.directory, first.object); name != object_.name) {
       const Result<ObjectInfo> object = archive_.get_store().get_object_info(name);
       if (object.has_error(ErrorCode::kUndefinedFile)) return archive_.make_damage_error(name, "is missing");
       SIDEDB_ASSIGN(object_, object);
@@ -147,10 +151,24 @@ Status LayerWriter::write_object() {
   if (archive_ == nullptr || slice_.bytes.empty()) return Ok{};
   // Random, because an earlier attempt at the same layer may still be writing, or its index may be in use.
   const uint64_t object = get_environment().draw_random();
-  SIDEDB_TRY(archive_->get_store().put_object(fmt::format("{}/{:016x}", slice_.directory, object), slice_.bytes));
+  SIDEDB_TRY(archive_->write_object(format_block_object_name(slice_.directory, object), slice_.bytes));
   while (written_block_count_ < slice_.blocks.size()) slice_.blocks[written_block_count_++].object = object;
   slice_.bytes.clear();
   return Ok{};
+}
+
+Status write_layer_index(const Timeline& timeline, const LayerId& layer, const LayerIndex& index) {
+  const std::string directory = timeline.format_layer_directory(layer);
+  SIDEDB_ASSIGN(const std::vector<ObjectInfo> objects, timeline.archive.get_store().list_objects(directory));
+  for (const LayerBlock& block : index.blocks) {
+    const std::string name = format_block_object_name(directory, block.object);
+    const auto object = std::ranges::lower_bound(objects, name, {}, &ObjectInfo::name);
+    if (object == objects.end() || object->name != name || object->size_bytes < block.offset + block.stored_bytes) {
+      return make_error(ErrorCode::kUnavailable, "{}/{} is missing or incomplete, although a loader has written it",
+                        timeline.archive.get_url(), name);
+    }
+  }
+  return timeline.archive.write_value(timeline.format_index_name(layer), index);
 }
 
 Result<LayerSlice> read_layer_index(const Timeline& timeline, const LayerId& layer) {

@@ -54,6 +54,8 @@ class LayerWriter {
   std::string entries_;  // of block_
 };
 
+// kUnavailable if this node's store lacks a block of index, as when a loader has mounted a copy of the archive.
+Status write_layer_index(const Timeline& timeline, const LayerId& layer, const LayerIndex& index);
 Result<LayerSlice> read_layer_index(const Timeline& timeline, const LayerId& layer);
 
 // Visits the newest entry of each key in range, in key order.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "archive/log_replay.h"
+#include "archive/record_clock.h"
 
 namespace sidedb {
 namespace {
@@ -24,12 +25,27 @@ std::string format_archive_time(int64_t unix_microseconds) {
 Result<std::pair<Timeline, Lsn>> find_timeline(const Archive& archive, const RestoreTarget& target) {
   SIDEDB_ASSIGN(const std::vector<TimelineId> timelines, archive.list_timelines());
   std::string intervals;
+  Lsn last_shared_lsn = Lsn::get_maximum();  // with the timelines after id
   for (const TimelineId id : timelines | std::views::reverse) {
     if (target.timeline && id != target.timeline) continue;
     const Timeline timeline{archive, id};
     SIDEDB_ASSIGN(const TimelineHead head, timeline.read_head());
+    const Lsn limit =
+        std::exchange(last_shared_lsn, std::min(last_shared_lsn, head.last_shared_lsn.value_or(last_shared_lsn)));
     if (!head.is_restorable()) continue;
-    if (has_target(head, target)) return std::pair(timeline, target.lsn ? target.lsn : head.last.lsn);
+    if (has_target(head, target)) {
+      if (target.unix_microseconds) SIDEDB_TRY(check_time_is_unambiguous(timeline, head, *target.unix_microseconds));
+      const Lsn lsn = target.lsn ? target.lsn : head.last.lsn;
+      if (target.unix_microseconds || lsn <= limit) return std::pair(timeline, lsn);
+      Error error =
+          make_error(ErrorCode::kSnapshotTooOld,
+                     "only timeline {} has LSN {}, and the cluster has lost commits of that timeline", id, lsn);
+      error.hint = fmt::format(
+          "Wait until `sidedb backup status` shows the position, or pass --timeline {} for the history "
+          "before the loss.",
+          id);
+      return error;
+    }
     intervals += fmt::format("{}LSN {} ({}) to LSN {} ({})", intervals.empty() ? "" : ", and ", head.first.lsn,
                              format_archive_time(head.first.unix_microseconds), head.last.lsn,
                              format_archive_time(head.last.unix_microseconds));

@@ -20,8 +20,8 @@ struct RestorePoint {
   Result<std::vector<LayerSlice>> list_slices(MapId table) const;
 };
 
-// kSnapshotTooOld, with the positions that exist, if no timeline has target. The second result is the last position
-// that target may stand for.
+// kSnapshotTooOld if no timeline has target, or if its LSN may be of a lost history and target names no timeline. The
+// second result is the last position that target may stand for.
 Result<std::pair<Timeline, Lsn>> find_timeline(const Archive& archive, const RestoreTarget& target);
 // target is narrowed by lsn, which find_timeline() has returned.
 Result<RestorePoint> read_restore_point(const Timeline& timeline, Lsn lsn, const RestoreTarget& target);

@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/archiver_status.h"
 #include "backup/timeline_archiver.h"
-#include "runtime/node.h"
+#include "runtime/wall_clock.h"
 
 namespace sidedb {
 namespace {
@@ -12,6 +13,8 @@ constexpr size_t kCandidateLoaderCount = 2;
 constexpr Duration kElectionInterval = 1s;
 // Each candidate waits one kElectionInterval longer than the one before it.
 constexpr Duration kArchiverTimeout = 2s;
+// An archiver that writes no head for this long is replaced, since the cause may be on its machine.
+constexpr uint64_t kStalledArchiverSeconds = 20;
 
 std::optional<int> find_candidate_rank(const ClusterConfig& cluster, const NodeConfig& config) {
   std::vector<const NodeConfig*> candidates = cluster.list_nodes(Role::kController);
@@ -22,41 +25,88 @@ std::optional<int> find_candidate_rank(const ClusterConfig& cluster, const NodeC
   return found == candidates.end() ? std::nullopt : std::optional<int>(found - candidates.begin());
 }
 
-Task<bool> is_node_responsive(const ClusterConfig& cluster, RpcChannelPool& channels, NodeName name) {
-  const NodeConfig* node = cluster.find_node(name);
-  if (node == nullptr) co_return false;
-  co_return (co_await channels.get_channel(node->get_rpc_address()).call(GetNodeStatus{}, kElectionInterval)).is_ok();
-}
+class ArchiverElection {
+ public:
+  ArchiverElection(const ClusterConfig& cluster, const NodeConfig& config)
+      : cluster_(cluster), config_(config), clients_(cluster) {}
+
+  Task<> run_rounds() {
+    for (TimePoint healthy_time = get_monotonic_time();; co_await sleep_for(kElectionInterval)) {
+      const std::optional<int> rank = find_candidate_rank(cluster_, config_);
+      if (!rank) continue;
+      const Result<CatalogPointer> catalog = co_await clients_.read_latest_catalog();
+      const BackupState state = catalog ? *(*catalog)->backup : BackupState();
+      const bool is_own = state.archiver == config_.name || (state.archiver.empty() && *rank == 0);
+      bool has_archiver = false;
+      if (!state.url.empty() && !is_own) has_archiver = co_await is_archiver_healthy(state);
+      if (state.url.empty()) lag_seconds_ = 0;
+      if (state.url.empty() || has_archiver) {
+        healthy_time = get_monotonic_time();
+        continue;
+      }
+      if (!is_own && get_monotonic_time() < healthy_time + kArchiverTimeout + *rank * kElectionInterval) continue;
+      const ClaimArchiver action{config_.name, ClaimId(get_environment().draw_random() | 1)};
+      const auto claim = co_await clients_.propose_change(ChangeBackup{action, state.epoch});
+      if (!claim) continue;
+      spdlog::info("archiving the backup to {}", state.url);
+      co_await run_archiver(claim->lsn);
+      healthy_time = get_monotonic_time();
+    }
+  }
+
+ private:
+  Task<bool> is_archiver_healthy(const BackupState& state) {
+    const NodeConfig* node = cluster_.find_node(state.archiver);
+    if (node == nullptr) co_return false;
+    const Result<NodeStatus> status =
+        co_await channels_.get_channel(node->get_rpc_address()).call(GetNodeStatus{}, kElectionInterval);
+    if (!status || status->get_metric(kBackupEpochMetric) != state.epoch.value) co_return false;
+    lag_seconds_ = status->get_metric(kBackupLagMetric);
+    if (status->get_metric(kBackupHeadAgeMetric) >= kStalledArchiverSeconds) co_return has_stalled_;
+    if (status->get_metric(kBackupHeadCountMetric) > 0) has_stalled_ = false;
+    co_return true;
+  }
+
+  Task<> run_archiver(Lsn epoch) {
+    ArchiverStatus& status = get_archiver_status();
+    status.head_time = get_unix_microseconds();
+    status.restorable_time = status.head_time - static_cast<int64_t>(std::exchange(lag_seconds_, 0)) * (1s / 1us);
+    status.head_count = 0;
+    status.is_replaced = false;
+    status.epoch = epoch.value;
+    if (loop_ == nullptr) loop_ = &get_environment().create_event_loop("backup", Priority::kForeground);
+    const Future<Ok> end = start_task(archive_on_own_loop(epoch));
+    // The archiver itself may be blocked in a call of the store.
+    while (!co_await end.wait_for(kElectionInterval)) {
+      const Result<CatalogPointer> catalog = co_await clients_.read_latest_catalog();
+      if (catalog && (*catalog)->backup->epoch != epoch) status.is_replaced = true;
+    }
+    has_stalled_ = compute_age_seconds(status.head_time) >= kStalledArchiverSeconds;
+    status.epoch = 0;
+  }
+
+  Task<Ok> archive_on_own_loop(Lsn epoch) {
+    co_return co_await run_on_loop(*loop_, [&] {
+      if (!resources_) resources_ = std::make_unique<ArchiverResources>(cluster_);
+      return archive_until_replaced(*resources_, epoch);
+    });
+  }
+
+  const ClusterConfig& cluster_;
+  const NodeConfig& config_;
+  ClusterClients clients_;
+  RpcChannelPool channels_;
+  uint64_t lag_seconds_ = 0;  // as the archiver last reported it
+  // This node has stalled too, and no head was written since. So it replaces no other stalled archiver.
+  bool has_stalled_ = false;
+  // These are created when this node first becomes the archiver.
+  EventLoop* loop_ = nullptr;
+  std::unique_ptr<ArchiverResources> resources_;
+};
 
 Task<> run_archiver_election(const ClusterConfig& cluster, const NodeConfig& config) {
-  ClusterClients clients(cluster);
-  RpcChannelPool channels;
-  // These are created when this node first becomes the archiver.
-  EventLoop* loop = nullptr;
-  std::unique_ptr<ArchiverResources> resources;
-  for (TimePoint response_time = get_monotonic_time();; co_await sleep_for(kElectionInterval)) {
-    const std::optional<int> rank = find_candidate_rank(cluster, config);
-    if (!rank) continue;
-    const Result<CatalogPointer> catalog = co_await clients.read_latest_catalog();
-    const BackupState state = catalog ? *(*catalog)->backup : BackupState();
-    const bool is_own = state.archiver == config.name || (state.archiver.empty() && *rank == 0);
-    bool has_archiver = false;
-    if (!state.url.empty() && !is_own) has_archiver = co_await is_node_responsive(cluster, channels, state.archiver);
-    if (state.url.empty() || has_archiver) {
-      response_time = get_monotonic_time();
-      continue;
-    }
-    if (!is_own && get_monotonic_time() < response_time + kArchiverTimeout + *rank * kElectionInterval) continue;
-    const auto claim = co_await clients.propose_change(ChangeBackup{ClaimArchiver{config.name}, state.epoch});
-    if (!claim) continue;
-    spdlog::info("archiving the backup to {}", state.url);
-    if (loop == nullptr) loop = &get_environment().create_event_loop("backup", Priority::kForeground);
-    co_await run_on_loop(*loop, [&] {
-      if (!resources) resources = std::make_unique<ArchiverResources>(cluster);
-      return archive_until_replaced(*resources, claim->lsn);
-    });
-    response_time = get_monotonic_time();
-  }
+  ArchiverElection election(cluster, config);
+  co_await election.run_rounds();
 }
 
 }  // namespace

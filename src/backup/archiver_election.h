@@ -1,4 +1,4 @@
-// Decides which node archives a backup: a controller, or one of the first loaders while the archiver does not respond.
+// Decides which node archives a backup: a controller, or one of the first loaders while the archiver does not work.
 #pragma once
 
 #include "common/cluster_config.h"

@@ -79,7 +79,7 @@ class ImageWriter {
       SIDEDB_CO_TRY(part);
       std::ranges::move(part->blocks, std::back_inserter(index.blocks));
     }
-    co_return co_await run_blocking(resources_.pool, [&] { return timeline_.archive.write_value(name, index); });
+    co_return co_await run_blocking(resources_.pool, [&] { return write_layer_index(timeline_, layer, index); });
   }
 
   Task<Result<LayerIndex>> write_range(LayerId layer, KeyRange range, Semaphore& slots) {

@@ -5,6 +5,9 @@
 #include <deque>
 #include <set>
 
+#include "archive/archiver_status.h"
+#include "archive/record_clock.h"
+#include "backup/archive_ownership.h"
 #include "catalog/skipped_positions.h"
 #include "runtime/wall_clock.h"
 
@@ -18,7 +21,6 @@ constexpr uint64_t kFullBatchBytes = uint64_t{128} << 10;
 constexpr Duration kBatchPause = 50ms;
 constexpr Duration kWatchInterval = 250ms;
 constexpr Duration kArchiverRetryDelay = 1s;
-constexpr Duration kLogReadTimeout = 10s;
 // An idle cluster then gets no records of progress.
 constexpr uint64_t kProgressBytes = uint64_t{1} << 20;
 // A restore and a checkpoint keep the rows of this much log in memory.
@@ -70,17 +72,41 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     if (!std::exchange(is_stopped_, true)) end_reason_ = std::move(reason);
   }
 
+  Task<Result<TimelineHead>> read_stored_head() {
+    co_return co_await run_blocking(resources_.log_pool,
+                                    [this, state = state_] { return read_own_head(timeline_, *state); });
+  }
+
   Task<Status> read_archive() {
-    SIDEDB_CO_ASSIGN(head_, co_await run_blocking(resources_.pool, [&] { return timeline_.read_head(); }));
+    SIDEDB_CO_ASSIGN(head_, co_await read_stored_head());
     SIDEDB_CO_TRY(co_await read_checkpoint_names());
+    report_restorable_time();
     first_position_ = head_.first;
-    log_end_ = head_.log_end;
-    // A former archiver may have written an older head. The catalog is of the present log, so it needs no confirmation.
-    log_end_.lsn = std::max(log_end_.lsn, state_->archived_lsn);
+    // The base's record is in the catalog of the present log, so it needs no confirmation.
+    log_end_ = {head_.log_end.term, std::max(head_.log_end.lsn, state_->base_lsn)};
+    SIDEDB_CO_TRY(check_head_has_log(log_end_.lsn, state_->archived_lsn));
     chunk_ = {log_end_.lsn, log_end_.lsn};
-    SIDEDB_CO_TRY(co_await resources_.log_reader->confirm_follower(
-        {get_environment().log_identity.get_identity().cluster_id, head_.log_end}, kLogReadTimeout));
-    co_return Ok{};
+    chunk_clock_ = archived_clock_ = head_.clock;
+    std::erase_if(head_.segments, [&](const LogSegment& segment) { return segment.begin_lsn >= log_end_.lsn; });
+    head_.segments.push_back({state_->claim_ids.back(), log_end_.lsn});
+    co_return co_await confirm_log_end(resources_, head_);
+  }
+
+  // Fails after the store was set back to an earlier state.
+  static Status check_head_has_log(Lsn head_lsn, Lsn archived_lsn) {
+    if (head_lsn >= archived_lsn) return Ok{};
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "its head ends at LSN {}, but LSN {} was archived",
+                      head_lsn, archived_lsn);
+  }
+
+  void report_restorable_time() const {
+    std::atomic<int64_t>& time = get_archiver_status().restorable_time;
+    if (head_.is_restorable()) {
+      time = head_.last.unix_microseconds;
+    } else {
+      // The id of a timeline is the time at which it began.
+      time = state_->follows_gap ? std::min<int64_t>(time, timeline_.id.value) : get_unix_microseconds();
+    }
   }
 
   Task<Status> read_checkpoint_names() {
@@ -122,9 +148,10 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     SIDEDB_CO_TRY(batch);
     if (batch->end_lsn <= chunk_.end_lsn) co_return Ok{};
     for (FilteredRecord& record : batch->records) {
+      add_record_time(chunk_clock_, record.lsn, record.unix_microseconds);  // an empty record marks a step
+      if (record.mutations.empty() && (record.lsn != batch->end_lsn || batch->catalog_changes.empty())) continue;
       chunk_.records.push_back({record.lsn, record.unix_microseconds, std::move(record.mutations)});
       chunk_bytes_ += chunk_.records.back().mutations.size();
-      last_record_time_ = std::max(last_record_time_, record.unix_microseconds);
     }
     if (!batch->catalog_changes.empty()) {
       if (chunk_.records.empty() || chunk_.records.back().lsn != batch->end_lsn)
@@ -152,25 +179,39 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     const int64_t now = get_unix_microseconds();
     SIDEDB_CO_ASSIGN(const Lsn latest_lsn, co_await resources_.clients.read_latest_lsn());
     while (!is_stopped_ && !is_chunk_full() && chunk_.end_lsn < latest_lsn) SIDEDB_CO_TRY(co_await read_batch());
-    co_return ArchivePosition{chunk_.end_lsn, chunk_.end_lsn >= latest_lsn ? now : last_record_time_ - 1};
+    co_return ArchivePosition{chunk_.end_lsn, chunk_.end_lsn >= latest_lsn ? now : chunk_clock_.latest_time - 1};
   }
 
   Task<Status> archive_chunk() {
     SIDEDB_CO_ASSIGN(const ArchivePosition end, co_await fill_chunk());
+    const Result<TimelineHead> stored = co_await read_stored_head();
     // Shows that these records belong to the timeline, and so have requested their images. It precedes the upload, so
     // that a stopped backup gets no chunk without a head.
     SIDEDB_CO_TRY(co_await refresh_state());
+    const Status continuity = stored ? check_head_has_log(stored->log_end.lsn, head_.log_end.lsn) : stored.get_error();
+    if (continuity.has_error(ErrorCode::kObjectNotInPrerequisiteState)) end_timeline(continuity.get_error().message);
+    if (!continuity.has_error(ErrorCode::kDataCorrupted)) SIDEDB_CO_TRY(continuity);  // the next head replaces it
+    // A chunk that does not fit must not hold back the head, which expiry needs.
+    const Status chunk_status = co_await write_chunk(end);
+    const Status head_status = co_await write_head();
+    is_store_full_ = head_status.has_error(ErrorCode::kDiskFull);
+    co_return chunk_status ? head_status : chunk_status;
+  }
+
+  Task<Status> write_chunk(ArchivePosition end) {
     if (chunk_.end_lsn > chunk_.begin_lsn) {
-      const std::string name = timeline_.format_name(ChunkName{chunk_.begin_lsn, chunk_.end_lsn});
+      const std::string name =
+          timeline_.format_name(ChunkName{chunk_.begin_lsn, chunk_.end_lsn, state_->claim_ids.back()});
       SIDEDB_CO_TRY(
           co_await run_blocking(resources_.log_pool, [&] { return timeline_.archive.write_value(name, chunk_); }));
       log_end_ = {chunk_term_, chunk_.end_lsn};
+      archived_clock_ = chunk_clock_;
       chunk_ = {log_end_.lsn, log_end_.lsn};
       chunk_bytes_ = 0;
     }
     if (!chunk_ends_.empty() && chunk_ends_.back().lsn == end.lsn) chunk_ends_.pop_back();
     chunk_ends_.push_back(end);
-    co_return co_await write_head();
+    co_return Ok{};
   }
 
   // The first record whose rows the archive lacks.
@@ -181,6 +222,27 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     return state_->gap_lsn ? state_->gap_lsn : Lsn::get_maximum();
   }
 
+  TimelineHead make_next_head() const {
+    const int64_t now = get_unix_microseconds();
+    TimelineHead head = head_;
+    head.epoch = epoch_;
+    head.claim_id = state_->claim_ids.back();
+    head.write_time = now;
+    head.clock = archived_clock_;
+    if (log_end_.term) head.log_end = log_end_;
+    if (!checkpoints_.empty()) head.checkpoint_lsn = checkpoints_.back().position.lsn;
+    // A time that is later than now comes from a clock that was ahead.
+    head.last = {std::max(head.last.lsn, complete_position_.lsn),
+                 std::min(now, std::max(head.last.unix_microseconds, complete_position_.unix_microseconds))};
+    const int64_t first_time = first_position_.unix_microseconds;
+    if (head.last.lsn >= first_position_.lsn && (head.last.unix_microseconds >= first_time || first_time > now))
+      head.first = first_position_;
+    while (head.segments.size() > 1 && head.segments[1].begin_lsn <= head.first.lsn)
+      head.segments.erase(head.segments.begin());
+    std::erase_if(head.clock.steps, [&](const ClockStep& step) { return step.lsn <= head.first.lsn; });
+    return head;
+  }
+
   Task<Status> write_head() {
     const Lsn incomplete_lsn = find_incomplete_lsn();
     if (!first_position_.lsn && incomplete_lsn > state_->base_lsn) {
@@ -188,17 +250,19 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
       if (checkpoints_.empty()) end_timeline("its first checkpoint is missing");
       if (!checkpoints_.empty()) first_position_ = checkpoints_.front().position;
     }
-    TimelineHead head{head_.first, head_.last, log_end_.term ? log_end_ : head_.log_end};
-    if (!checkpoints_.empty()) head.checkpoint_lsn = checkpoints_.back().position.lsn;
     for (; !chunk_ends_.empty() && chunk_ends_.front().lsn < incomplete_lsn; chunk_ends_.pop_front())
       complete_position_ = chunk_ends_.front();
-    head.last = {std::max(head.last.lsn, complete_position_.lsn),
-                 std::max(head.last.unix_microseconds, complete_position_.unix_microseconds)};
-    if (head.last.lsn >= first_position_.lsn && head.last.unix_microseconds >= first_position_.unix_microseconds)
-      head.first = first_position_;
-    SIDEDB_CO_TRY(co_await run_blocking(
-        resources_.log_pool, [&] { return timeline_.archive.write_value(timeline_.format_head_name(), head); }));
+    const TimelineHead head = make_next_head();
+    SIDEDB_CO_TRY(co_await run_blocking(resources_.log_pool, [&]() -> Status {
+      SIDEDB_TRY(timeline_.write_head(head));
+      if (head.epoch != head_.epoch) std::ignore = timeline_.delete_heads_before(head.epoch);  // readers skip them
+      return Ok{};
+    }));
+    if (!head_.is_restorable() && head.is_restorable()) maintenance_time_ = 0;  // earlier timelines can now expire
     head_ = head;
+    report_restorable_time();
+    get_archiver_status().head_time = get_unix_microseconds();
+    ++get_archiver_status().head_count;
     if (incomplete_lsn == state_->gap_lsn && log_end_.lsn >= incomplete_lsn)
       end_timeline("too many loads were waiting for their images");
     co_return Ok{};
@@ -241,26 +305,31 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
 
   Task<Status> maintain_archive() {
     co_await sleep_for(kWatchInterval);
-    if (!head_.is_restorable() || checkpoints_.empty() || is_stopped_) co_return Ok{};
+    if (is_stopped_) co_return Ok{};
     const int64_t now = get_unix_microseconds();
     const int64_t interval =
         std::min(get_retention_microseconds() / kCheckpointsPerRetention, kMaximumCheckpointIntervalMicroseconds);
     const bool is_due = std::abs(now - maintenance_time_) >= interval;
-    const bool is_outdated = is_due && std::abs(now - checkpoints_.back().position.unix_microseconds) >= interval;
-    const Lsn previous_lsn = checkpoints_.back().position.lsn;
-    const Lsn lsn = std::min(head_.last.lsn, pass_skipped_positions(*resources_.clients.get_cached_catalog(),
-                                                                    Lsn(previous_lsn.value + kCheckpointLogBytes)));
-    const bool has_full_layers = written_optional_image_ && written_optional_image_->lsn <= lsn;
-    if (lsn > previous_lsn && (is_outdated || has_full_layers || lsn < head_.last.lsn))
-      SIDEDB_CO_TRY(co_await add_checkpoint(lsn, has_full_layers));
-    if (!is_due) co_return Ok{};
-    SIDEDB_CO_TRY(co_await expire_objects(now - get_retention_microseconds()));
-    maintenance_time_ = now;
-    co_return Ok{};
+    // Expiry makes the space that a checkpoint may lack.
+    Status status = Ok{};
+    if (head_.is_restorable() && !checkpoints_.empty()) {
+      const ArchivePosition previous = checkpoints_.back().position;
+      const bool is_outdated = is_due && std::abs(now - previous.unix_microseconds) >= interval;
+      const Lsn lsn = std::min(head_.last.lsn, pass_skipped_positions(*resources_.clients.get_cached_catalog(),
+                                                                      Lsn(previous.lsn.value + kCheckpointLogBytes)));
+      const bool has_full_layers = written_optional_image_ && written_optional_image_->lsn <= lsn;
+      if (lsn > previous.lsn && (is_outdated || has_full_layers || lsn < head_.last.lsn))
+        status = co_await add_checkpoint(lsn, has_full_layers);
+    }
+    if (is_due) SIDEDB_CO_TRY(co_await expire_objects(now - get_retention_microseconds()));
+    if (is_due && status) maintenance_time_ = now;
+    co_return status;
   }
 
   Task<Status> add_checkpoint(Lsn lsn, bool has_full_layers) {
+    SIDEDB_CO_TRY(co_await refresh_state());  // so that every successor reads a head that covers lsn
     WriteCheckpoint request{timeline_.archive.get_url(), timeline_.id, checkpoints_.back(), lsn};
+    request.maximum_time = std::max(get_unix_microseconds(), archived_clock_.latest_time);
     if (has_full_layers) {
       for (const auto& [table, kind] : written_optional_image_->tables)
         request.full_layers.push_back({written_optional_image_->lsn, table, kind});
@@ -269,6 +338,10 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     // No later position of the timeline could be restored.
     if (result.has_error(ErrorCode::kDataCorrupted)) end_timeline(result.get_error().message);
     SIDEDB_CO_TRY(result);
+    // The loader may have mounted a copy of the archive.
+    SIDEDB_CO_TRY(co_await run_blocking(resources_.pool, [&] {
+      return timeline_.archive.get_store().get_object_info(timeline_.format_name(result->name));
+    }));
     checkpoints_.push_back(result->name);
     if (has_full_layers) finished_images_.insert(std::exchange(written_optional_image_, std::nullopt)->lsn);
     if (result->fragmented_tables.empty() || std::ranges::any_of(state_->pending_images, &PendingImage::is_optional))
@@ -280,16 +353,17 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
   }
 
   Task<Status> expire_objects(int64_t oldest_time) {
-    for (const CheckpointName& checkpoint : checkpoints_) {
-      const ArchivePosition& position = checkpoint.position;
-      if (position.unix_microseconds <= oldest_time && position.lsn > first_position_.lsn) first_position_ = position;
-    }
-    while (head_.first != first_position_ && !is_stopped_) co_await sleep_for(kWatchInterval);
-    if (is_stopped_) co_return Ok{};
-    const Lsn first_lsn = head_.first.lsn;
+    const bool is_restorable = head_.is_restorable();
+    if (is_restorable) first_position_ = find_first_retained_position(checkpoints_, first_position_, oldest_time);
+    // The head goes first, so that the deletions do not look like damage. In a full store it needs their space.
+    while (is_restorable && head_.first != first_position_ && !is_store_full_ && !is_stopped_)
+      co_await sleep_for(kWatchInterval);
+    SIDEDB_CO_TRY(co_await refresh_state());  // so that every successor reads that head
+    const Lsn first_lsn = is_restorable ? first_position_.lsn : Lsn();
     SIDEDB_CO_TRY(co_await run_blocking(resources_.pool, [&]() -> Status {
-      SIDEDB_TRY(delete_expired_timelines(timeline_, oldest_time));
-      return delete_objects_before(timeline_, first_lsn);
+      SIDEDB_TRY(timeline_.archive.check_identity());
+      SIDEDB_TRY(expire_earlier_timelines(timeline_, is_restorable, oldest_time));
+      return is_restorable ? delete_objects_before(timeline_, first_lsn) : Ok{};
     }));
     std::erase_if(checkpoints_, [&](const CheckpointName& name) { return name.position.lsn < first_lsn; });
     co_return Ok{};
@@ -303,12 +377,14 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
   std::string end_reason_;
   std::map<std::string, std::string> errors_;  // by activity
 
-  TimelineHead head_;  // as it was last written
+  TimelineHead head_;           // as it was last written, and with the segment of this claim
+  bool is_store_full_ = false;  // the last head did not fit
   LogPosition log_end_;
   LogChunk chunk_;  // the records after log_end_
   uint64_t chunk_bytes_ = 0;
   Term chunk_term_;
-  int64_t last_record_time_ = 0;
+  RecordClock archived_clock_;              // at log_end_
+  RecordClock chunk_clock_;                 // at the end of chunk_
   std::deque<ArchivePosition> chunk_ends_;  // those after complete_position_
   ArchivePosition complete_position_;
   ArchivePosition first_position_;  // for the next head
@@ -323,28 +399,47 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
 };
 
 Task<Status> begin_timeline(ArchiverResources& resources, const Archive& archive, const BackupState& state) {
-  const ClusterId cluster_id = get_environment().log_identity.get_identity().cluster_id;
+  TimelineHead head{.epoch = state.epoch, .claim_id = state.claim_ids.back()};
+  SIDEDB_CO_ASSIGN(head.last_shared_lsn, co_await find_last_shared_lsn(resources, archive, state));
   SIDEDB_CO_ASSIGN(const TimelineId id, co_await run_blocking(resources.pool, [&]() -> Result<TimelineId> {
-                     SIDEDB_TRY(archive.claim_for_cluster(cluster_id));
                      SIDEDB_ASSIGN(const std::vector<TimelineId> earlier, archive.list_timelines());
                      const TimelineId last = std::max(state.timeline, earlier.empty() ? TimelineId() : earlier.back());
                      const Timeline timeline{archive,
                                              TimelineId(std::max<uint64_t>(get_unix_microseconds(), last.value + 1))};
-                     SIDEDB_TRY(archive.write_value(timeline.format_head_name(), TimelineHead()));
+                     SIDEDB_TRY(timeline.write_head(head));
                      return timeline.id;
                    }));
-  SIDEDB_CO_TRY(co_await resources.clients.propose_change(ChangeBackup{BeginTimeline{id}, state.epoch}));
+  const BeginTimeline action{id, /*follows_gap=*/state.timeline != TimelineId()};
+  SIDEDB_CO_TRY(co_await resources.clients.propose_change(ChangeBackup{action, state.epoch}));
   co_return Ok{};
+}
+
+Error make_other_writer_error(const Archive& archive) {
+  return make_error(ErrorCode::kObjectInUse,
+                    "another cluster with the same id writes to {}; run `sidedb backup stop --force` here, and give "
+                    "the original and its copy different URLs",
+                    archive.get_url());
 }
 
 // ended_timeline is the last one that cannot be continued.
 Task<Status> continue_backup(ArchiverResources& resources, std::shared_ptr<const BackupState> state,
                              TimelineId& ended_timeline) {
-  SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_archive(state->url));
+  SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_for_writing(state->url));
+  if (state->has_other_writer) co_return make_other_writer_error(archive);
+  SIDEDB_CO_ASSIGN(const bool has_other_writer, co_await detect_other_writer(resources, archive, *state));
+  if (has_other_writer) {
+    const RecordBackupProgress progress{.error = make_other_writer_error(archive).message, .has_other_writer = true};
+    SIDEDB_CO_TRY(co_await resources.clients.propose_change(ChangeBackup{progress, state->epoch}));
+    spdlog::error("the backup has ended: {}", progress.error);
+    co_return Ok{};
+  }
   if (state->timeline <= ended_timeline) co_return co_await begin_timeline(resources, archive, *state);
   const auto archiver = std::make_shared<TimelineArchiver>(resources, Timeline{archive, state->timeline}, state);
   SIDEDB_CO_ASSIGN(const std::string reason, co_await archiver->run_tasks());
-  if (reason.empty()) co_return Ok{};
+  if (reason.empty()) {
+    while (archiver.use_count() > 1) co_await sleep_for(kBatchPause);  // its other tasks may still write
+    co_return Ok{};
+  }
   spdlog::warn("timeline {} of the backup ends, and a new base follows: {}", state->timeline, reason);
   ended_timeline = state->timeline;
   co_return Ok{};

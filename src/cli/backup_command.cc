@@ -2,10 +2,13 @@
 
 #include <absl/strings/strip.h>
 
+#include "archive/archiver_status.h"
 #include "archive/restore_point.h"
 #include "archive/verification.h"
+#include "backup/archive_ownership.h"
 #include "bulk_load/driver/cluster_clients.h"
 #include "cli/json_output.h"
+#include "cluster_admin/node_calls.h"
 #include "common/diagnostics.h"
 
 namespace sidedb {
@@ -17,10 +20,12 @@ constexpr Duration kBackupPollInterval = 100ms;
 // An archiver that cannot begin a timeline for this long has wrong settings.
 constexpr Duration kBackupErrorTimeout = 5s;
 constexpr Duration kBackupStopTimeout = 60s;
+constexpr Duration kArchiverExitTimeout = 30s;
+constexpr uint64_t kDefaultRetentionSeconds = std::chrono::days(7) / 1s;
 
 struct BackupArguments {
   std::string url;
-  uint32_t retention_seconds = std::chrono::days(7) / 1s;
+  uint32_t retention_seconds = 0;  // zero keeps that of a running backup
   bool is_json = false;
   bool is_forced = false;
 };
@@ -30,6 +35,8 @@ struct BackupStatus {
   Lsn commit_lsn;
   TimelineId timeline;  // the newest one that is restorable, and its head
   TimelineHead head;
+  uint64_t lag_seconds = 0;      // see kBackupLagMetric
+  bool is_head_current = false;  // the present archiver has written it
 
   bool covers_lsn(Lsn lsn) const { return timeline == state.timeline && head.is_restorable() && head.last.lsn >= lsn; }
 };
@@ -42,15 +49,36 @@ Task<Result<BackupStatus>> read_backup_status(ClusterClients& clients) {
   if (!status.state.timeline) co_return status;
   SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_archive(status.state.url));
   Result<TimelineHead> head = Timeline{archive, status.timeline = status.state.timeline}.read_head();
+  const int64_t progress_time = std::max<int64_t>(head ? head->write_time : 0, status.state.timeline.value);
   if (head && !head->is_restorable()) {
     if (const auto earlier = find_timeline(archive, {})) {
       status.timeline = earlier->first.id;
       head = earlier->first.read_head();
     }
   }
-  if (head) status.head = *head;
+  // The head of an archiver that was replaced meanwhile need not last, and that of another history proves nothing.
+  SIDEDB_CO_ASSIGN(const Lsn later_lsn, co_await clients.read_latest_lsn());
+  SIDEDB_CO_ASSIGN(const CatalogPointer later_catalog, co_await clients.read_latest_catalog());
+  const std::vector<ClaimId>& claim_ids = later_catalog->backup->claim_ids;
+  if (head && head->log_end.lsn <= later_lsn && head->log_end.term <= later_catalog->term &&
+      (status.timeline != status.state.timeline || has_claim(*later_catalog->backup, head->claim_id))) {
+    status.head = *head;
+    status.is_head_current = !claim_ids.empty() && head->claim_id == claim_ids.back();
+  }
   if (!head && status.state.error.empty()) status.state.error = head.get_error().message;
+  const bool is_first_base = status.timeline != status.state.timeline && !status.state.follows_gap;
+  status.lag_seconds = compute_age_seconds(
+      status.head.is_restorable() && !is_first_base ? status.head.last.unix_microseconds : progress_time);
   co_return status;
+}
+
+// nullopt unless the archiver of state answers and still has its epoch.
+Task<std::optional<NodeStatus>> read_archiver_status(const ClusterConfig& cluster, const BackupState& state) {
+  const NodeConfig* node = cluster.find_node(state.archiver);
+  if (node == nullptr) co_return std::nullopt;
+  Result<NodeStatus> status = co_await call_node(*node, GetNodeStatus{});
+  if (!status || status->get_metric(kBackupEpochMetric) != state.epoch.value) co_return std::nullopt;
+  co_return *std::move(status);
 }
 
 void print_backup_status(const BackupStatus& status, bool is_json) {
@@ -66,6 +94,7 @@ void print_backup_status(const BackupStatus& status, bool is_json) {
                    {"retention_seconds", state.retention_seconds},
                    {"archiver", state.archiver},
                    {"commit_lsn", status.commit_lsn.value},
+                   {"timeline", nullptr},
                    {"pending_images", state.pending_images.size()}});
   }
   if (head.is_restorable()) {
@@ -83,7 +112,12 @@ void print_backup_status(const BackupStatus& status, bool is_json) {
 }
 
 Task<Status> show_backup_status(ClusterClients& clients, const BackupArguments& arguments) {
-  SIDEDB_CO_ASSIGN(const BackupStatus status, co_await read_backup_status(clients));
+  SIDEDB_CO_ASSIGN(BackupStatus status, co_await read_backup_status(clients));
+  // Its value does not depend on the clock of this machine.
+  const std::optional<NodeStatus> archiver = co_await read_archiver_status(clients.get_cluster(), status.state);
+  if (archiver) status.lag_seconds = archiver->get_metric(kBackupLagMetric);
+  if (const Status lag = check_backup_lag(status.lag_seconds); !lag && status.state.error.empty())
+    status.state.error = lag.get_error().message;
   print_backup_status(status, arguments.is_json);
   co_return Ok{};
 }
@@ -96,13 +130,16 @@ Task<Status> start_backup(ClusterClients& clients, const BackupArguments& argume
     co_return make_error(ErrorCode::kConfigFileError, "a backup needs a loader, and the cluster has no active one");
   if (catalog->backup->url.empty())
     SIDEDB_CO_TRY(archive.claim_for_cluster(get_environment().log_identity.get_identity().cluster_id));
+  uint64_t retention_seconds = arguments.retention_seconds;
+  if (retention_seconds == 0)
+    retention_seconds = catalog->backup->url.empty() ? kDefaultRetentionSeconds : catalog->backup->retention_seconds;
   SIDEDB_CO_ASSIGN(const ProposalResult start,
-                   co_await clients.propose_change(ChangeBackup{ConfigureBackup{url, arguments.retention_seconds}}));
+                   co_await clients.propose_change(ChangeBackup{ConfigureBackup{url, retention_seconds}}));
   if (!arguments.is_json) print_diagnostic("waiting until LSN {} is in the archive\n", start.lsn);
   for (TimePoint progress_time = get_monotonic_time();; co_await sleep_for(kBackupPollInterval)) {
     SIDEDB_CO_ASSIGN(const BackupStatus status, co_await read_backup_status(clients));
     if (status.state.url != url) co_return make_error(ErrorCode::kQueryCanceled, "the backup was stopped");
-    if (status.covers_lsn(start.lsn)) {
+    if (status.is_head_current && status.covers_lsn(start.lsn)) {
       print_backup_status(status, arguments.is_json);
       co_return Ok{};
     }
@@ -119,7 +156,7 @@ Task<Status> stop_backup(ClusterClients& clients, const BackupArguments& argumen
   SIDEDB_CO_ASSIGN(BackupStatus status, co_await read_backup_status(clients));
   const Lsn lsn = status.commit_lsn;
   const TimePoint deadline = get_monotonic_time() + kBackupStopTimeout;
-  while (!arguments.is_forced && !status.state.url.empty() && !status.covers_lsn(lsn)) {
+  while (!arguments.is_forced && !status.state.url.empty() && !(status.is_head_current && status.covers_lsn(lsn))) {
     if (get_monotonic_time() >= deadline) {
       Error error = make_error(ErrorCode::kTimeout, "the archive does not have LSN {} yet, so the backup goes on", lsn);
       error.detail = status.state.error;
@@ -130,6 +167,11 @@ Task<Status> stop_backup(ClusterClients& clients, const BackupArguments& argumen
     SIDEDB_CO_ASSIGN(status, co_await read_backup_status(clients));
   }
   if (!status.state.url.empty()) SIDEDB_CO_TRY(co_await clients.propose_change(ChangeBackup{ConfigureBackup{}}));
+  // An archiver that does not answer may still add a head and its chunk.
+  for (const TimePoint exit_deadline = get_monotonic_time() + kArchiverExitTimeout;
+       !arguments.is_forced && get_monotonic_time() < exit_deadline; co_await sleep_for(kBackupPollInterval)) {
+    if (!co_await read_archiver_status(clients.get_cluster(), status.state)) break;
+  }
   status.state = {};
   print_backup_status(status, arguments.is_json);
   co_return Ok{};
@@ -222,7 +264,7 @@ void add_backup_command(CLI::App& application) {
       ->type_name("URL")
       ->required();
   add_duration_option(*start, "--retention", arguments->retention_seconds,
-                      "How long positions stay restorable; 7d by default")
+                      "How long positions stay restorable; 7d for a new backup")
       ->check(CLI::PositiveNumber);
   add_cluster_action("status", "Show the latest position that can be restored", show_backup_status);
   add_cluster_action("stop", "Archive the latest commits, and stop the backup", stop_backup)

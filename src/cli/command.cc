@@ -1,5 +1,8 @@
 #include "cli/command.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <sysexits.h>
 
 #include "common/diagnostics.h"
@@ -16,6 +19,29 @@ int report_status(const Status& status) {
   if (!error.detail.empty()) print_diagnostic("detail: {}\n", error.detail);
   if (!error.hint.empty()) print_diagnostic("hint: {}\n", error.hint);
   return is_retryable(error.code) ? EX_TEMPFAIL : EXIT_FAILURE;
+}
+
+// These two are validators of CLI11: they change text, and return an error message or an empty string.
+
+std::string convert_duration_to_seconds(std::string& text) {
+  static const std::map<char, uint32_t> kUnitSeconds{{'s', 1}, {'m', 60}, {'h', 3600}, {'d', 86'400}};
+  if (text == "0") return "";
+  const auto unit = text.empty() ? kUnitSeconds.end() : kUnitSeconds.find(text.back());
+  uint32_t count = 0;
+  if (unit == kUnitSeconds.end() || !absl::SimpleAtoi(text.substr(0, text.size() - 1), &count))
+    return fmt::format("{:?} is not a whole number with the unit s, m, h or d", text);
+  if (count > UINT32_MAX / unit->second) return fmt::format("{:?} exceeds {} s", text, UINT32_MAX);
+  text = std::to_string(count * unit->second);
+  return "";
+}
+
+// CLI11 would read 010 as an octal number, and 0x10 as a hexadecimal one.
+std::string normalize_decimal_number(std::string& text) {
+  text = absl::StripAsciiWhitespace(text);
+  if (text.starts_with('+')) text.erase(0, 1);
+  while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+  const bool has_base_prefix = text.size() > 1 && text[0] == '0' && absl::StrContains("xXoO_'", text[1]);
+  return has_base_prefix || text.starts_with("0b") ? fmt::format("{:?} is not a decimal number", text) : "";
 }
 
 }  // namespace
@@ -54,8 +80,24 @@ void set_cluster_action(CLI::App& command, std::function<Status(const ClusterCon
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, uint32_t& seconds,
                                  const std::string& description) {
-  const std::map<std::string, uint32_t> time_units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
-  return command.add_option(name, seconds, description)->transform(CLI::AsNumberWithUnit(time_units));
+  return command.add_option(name, seconds, description)
+      ->type_name("DURATION")
+      ->transform(CLI::Validator(convert_duration_to_seconds, ""));
+}
+
+void add_value_checks(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_expected_min() == 0 || option->check_lname("null") || option->check_lname("ignore-column"))
+      continue;
+    const std::string type_name = option->get_type_name();
+    const std::string_view type = std::string_view(type_name).substr(0, type_name.find(':'));
+    if (type == "INT" || type == "UINT" || type == "N" || type == "SECONDS")
+      option->transform(CLI::Validator(normalize_decimal_number, ""));
+    // An empty value usually comes from an unset variable, and the parser would take it for an absent option.
+    option->transform(
+        CLI::Validator([](const std::string& text) { return text.empty() ? "the value is empty" : ""; }, ""));
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) add_value_checks(*subcommand);
 }
 
 EventLoop& get_main_loop() {

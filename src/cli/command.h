@@ -33,6 +33,10 @@ void set_cluster_action(CLI::App& command, std::function<Status(const ClusterCon
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, uint32_t& seconds,
                                  const std::string& description);
 
+// Makes the options of command and of its subcommands refuse an empty value, and read integers as decimal numbers. Call
+// it after all options were added.
+void add_value_checks(CLI::App& command);
+
 // A foreground event loop that lives until the process exits, for run_synchronously().
 EventLoop& get_main_loop();
 

@@ -206,12 +206,6 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
   command.add_flag("--dry-run", arguments.options.is_dry_run, "Run every check, but publish nothing");
   command.add_flag("--json", arguments.is_json, "Print the result as a JSON object");
   add_input_options(command, arguments);
-  // An empty value usually comes from an unset variable, and the parser would take it for an absent option.
-  for (CLI::Option* option : command.get_options()) {
-    if (option->get_expected_min() == 0 || option->check_lname("null") || option->check_lname("ignore-column"))
-      continue;
-    option->check([](const std::string& value) { return std::string(value.empty() ? "the value is empty" : ""); });
-  }
 }
 
 Result<LoadOptions> make_load_options(const LoadArguments& arguments, const std::atomic<bool>& is_interrupted) {

@@ -84,6 +84,7 @@ int main(int argc, char** argv) {
   sidedb::add_settings_command(application);
   sidedb::add_status_command(application);
   sidedb::add_url_command(application);
+  sidedb::add_value_checks(application);
   try {
     application.parse(escape_arguments({argv + 1, argv + argc}));
   } catch (const CLI::ParseError& error) {

@@ -54,17 +54,16 @@ void add_restore_command(CLI::App& application) {
   const auto arguments = std::make_shared<RestoreArguments>();
   RestoreOptions& options = arguments->options;
   CLI::App* command = application.add_subcommand("restore", "Restore a backup into an empty cluster, or one table");
-  const CLI::Validator is_not_empty([](const std::string& text) { return text.empty() ? "it is empty" : ""; }, "");
   command->add_option("--from", options.url, "The archive")->type_name("URL")->required();
   CLI::Option* lsn = command->add_option("--lsn", options.target.lsn.value, "The position; the latest by default")
                          ->check(CLI::PositiveNumber);
   command->add_option("--time", arguments->time, "The position as a timestamp, in UTC unless it has a zone")
       ->excludes(lsn);
   command->add_option("--timeline", options.target.timeline.value, "By default, the newest that has the position");
-  CLI::Option* table =
-      command->add_option("--table", options.table, "Restore only this table, replacing its rows")->check(is_not_empty);
-  command->add_option("--as", options.new_name, "Create a new table with this name instead")
-      ->check(is_not_empty)
+  CLI::Option* table = command->add_option("--table", options.table, "Restore only this table, replacing its rows");
+  command
+      ->add_option("--as", options.new_name, "Create a new table with this name instead")
+
       ->needs(table);
   command->add_flag("--json", arguments->is_json, "Print JSON");
   set_cluster_action(*command, [arguments](const ClusterConfig& cluster) {

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "archive/archiver_status.h"
 #include "cli/node_process.h"
 #include "cluster_admin/node_conditions.h"
 #include "monitoring/metrics_server.h"
@@ -80,7 +81,12 @@ std::vector<std::string> list_problems(const ClusterSummary& summary, const Node
   }
   for (const auto& [name, condition] : conditions)
     problems.push_back(fmt::format("{} is {}: {}", name, condition.state, condition.reason));
-  if (!summary.backup_error.empty()) problems.push_back(fmt::format("the backup is failing: {}", summary.backup_error));
+  std::string backup_error = summary.backup_error;
+  for (const auto& [name, status] : summary.statuses) {
+    const Status lag = check_backup_lag(status ? status->get_metric(kBackupLagMetric) : 0);
+    if (!lag && backup_error.empty()) backup_error = lag.get_error().message;
+  }
+  if (!backup_error.empty()) problems.push_back(fmt::format("the backup is failing: {}", backup_error));
   if (summary.under_replicated_shard_count > 0) {
     problems.push_back(fmt::format("shards with too few replicas: {}", summary.under_replicated_shard_count));
   }

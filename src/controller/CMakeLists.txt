@@ -1,1 +1,1 @@
-sidedb_add_library(controller sidedb_holds sidedb_log_client sidedb_placement)
+sidedb_add_library(controller sidedb_archive sidedb_holds sidedb_log_client sidedb_placement)

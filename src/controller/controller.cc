@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/archiver_status.h"
 #include "controller/load_leases.h"
 #include "controller/load_splits.h"
 #include "controller/page_server_monitor.h"
@@ -63,12 +64,12 @@ class Controller final : public Node {
 
   Status start() {
     server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
-      co_return NodeStatus{.is_active = is_active(),
-                           .metrics = {{"epoch", epoch_.value},
-                                       {"changes", change_count_},
-                                       {"records", record_count_},
-                                       {"rounds", round_count_},
-                                       {"catalog_bytes", measure_catalog_bytes()}}};
+      co_return add_archiver_metrics({.is_active = is_active(),
+                                      .metrics = {{"epoch", epoch_.value},
+                                                  {"changes", change_count_},
+                                                  {"records", record_count_},
+                                                  {"rounds", round_count_},
+                                                  {"catalog_bytes", measure_catalog_bytes()}}});
     });
     server_.add_handler<RenewLoadLease>([this](RenewLoadLease request) { return renew_load_lease(request.load); });
     server_.add_handler<SaveLoadCheckpoint>([this](auto request) { return save_load_checkpoint(std::move(request)); });

@@ -1,5 +1,6 @@
 #include "loader/loader.h"
 
+#include "archive/archiver_status.h"
 #include "bulk_load/constraints/constraint_checker.h"
 #include "bulk_load/driver/cluster_clients.h"
 #include "bulk_load/formats/file_digest.h"
@@ -89,12 +90,12 @@ class Loader : public Node {
   };
 
   Task<Result<NodeStatus>> get_status() const {
-    co_return NodeStatus{.metrics = {{"mapped_rows", mapped_row_count_},
-                                     {"built_segments", built_segment_count_},
-                                     {"shuffle_memory_bytes", shuffle_store_.get_resident_bytes()},
-                                     {"shuffled_bytes", resources_.shuffled_bytes},
-                                     {"spill_file_bytes", resources_.spill_directory.used_bytes},
-                                     {"spilled_bytes", resources_.spill_directory.written_bytes}}};
+    co_return add_archiver_metrics({.metrics = {{"mapped_rows", mapped_row_count_},
+                                                {"built_segments", built_segment_count_},
+                                                {"shuffle_memory_bytes", shuffle_store_.get_resident_bytes()},
+                                                {"shuffled_bytes", resources_.shuffled_bytes},
+                                                {"spill_file_bytes", resources_.spill_directory.used_bytes},
+                                                {"spilled_bytes", resources_.spill_directory.written_bytes}}});
   }
 
   Task<Result<bool>> compare_directories(CompareImportDirectories request) {

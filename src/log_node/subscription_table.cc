@@ -120,7 +120,7 @@ Task<Result<LogBatch>> SubscriptionTable::filter_records(const Filter& filter, L
       final_record_start_lsn = Lsn(lsn.value - record.size);
       return false;
     }
-    if (selects_all && !(record.mutations.empty() && record.catalog_changes.empty())) {
+    if (selects_all) {
       batch.records.push_back({lsn, std::string(record.mutations), record.unix_microseconds});
       return record.catalog_changes.empty();
     }

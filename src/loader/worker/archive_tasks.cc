@@ -17,7 +17,11 @@ constexpr uint64_t kSampledRowsPerBlock = 64;
 Status visit_archived_entries(const Archive& archive, std::span<const LayerSlice> slices, const KeyRange& range,
                               EntryVisitor visit) {
   const Status status = merge_slices(archive, slices, range, visit);
-  return status.has_error(ErrorCode::kDataCorrupted) ? Error{kDamagedArchiveCode, status.get_error().message} : status;
+  if (!status.has_error(ErrorCode::kDataCorrupted)) return status;
+  SIDEDB_ASSIGN(const auto heads, archive.list_heads());
+  if (heads.empty())
+    return make_error(ErrorCode::kUnavailable, "{} has no archive on this loader; mount its volume", archive.get_url());
+  return Error{kDamagedArchiveCode, status.get_error().message};
 }
 
 // About count blocks of the split, each as a slice of its own.
@@ -72,7 +76,7 @@ Result<SplitSample> sample_blocks(const SampleSplit& request, const ArchiveSplit
 
 Task<Result<ArchivedRows>> archive_rows(TaskResources& resources, HeldPositionReader& reader, ArchiveRows request) {
   const LayerId& layer = request.layer;
-  SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_archive(request.url));
+  SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_for_writing(request.url));
   const Semaphore::Permit memory = co_await resources.working_memory.acquire(kArchiveRowsBytes);
   SIDEDB_CO_ASSIGN(const CatalogPointer pinned_catalog, co_await reader.pin_catalog(layer.lsn));
   const auto start_read = [&](KeyRange range) {
@@ -101,12 +105,13 @@ Task<Result<ArchivedRows>> archive_rows(TaskResources& resources, HeldPositionRe
 }
 
 Task<Result<CheckpointResult>> write_checkpoint(TaskResources& resources, WriteCheckpoint request) {
-  SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_archive(request.url));
+  SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_for_writing(request.url));
   const uint64_t log_bytes = request.lsn.value - request.previous.position.lsn.value;
   const Semaphore::Permit memory =
       co_await resources.working_memory.acquire(std::min(kCheckpointBytes, kArchiveRowsBytes + 2 * log_bytes));
   co_return co_await run_blocking(resources.compute_pool, [&] {
-    return write_checkpoint({archive, request.timeline}, request.previous, request.lsn, request.full_layers);
+    return write_checkpoint({archive, request.timeline}, request.previous, request.lsn, request.full_layers,
+                            request.maximum_time);
   });
 }
 

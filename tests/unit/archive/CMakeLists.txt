@@ -1,0 +1,1 @@
+sidedb_add_test(archive sidedb_archive)
