@@ -12,4 +12,5 @@ integers decimal. A duration other than 0 needs a unit in lower case.
 
 **Cost.** Scripts that pass a number of seconds to `--retention`, `--expires`, `--window` or `--hold` must add `s`.
 
-**Test.** `tests/cluster/test_option_values.py`.
+**Test.** `tests/cluster/test_option_values.py`. `test_invalid_arguments_are_refused` of holds now expects this check's
+message for an empty name, because the command refuses it before the catalog does.

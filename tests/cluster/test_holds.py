@@ -154,7 +154,7 @@ def test_a_hold_is_released_at_its_limit(shared_cluster, option, reason):
     ("command", "arguments", "message"),
     [
         ("create", ["--table=missing", "name"], "does not exist"),
-        ("create", [""], "must not be empty"),
+        ("create", [""], "name: the value is empty"),
         ("create", ["x" * 257], "at most 256 bytes"),
         ("create", ["--expires=-1d", "name"], "--expires"),
         ("create", ["--expires=1y", "name"], "--expires"),
