@@ -10,4 +10,5 @@ checkpoint, on whose list of layers expiry may have relied.
 
 **Cost.** The layers of a failed attempt stay until their position expires.
 
-**Test.** `LateCheckpointKeepsTheLayersOfItsRepetition` in `tests/unit/archive/archive_writers_test.cc`.
+**Test.** `LateCheckpointKeepsTheLayersOfItsRepetition` in `tests/unit/archive/archive_writers_test.cc`. It uses the new
+signatures, so it was not run against the old code.

@@ -15,5 +15,8 @@ if the volume was set back.
 **Cost.** Two reads of a small object for each write, and a listing and two reads every 2 s. A deleted archive is no longer created again
 without an operator.
 
+**A weak test.** The first test of the unmount also passed without the fix. It unmounted right after the start, when the first expiry can
+fail and so end the fault before any write. It now waits for a later head first.
+
 **Tests.** `test_archiver_waits_for_an_unmounted_volume`, `test_loader_with_another_volume_writes_no_layer` and
 `test_volume_that_is_set_back_gets_a_new_timeline` in `tests/faults/test_archive_faults.py`; `OneOfSeveralClustersClaimsTheArchive`.

@@ -70,7 +70,7 @@ class DirectoryStore final : public ObjectStore {
     // Several nodes may write the same object at once.
     const std::string temporary_path =
         fmt::format("{}/.{:016x}{}", directory, environment_.draw_random(), kUnfinishedObjectSuffix);
-    const Result<bool> is_renamed = [&]() -> Result<bool> {
+    Result<bool> is_renamed = [&]() -> Result<bool> {
       SIDEDB_TRY(write_file(temporary_path, contents));
       if (!replaces) return file_system_.rename_file_without_replacing(temporary_path, path);
       SIDEDB_TRY(file_system_.rename_file(temporary_path, path));

@@ -203,6 +203,9 @@ def unmount_archive(cluster):
 
 
 def test_archiver_waits_for_an_unmounted_volume(source):
+    # Afterwards the first expiry has ended, so only a write can notice the unmount.
+    insert_item(source)
+    wait_until_restorable(source)
     with unmount_archive(source):
         load_item(source)
         assert read_backup_status(source)["state"] == "failing"
