@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/skipped_positions.h"
+#include "cluster_admin/node_calls.h"
 #include "cluster_admin/switchover.h"
 #include "log_client/cluster_identity.h"
 #include "log_client/log_reader.h"
@@ -63,6 +64,24 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
   co_return log;
 }
 
+// Log nodes without a cluster id create one when they become active. That suits only data in format 1.
+Task<Status> check_cluster_id_is_kept(const ClusterConfig& cluster, AvailableLog log) {
+  if (log.cluster_id) co_return Ok{};
+  Error error{ErrorCode::kObjectNotInPrerequisiteState, "every log node that responds has an empty directory", "",
+              "Start a log node that has the log, and list the current log nodes in every cluster file. If all their "
+              "disks are lost, restore a backup into a new cluster."};
+  if (!log.end.term) co_return error;
+  for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) {
+    const Result<NodeStatus> status = co_await call_node(*node, GetNodeStatus{});
+    const ClusterId server_cluster_id = status ? FollowerState::read_from_status(*status).cluster_id : ClusterId();
+    if (!server_cluster_id) continue;
+    error.message = fmt::format("{} has the data of cluster {}, but no log node that responds has a cluster id",
+                                node->name, server_cluster_id);
+    co_return error;
+  }
+  co_return Ok{};
+}
+
 // Until a later term has committed, an absent node that returns has the most recent log, and the others copy it.
 Task<Status> wait_for_later_term(LogNodeChannels& channels, Term term) {
   for (const TimePoint deadline = get_monotonic_time() + kElectionTimeout; get_monotonic_time() < deadline;) {
@@ -117,7 +136,7 @@ Task<Status> discard_log_after(LogNodeChannels& channels, const RewindTarget& ta
 
 // Requires an active log. Adds its findings and changes to loss.
 Task<Status> recover_lost_shards(const ClusterConfig& cluster, LogNodeChannels& channels, PageServerRewinder& rewinder,
-                                 bool is_forced, AcceptedLoss& loss) {
+                                 bool may_discard, AcceptedLoss& loss) {
   RpcChannelPool bulk_channels;
   SIDEDB_CO_ASSIGN(AvailableLog log, co_await find_available_log(channels));
   SIDEDB_CO_ASSIGN(
@@ -130,10 +149,11 @@ Task<Status> recover_lost_shards(const ClusterConfig& cluster, LogNodeChannels& 
   const LogPosition position = loss.recovery.target->position;
   SIDEDB_CO_ASSIGN(log, co_await find_available_log(channels));
   loss.discarded_end_lsn = log.end.lsn;
-  if (!is_forced) {
+  if (!may_discard) {
     Error error = make_error(ErrorCode::kObjectNotInPrerequisiteState, "the commits after LSN {} were not discarded",
                              position.lsn);
-    error.hint = "Run the command with --force to discard them. To keep them, drop the unreadable tables instead.";
+    error.hint =
+        "Run the command again with --force to discard them. To keep them, drop the unreadable tables instead.";
     co_return error;
   }
   SIDEDB_CO_TRY(co_await discard_log_after(channels, *loss.recovery.target));
@@ -175,6 +195,7 @@ Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool i
       const Members members,
       co_await bulk_channels.get_channel(get_bulk_address(cluster, log)).call(ReadStoredMembers{}, kLogScanTimeout));
   cluster.members.update_members(members);
+  SIDEDB_CO_TRY(co_await check_cluster_id_is_kept(cluster, log));
 
   PageServerRewinder rewinder(cluster, log.cluster_id, is_forced);
   SIDEDB_CO_TRY(co_await rewinder.read_summaries());
@@ -198,7 +219,10 @@ Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool i
     loss.end_lsn = log.end.lsn;
   }
   SIDEDB_CO_ASSIGN(loss.rewound_servers, co_await rewinder.rewind_diverged_servers(log_channel));
-  if (const Status status = co_await recover_lost_shards(cluster, channels, rewinder, is_forced, loss); !status)
+  // A command that was refused before this point has not shown what a return to an earlier position discards.
+  const bool is_force_used = (loss.end_lsn || !loss.rewound_servers.empty()) && rewinder.may_have_needed_force();
+  const bool may_discard = is_forced && !is_force_used;
+  if (const Status status = co_await recover_lost_shards(cluster, channels, rewinder, may_discard, loss); !status)
     loss.recovery_error = status.get_error();
   if (!loss.end_lsn && !loss.recovery_error) co_await skip_lost_positions(cluster);
   loss.forced_lsn = rewinder.get_forced_lsn();

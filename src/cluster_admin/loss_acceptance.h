@@ -25,7 +25,8 @@ struct AcceptedLoss {
 // Lets the responding log nodes finish their recovery with their best log, and rewinds the page servers that have later
 // commits. If those cannot restore the log's end, the log moves forward to the latest position that they can restore.
 // If there is none, or a shard has no replica that responds, it fails before it changes the log, unless is_forced.
-// If a shard then has no complete replica, is_forced returns the cluster to the last position at which it had one.
+// If a shard then has no complete replica, is_forced returns the cluster to the last position at which it had one,
+// unless the same call may have needed is_forced for an earlier step. It never starts an empty log.
 // After any failure it can be repeated.
 Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool is_forced = false);
 

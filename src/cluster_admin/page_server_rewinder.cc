@@ -101,6 +101,10 @@ Lsn PageServerRewinder::get_forced_lsn() const {
   return lsn;
 }
 
+bool PageServerRewinder::may_have_needed_force() const {
+  return forced_lsn_ || has_lost_labels_ || servers_.size() < cluster_.list_nodes(Role::kPageServer).size();
+}
+
 Task<Status> PageServerRewinder::check_shards_are_available(RpcChannel& log_channel, LogPosition log_end) {
   if (is_forced_ || servers_.size() == cluster_.list_nodes(Role::kPageServer).size()) co_return Ok{};
   SIDEDB_CO_ASSIGN(const RewindTarget target, co_await read_log_target(log_channel, log_end));
@@ -162,6 +166,7 @@ Task<Result<StoredLabels>> PageServerRewinder::read_server_labels(RpcChannel& lo
   error.hint = "Start all page servers, or a log node that has a longer log. With --force, those labels are lost.";
   if (!is_forced_) co_return error;
   spdlog::warn("{}", error.message);
+  has_lost_labels_ = true;
   co_return labels;
 }
 

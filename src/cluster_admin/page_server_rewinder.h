@@ -39,6 +39,8 @@ class PageServerRewinder {
 
   // The position at which this or an earlier command has kept an inexact replica, or zero.
   Lsn get_forced_lsn() const;
+  // False if no function would have refused without is_forced so far.
+  bool may_have_needed_force() const;
 
  private:
   // Repeats request while the server restarts.
@@ -69,6 +71,7 @@ class PageServerRewinder {
   RpcChannelPool channels_;
   StoredDataSummaries servers_;
   Lsn forced_lsn_;  // of this command
+  bool has_lost_labels_ = false;
 };
 
 }  // namespace sidedb

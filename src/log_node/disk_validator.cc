@@ -27,6 +27,11 @@ bool has_any_term(const LogNodeStates& states) {
   return std::ranges::any_of(states, [](const auto& state) { return state && state->term; });
 }
 
+// Without one, the nodes would create a cluster id, to which no existing directory belongs.
+bool has_any_log(const LogNodeStates& states) {
+  return std::ranges::any_of(states, [](const auto& state) { return state && (state->cluster_id || state->term); });
+}
+
 // Such a node remembers incarnations that upgraded nodes have discarded, which would look like their rollback.
 bool is_of_earlier_release(const std::optional<LogNodeState>& state) { return state && state->location_hash == 0; }
 
@@ -106,7 +111,7 @@ Task<Result<LogNodeStates>> DiskValidator::query_peers(Request request) {
     is_rolled_back_ = true;
     states[node_index_] = acceptor_.get_state();
   }
-  const bool is_accepted = get_monotonic_time() < acceptance_deadline_ &&
+  const bool is_accepted = get_monotonic_time() < acceptance_deadline_ && has_any_log(states) &&
                            count_responses(configuration_, states) >= configuration_.get_majority();
   if (is_accepted || may_finish_recovery(configuration_, states, node_index_)) {
     wait_.reset();

@@ -64,3 +64,20 @@ def test_the_command_refuses_if_a_log_node_that_the_file_lacks_has_a_longer_log(
     cluster.start_node("log-1")
     cluster.run_command("log accept-data-loss")
     assert_table_rows(cluster, "t", [*OLD_ROWS, (6, 6)])
+
+
+def test_the_command_does_not_start_an_empty_log(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster)
+    cluster.stop()
+    for name in ("log-1", "log-2"):
+        shutil.rmtree(cluster.directory / "data" / name)
+    for name in ("log-1", "log-2", "page-1", "page-2"):
+        cluster.start_node(name)
+    result = cluster.run_command("log accept-data-loss", "--force", check=False)
+    assert result.returncode == 1 and "has an empty directory" in result.stderr
+
+    cluster.start_node("log-3")
+    cluster.start_node("primary-1")
+    cluster.run_command("log accept-data-loss")
+    cluster.start()
+    assert_table_rows(cluster, "t", OLD_ROWS)

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from cluster.test_membership import run_node_command
 from support.cluster import wait_until
 from support.loading import get_load_state
 
@@ -96,6 +97,21 @@ def test_the_cluster_returns_to_the_commit_before_the_missing_publish(create_clu
     cluster.stop()
     cluster.start()
     assert_table_rows(cluster, "t", expected_rows)
+
+
+def test_a_run_that_may_need_force_for_the_log_only_previews_the_return(create_cluster):
+    cluster = start_cluster(create_cluster, "--page-servers=2")
+    run_node_command(cluster, "add", "--role=page_server")
+    run_node_command(cluster, "drain", "page-3")
+    take_snapshots(cluster, "page_server")
+    load_text(cluster, "first", "k,v\n6,6\n")
+    take_snapshots(cluster, "log_node")
+    restore_snapshots(cluster, excluded_names=["log-3", "page-3"])
+    preview = cluster.run_command("log accept-data-loss", "--force", check=False)
+    assert preview.returncode == 1 and '"first"' in preview.stdout and "were not discarded" in preview.stderr
+    assert get_load_state(cluster, "first") == "published"
+    discard_commits(cluster)
+    assert_table_rows(cluster, "t", OLD_ROWS)
 
 
 def test_a_load_that_one_replica_has_is_kept(create_cluster):
