@@ -1,5 +1,6 @@
 #include "backup/revert.h"
 
+#include "backup/later_loads.h"
 #include "bulk_load/driver/input_source.h"
 #include "catalog/load_holds.h"
 #include "page_client/read_lease.h"
@@ -42,6 +43,7 @@ class RevertSource final : public InputSource {
     pin_position(clients, lsn);
     const CatalogPointer catalog = clients.get_cached_catalog();
     SIDEDB_CO_TRY(context.check_is_open(*catalog));
+    SIDEDB_CO_ASSIGN(const LaterLoads later_loads, co_await read_later_loads(clients, hold_.last_lsn, lsn));
     std::vector<PlannedTable>& tables = context.plan.tables;
     for (size_t i = 0; i < tables.size(); ++i) {
       const uint64_t row_count = hold_.load->row_count / tables.size() + 1;
@@ -50,20 +52,23 @@ class RevertSource final : public InputSource {
       // Loaders evaluate the checks of target. The definition that has admitted the earlier rows needs none.
       const auto target = std::make_shared<Table>(*tables[i].table);
       if (target->schema_lsn <= hold_.lsn) target->checks.clear();
+      const bool is_replaced = later_loads.replaced_tables.contains(target->id);
       for (const Shard& shard : shards) {
-        splits_.push_back({.copy = {.source = tables[i].table, .target = target, .keeps_hidden_keys = true},
-                           .number = static_cast<uint32_t>(splits_.size()),
-                           .range = shard.range,
-                           .lsn = lsn,
-                           .estimated_row_count = row_count / shards.size(),
-                           .estimated_output_bytes = tables[i].input_bytes / shards.size(),
-                           .reverted_lsn = hold_.last_lsn});
-        context.plan.splits.push_back({i, splits_.back().estimated_output_bytes});
+        const TableSplit split{.copy = {.source = tables[i].table, .target = target, .keeps_hidden_keys = true},
+                               .number = static_cast<uint32_t>(splits_.size()),
+                               .range = shard.range,
+                               .lsn = lsn,
+                               .estimated_row_count = row_count / shards.size(),
+                               .estimated_output_bytes = tables[i].input_bytes / shards.size(),
+                               .reverted_lsn = hold_.last_lsn};
+        if (report_kept_key_) SIDEDB_CO_TRY(co_await report_kept_keys(clients.get_page_client(), split, is_replaced));
+        if (is_replaced) continue;
+        SIDEDB_CO_TRY(co_await check_no_value_has_returned(clients.get_page_client(), split, later_loads));
+        splits_.push_back(split);
+        context.plan.splits.push_back({i, split.estimated_output_bytes});
       }
     }
     context.choose_task_sizes();
-    for (size_t i = 0; report_kept_key_ && i < splits_.size(); ++i)
-      SIDEDB_CO_TRY(co_await report_kept_keys(clients.get_page_client(), splits_[i]));
     co_return Ok{};
   }
 
@@ -94,7 +99,7 @@ class RevertSource final : public InputSource {
     lease.request_renewal();
   }
 
-  Task<Status> report_kept_keys(PageClient& pages, const TableSplit& split) const {
+  Task<Status> report_kept_keys(PageClient& pages, const TableSplit& split, bool keeps_all_keys) const {
     const Table& table = *split.copy.source;
     const TableCodec codec(table);
     std::vector<Cell> cells(table.columns.size());
@@ -102,7 +107,7 @@ class RevertSource final : public InputSource {
       ExportRows request{.map = table.id, .range = *range, .lsn = split.lsn, .reverted_lsn = split.reverted_lsn};
       SIDEDB_CO_ASSIGN(const RangeReadResult batch, co_await pages.export_rows(std::move(request)));
       for (const auto& [key, version] : batch.rows) {
-        if (version.stamp.visibility <= split.reverted_lsn) continue;
+        if (!keeps_all_keys && version.stamp.visibility <= split.reverted_lsn) continue;
         SIDEDB_CO_TRY(codec.decode_row(version.row, cells));
         report_kept_key_(table, table.primary_key.empty() ? "" : codec.get_primary_key_codec().format_key(cells));
       }

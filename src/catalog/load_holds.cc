@@ -47,13 +47,28 @@ Result<const RetentionHold*> get_load_hold(const Catalog& catalog, std::string_v
   return error;
 }
 
+bool needs_tombstones_of_absent_keys(const Catalog& catalog, MapId table) {
+  const auto is_load_hold_of_table = [&](const auto& entry) {
+    return entry.second->load && std::ranges::binary_search(entry.second->maps, table);
+  };
+  const auto is_revert_of_table = [&](const auto& entry) {
+    return !entry.second.begin.reverted_label.empty() && std::ranges::count(entry.second.begin.tables, table) > 0;
+  };
+  return catalog.cluster_version >= kClusterVersion2 && (std::ranges::any_of(catalog.holds, is_load_hold_of_table) ||
+                                                         std::ranges::any_of(catalog.open_loads, is_revert_of_table));
+}
+
 void add_load_hold(Catalog& catalog, const OpenLoad& load) {
   const std::vector<MapId>& tables = load.begin.tables;
   const Lsn precedence = load.get_stamp(tables.front(), catalog.lsn).precedence;
   // Of equal precedences the last publish wins, and a revert has skipped only the keys of earlier ones.
+  // Nor has it skipped the absent keys of a table that is replaced now.
+  const bool replaces_tables =
+      load.begin.mode == LoadMode::kReplaceTable && catalog.cluster_version >= kClusterVersion2;
   std::erase_if(catalog.open_loads, [&](const auto& entry) {
     const BeginLoad& other = entry.second.begin;
-    return entry.first != load.id && !other.reverted_label.empty() && other.since_lsn == precedence &&
+    return entry.first != load.id && !other.reverted_label.empty() &&
+           (other.since_lsn == precedence || replaces_tables) &&
            std::ranges::find_first_of(other.tables, tables) != other.tables.end();
   });
   if (load.seal.revertible_until <= load.seal.unix_microseconds) return;
@@ -78,7 +93,9 @@ Result<Lsn> get_revert_precedence(const Catalog& catalog, const BeginLoad& begin
   if (begin.policy != ConflictPolicy::kKeepNewer || begin.mode != LoadMode::kUpsert ||
       begin.tables != hold->definition.tables)
     return make_error(ErrorCode::kProtocolViolation, "load \"{}\" is not a valid revert", begin.label);
-  return hold->load->precedence;
+  // The corrections of a large write have the precedence of its publish, and its other rows one less.
+  const bool is_corrected = hold->load->precedence.value + 1 == hold->last_lsn.value;
+  return is_corrected && catalog.cluster_version >= kClusterVersion2 ? hold->last_lsn : hold->load->precedence;
 }
 
 std::string format_revert_label(std::string_view label) {

@@ -18,4 +18,8 @@ Result<Lsn> get_revert_precedence(const Catalog& catalog, const BeginLoad& begin
 
 std::string format_revert_label(std::string_view label);
 
+// Whether a load of table can still be reverted. A delete load must then leave a version for each of its keys, also for
+// one without a row, so that the revert keeps that key deleted.
+bool needs_tombstones_of_absent_keys(const Catalog& catalog, MapId table);
+
 }  // namespace sidedb

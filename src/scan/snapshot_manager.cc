@@ -68,6 +68,13 @@ Task<Result<Lsn>> SnapshotManager::resolve_time(std::string text) {
   if (!lsn)
     co_return make_error(ErrorCode::kSnapshotTooOld, "the log has no position for {} \"{}\"", kSnapshotTimeSetting,
                          text);
+  if (lsn < bounds.upper) {
+    Error error = make_error(ErrorCode::kInvalidParameterValue,
+                             "it is not known which of the commits between LSN {} and LSN {} precede {} \"{}\"", lsn,
+                             bounds.upper, kSnapshotTimeSetting, text);
+    error.hint = "Name a whole second, or set sidedb.snapshot_lsn.";
+    co_return error;
+  }
   resolved_time_ = {time, lsn};
   co_return lsn;
 }

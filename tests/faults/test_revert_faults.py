@@ -52,6 +52,25 @@ class TableModel:
     def __init__(self):
         self.versions = {}
         self.undo_records = {}  # by label: the load's precedence, and the earlier value of each key that it wrote
+        self.loads = {}  # by label, in the order of their publishes
+        self.loaded_values = {}  # by label and key
+
+    def is_reverted(self, label):
+        return f"revert:{label}" in self.loads and not self.is_reverted(f"revert:{label}")
+
+    def is_table_replaced(self, label):
+        """Whether a later load that is not reverted has written every key."""
+        later_labels = list(self.loads)[list(self.loads).index(label) + 1 :]
+        return any(self.loads[later].mode == "replace-table" and not self.is_reverted(later) for later in later_labels)
+
+    def is_revert_refused(self, label):
+        """Whether a key would keep the load's value only because of a later revert or reverted load."""
+        return not self.is_table_replaced(label) and any(
+            (version := self.versions[key]).label not in (None, label)
+            and (self.loads[version.label].mode == "revert" or self.is_reverted(version.label))
+            and version.value == self.loaded_values[label][key] != earlier_value
+            for key, earlier_value in self.undo_records[label][1].items()
+        )
 
     def get_rows(self):
         return {key: version.value for key, version in self.versions.items() if version.value is not None}
@@ -66,17 +85,21 @@ class TableModel:
         if load.mode == "revert":
             precedence, earlier_values = self.undo_records[load.reverted_label]
             changes = {k: v for k, v in earlier_values.items() if self.versions[k].label == load.reverted_label}
+            assert not self.is_revert_refused(load.reverted_label)
+            if self.is_table_replaced(load.reverted_label):
+                changes = {}
         else:
             changes = {
                 "upsert": load.rows,
                 "update": {k: v for k, v in load.rows.items() if k in rows},
-                "delete": {k: None for k in load.rows if k in rows},
+                "delete": {k: None for k in load.rows if k in rows or self.loads},  # every load takes a hold
                 "replace-table": dict.fromkeys(rows) | load.rows,
             }[load.mode]
         changes = {
             k: v for k, v in changes.items() if k not in self.versions or self.versions[k].precedence <= precedence
         }
-        self.undo_records[load.label] = precedence, {key: rows.get(key) for key in changes}
+        self.undo_records[load.label] = precedence, {k: rows.get(k) for k, v in changes.items() if k in rows or v}
+        self.loads[load.label], self.loaded_values[load.label] = load, changes
         self.versions |= {key: Version(value, precedence, load.label) for key, value in changes.items()}
 
 
@@ -91,6 +114,7 @@ class Clients:
         self.empty_delete_lsns = {}
         self.publishes = {}  # the loads by LSN
         self.publish_bounds = {}  # by LSN: the writes acknowledged before the command, and those sent until its end
+        self.refused_reverts = []  # the LSN of the last publish before each, and the label
         self.scans = []
         self.counts = dict.fromkeys(MINIMUM_COUNTS, 0)
 
@@ -121,6 +145,8 @@ class Clients:
 
         def run_once():
             result = cluster.run_command(subcommand, "--json", *arguments, check=False)
+            if subcommand == "loads revert" and result.returncode == 1 and "would keep" in result.stderr:
+                return {"lsn": None}
             assert result.returncode in (0, RETRYABLE_EXIT_CODE), f"{subcommand} {arguments}: {result.stderr}"
             return result.returncode == 0 and json.loads(result.stdout)
 
@@ -129,6 +155,9 @@ class Clients:
     def publish_load(self, cluster, generator, load, subcommand, *arguments):
         acknowledged_counts = list(self.acknowledged_counts)
         lsn = self.run_until_done(cluster, generator, subcommand, *arguments)["lsn"]
+        if lsn is None:
+            self.refused_reverts.append((max(self.publishes), load.reverted_label))
+            return
         assert lsn > max(self.publishes, default=0)
         self.publishes[lsn] = load
         self.publish_bounds[lsn] = acknowledged_counts, [len(writes) for writes in self.writes]
@@ -192,6 +221,8 @@ def check_history(cluster, clients):
                     if has_found_no_row and clients.writes[writer][number][0] not in model.get_rows():
                         overtaken_deletes.add((writer, number))
                 model.apply_load(clients.publishes[lsn], lsn)
+                # Transactions can only remove the keys that refuse a revert.
+                assert all(model.is_revert_refused(label) for last, label in clients.refused_reverts if last == lsn)
             for _, rows in (scan for scan in clients.scans if scan[0] == lsn):
                 assert rows == model.get_rows(), f"LSN {lsn}"
                 states[lsn] = {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/load_holds.h"
 #include "page_server/loads/load_preview.h"
 
 namespace sidedb {
@@ -135,7 +136,10 @@ void adopt_load(std::vector<ReplicaPointer>& replicas, const Result<PreparedLoad
     auto updated = std::make_shared<Replica>(*replica);
     if (updated->is_index && load.begin.mode == LoadMode::kDelete) updated->deleted_row_count += load.seal.row_count;
     if (run) {
-      for (const SortedRun& added : list_published_runs(load, replica->map, *run, transition.record_lsn)) {
+      for (SortedRun& added : list_published_runs(load, replica->map, *run, transition.record_lsn)) {
+        if (load.begin.mode == LoadMode::kDelete &&
+            needs_tombstones_of_absent_keys(transition.old_catalog, replica->map))
+          added.kind = RunKind::kVersions;
         updated->add_run(added);
       }
     } else {

@@ -14,9 +14,15 @@ void apply_loaded_row(const AppliedPublish& publish, RowPointer loaded_row, Visi
   } else if (publish.mode == LoadMode::kReplaceTable && !loaded_row) {
     if (version.row) version = {nullptr, make_replacement_stamp(publish.stamp.visibility)};
   } else if (loaded_row || version.row || publish.is_keep_newer) {
-    // Only under keep-newer does a delete load leave a tombstone for a key without a row.
+    // Under keep-newer, a delete load always leaves a tombstone for a key without a row.
     version = {std::move(loaded_row), publish.stamp};
   }
+}
+
+// Whether page servers may give a key without a row a tombstone that apply_loaded_row() does not. Its precedence
+// decides whether a later load inserts the key.
+bool may_leave_tombstone(const AppliedPublish& publish) {
+  return publish.mode == (publish.is_keep_newer ? LoadMode::kUpdate : LoadMode::kDelete);
 }
 
 }  // namespace
@@ -46,6 +52,7 @@ bool CacheEntry::revalidate(const MapState& map_state) {
           is_in_load = false;
         }
       }
+      if (is_in_load && !version.row && may_leave_tombstone(publish)) return false;
       if (is_in_load) apply_row(std::move(staged_row));
       clear_load_check();
     } else {
