@@ -5,6 +5,7 @@
 #include "backup/restored_definitions.h"
 #include "catalog/backup_changes.h"
 #include "catalog/staging_tables.h"
+#include "log_client/log_reader.h"
 #include "runtime/failover_channel.h"
 #include "runtime/synchronization.h"
 
@@ -35,7 +36,10 @@ Error add_latest_intact_position(Error error, const Timeline& timeline, Lsn lsn)
 class Restorer {
  public:
   Restorer(const ClusterConfig& cluster, LoadDriver& driver, RestoreOptions options)
-      : driver_(driver), options_(std::move(options)), primary_(cluster.list_primary_candidates()) {}
+      : driver_(driver),
+        options_(std::move(options)),
+        primary_(cluster.list_primary_candidates()),
+        log_reader_(LogReader::create(cluster)) {}
 
   Task<Result<RestoreResult>> restore_archive() {
     SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_archive(options_.url));
@@ -123,11 +127,9 @@ class Restorer {
     co_return co_await run_blocking(pool_, [&] { return point_->list_slices(table); });
   }
 
-  // Returns a staging table with the rows of source.
-  Task<Result<TablePointer>> stage_table(TablePointer source) {
+  // Returns a staging table with layout and the rows of source. Its name identifies both.
+  Task<Result<TablePointer>> stage_table(TablePointer source, Table layout) {
     SIDEDB_CO_ASSIGN(std::vector<LayerSlice> slices, co_await list_slices(source->id));
-    Table layout = make_staging_layout(*source);
-    layout.name = fmt::format("{}{}", format_position_prefix(), source->id);
     SIDEDB_CO_TRY(co_await propose_step({CreateRestoreTable{layout}}));
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
     const std::vector<MapId> ids = catalog->tables.list_keys_if(
@@ -145,7 +147,9 @@ class Restorer {
   Task<Ok> stage_table_in_turn(TablePointer source, std::map<MapId, TablePointer>& staging_tables) {
     const Semaphore::Permit slot = co_await table_slots_.acquire();
     if (first_error_) co_return Ok{};
-    const Result<TablePointer> staging = co_await stage_table(source);
+    Table layout = make_staging_layout(*source);
+    layout.name = fmt::format("{}{}", format_position_prefix(), source->id);
+    const Result<TablePointer> staging = co_await stage_table(source, std::move(layout));
     if (staging) staging_tables[source->id] = *staging;
     if (!staging && !first_error_) first_error_ = staging.get_error();
     co_return Ok{};
@@ -178,6 +182,23 @@ class Restorer {
                                       staging_tables.empty() ? MapId() : staging_tables.begin()->second->id);
   }
 
+  // Whether the timeline is a part of the log of the cluster.
+  Task<Result<bool>> is_own_history() {
+    const Timeline& timeline = point_->timeline;
+    SIDEDB_CO_ASSIGN(const FollowerState state, co_await run_blocking(pool_, [&]() -> Result<FollowerState> {
+                       SIDEDB_ASSIGN(const ClusterId cluster_id, timeline.archive.read_cluster_id());
+                       SIDEDB_ASSIGN(const TimelineHead head, timeline.read_head());
+                       return FollowerState{cluster_id, head.log_end};
+                     }));
+    // The log nodes would wait for a position that they have not reached.
+    SIDEDB_CO_ASSIGN(const Lsn latest_lsn, co_await log_reader_->read_latest_lsn(kRestoreStepTimeout));
+    if (state.position.lsn > latest_lsn) co_return false;
+    const Result<ClusterId> confirmation = co_await log_reader_->confirm_follower(state, kRestoreStepTimeout);
+    if (confirmation.has_error(ErrorCode::kObjectNotInPrerequisiteState)) co_return false;
+    SIDEDB_CO_TRY(confirmation);
+    co_return true;
+  }
+
   Task<Status> restore_one_table() {
     SIDEDB_CO_ASSIGN(QualifiedName name, parse_qualified_name(options_.table));
     const Result<TablePointer> source = resolve_table(get_source(), name);
@@ -190,23 +211,43 @@ class Restorer {
     }
     if (name.schema_name.empty()) name.schema_name = (*source)->schema_name;
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
+    SIDEDB_CO_ASSIGN(const bool is_own, co_await is_own_history());
+    const ArchivedObjects objects(point_->state.catalog, catalog, is_own);
     if (const TablePointer current = find_relation(*catalog, name).table;
         options_.new_name.empty() && current && current->name == name.name) {
-      co_return co_await replace_rows(*source, current);
+      co_return co_await replace_rows(objects, **source, current);
     }
-    FinishTableRestore step = plan_table_restore(get_source(), **source, *catalog, name);
-    SIDEDB_CO_TRY(check_table_can_be_added(*catalog, step.table, step.sequences));
-    SIDEDB_CO_TRY(co_await drop_staging_tables(format_position_prefix()));
-    SIDEDB_CO_ASSIGN(const TablePointer staging, co_await stage_table(*source));
+    co_return co_await create_table(objects, **source, name);
+  }
+
+  Task<Status> create_table(const ArchivedObjects& objects, const Table& archived, const QualifiedName& name) {
+    SIDEDB_CO_ASSIGN(FinishTableRestore step, plan_table_restore(objects, archived, name));
+    SIDEDB_CO_TRY(check_table_can_be_added(objects.get_target(), step.table, step.sequences));
+    Table layout = make_restore_layout(objects, archived, step.table);
+    // The rows of an earlier run are of no use if a type has changed since.
+    layout.name =
+        fmt::format("{}{}:{:016x}", format_position_prefix(), archived.id, compute_checksum(serialize(layout)));
+    SIDEDB_CO_TRY(co_await drop_staging_tables(layout.name));
+    const auto source = std::make_shared<const Table>(make_copy_source(objects, archived, layout));
+    SIDEDB_CO_ASSIGN(const TablePointer staging, co_await stage_table(source, std::move(layout)));
     step.table = adopt_staging_maps(std::move(step.table), *staging);
-    SIDEDB_CO_TRY(co_await finish_restore({std::move(step)}, staging->id));
+    SIDEDB_CO_TRY(co_await finish_restore({step}, staging->id));
     report_notice(fmt::format("table \"{}\" was created without foreign keys, triggers and grants", name));
+    for (size_t i = 0; i < archived.columns.size(); ++i) {
+      if (step.table.columns[i].default_value.kind != archived.columns[i].default_value.kind)
+        report_notice(
+            fmt::format("column \"{}\" has lost its default, which used a sequence", archived.columns[i].name));
+    }
     co_return Ok{};
   }
 
-  Task<Status> replace_rows(TablePointer source, TablePointer current) {
-    SIDEDB_CO_TRY(check_columns_match(*source, *current));
-    SIDEDB_CO_ASSIGN(std::vector<LayerSlice> slices, co_await list_slices(source->id));
+  Task<Status> replace_rows(const ArchivedObjects& objects, const Table& archived, TablePointer current) {
+    SIDEDB_CO_TRY(check_columns_match(objects, archived, *current));
+    SIDEDB_CO_ASSIGN(std::vector<LayerSlice> slices, co_await list_slices(archived.id));
+    // Before the publish, so that no insert beside the restored rows gets one of their values.
+    if (AdvanceSequences step = plan_sequence_advance(objects, archived, *current); !step.last_values.empty())
+      SIDEDB_CO_TRY(co_await propose_step({std::move(step)}));
+    const auto source = std::make_shared<const Table>(make_copy_source(objects, archived, *current));
     SIDEDB_CO_ASSIGN(const LoadResult load,
                      co_await load_rows({source, current}, std::move(slices), table_label_, LoadMode::kReplaceTable));
     result_.lsn = load.publish_lsn;
@@ -217,6 +258,7 @@ class Restorer {
   LoadDriver& driver_;
   const RestoreOptions options_;
   FailoverChannel primary_;
+  const std::unique_ptr<LogReader> log_reader_;
   Executor& pool_ = get_environment().create_thread_pool("restore", kConcurrentTableCount, Priority::kForeground);
   Semaphore table_slots_{kConcurrentTableCount};
   const std::string table_label_ = fmt::format("restore-{:016x}", get_environment().draw_random());

@@ -2,10 +2,57 @@
 
 #include <absl/strings/strip.h>
 
+#include "backup/table_rebinding.h"
+#include "catalog/sequence_change.h"
 #include "catalog/staging_tables.h"
 #include "common/serialization.h"
+#include "sql/binder/bind_context.h"
+#include "sql/ddl/column_definition.h"
+#include "sql/ddl/sequence_definition.h"
+#include "sql/system/user_object_names.h"
 
 namespace sidedb {
+namespace {
+
+// Null if the target has none for the archived sequence.
+const Sequence* find_target_sequence(const ArchivedObjects& objects, SequenceId archived) {
+  const std::optional<uint32_t> oid = objects.find_oid(compute_oid(ObjectId(archived.value)));
+  if (!oid) return nullptr;
+  return find_relation(objects.get_target(), ObjectId((*oid - kFirstUserOid) / kOidsPerObject)).sequence;
+}
+
+// Those of its default, then those that it owns.
+std::vector<Sequence> list_column_sequences(const Catalog& catalog, const Table& table, const Column& column) {
+  std::vector<Sequence> sequences;
+  for (const SequenceId id : list_default_sequences(catalog, column)) sequences.push_back(catalog.sequences.at(id));
+  std::ranges::move(list_owned_sequences(catalog, table, column.id), std::back_inserter(sequences));
+  return sequences;
+}
+
+// After a RESTART WITH or a setval() without is_called, it is the value before the next one.
+std::optional<int64_t> get_last_used_value(const Sequence& sequence) {
+  const bool is_ascending = sequence.increment > 0;
+  if (sequence.reserved_count > 0 || sequence.start == (is_ascending ? sequence.minimum : sequence.maximum))
+    return get_last_reserved_value(sequence);
+  return sequence.start + (is_ascending ? -1 : 1);
+}
+
+// Whether the labels of an archived enum have the same order in the target. True for another object.
+bool has_same_label_order(const ArchivedObjects& objects, const UserObject& archived) {
+  const uint32_t source_oid = compute_oid(archived.id);
+  const uint32_t oid = objects.find_oid(source_oid).value_or(0);
+  const UserObjectPointer current = find_user_object(objects.get_target(), oid);
+  if (!archived.is_type() || !current || objects.is_identical(source_oid, oid)) return true;
+  const std::vector<EnumLabel>& labels = current->get_enum()->labels;
+  auto position = labels.begin();
+  for (const EnumLabel& label : archived.get_enum()->labels) {
+    position = std::ranges::find(position, labels.end(), label.name, &EnumLabel::name);
+    if (position == labels.end()) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 FinishFullRestore plan_full_restore(const Catalog& source,
                                     const std::map<MapId, std::shared_ptr<const Table>>& staging_tables) {
@@ -24,25 +71,19 @@ FinishFullRestore plan_full_restore(const Catalog& source,
   return step;
 }
 
-FinishTableRestore plan_table_restore(const Catalog& source, Table table, const Catalog& target,
-                                      const QualifiedName& name) {
+Result<FinishTableRestore> plan_table_restore(const ArchivedObjects& objects, Table table, const QualifiedName& name) {
+  const Catalog& source = objects.get_source();
   FinishTableRestore step;
   const bool is_renamed = name != QualifiedName{table.schema_name, table.name};
-  for (const auto& [id, sequence] : source.sequences) {
-    if (!is_renamed && sequence.owner_table == table.id) step.sequences.push_back(sequence);
-  }
+  if (!is_renamed) step.sequences = list_owned_sequences(source, table);
+  const auto is_available = [&](SequenceId id) {
+    return !is_renamed &&
+           (source.sequences.at(id).owner_table == table.id || find_target_sequence(objects, id) != nullptr);
+  };
   for (Column& column : table.columns) {
-    ColumnDefault& value = column.default_value;
-    if (value.kind != DefaultKind::kSequence) continue;
-    const Sequence& sequence = source.sequences.at(value.sequence);
-    if (!is_renamed && sequence.owner_table == table.id && sequence.owner_column == column.id) continue;
-    const CatalogRelation shared = find_relation(target, QualifiedName{sequence.schema_name, sequence.name});
-    if (!is_renamed && shared.sequence != nullptr) {
-      value.sequence = shared.sequence->id;
-    } else {
-      value = {};
-      column.identity = IdentityKind::kNone;
-    }
+    if (std::ranges::all_of(list_default_sequences(source, column), is_available)) continue;
+    column.default_value = {};
+    column.identity = IdentityKind::kNone;
   }
   const auto rename_index = [&](std::string& index_name) {
     if (!is_renamed || index_name.empty()) return;
@@ -58,19 +99,72 @@ FinishTableRestore plan_table_restore(const Catalog& source, Table table, const 
   table.view_definition.clear();
   table.view_relations.clear();
   table.is_populated = true;
+  table.has_disabled_foreign_keys = false;
   step.table = std::move(table);
-  return step;
+  return rebind_table(objects, std::move(step));
 }
 
-Status check_columns_match(const Table& archived, const Table& current) {
-  const auto is_same = [](const Column& left, const Column& right) {
-    return left.name == right.name && left.type == right.type;
+Table make_restore_layout(const ArchivedObjects& objects, const Table& archived, const Table& restored) {
+  Table layout = make_staging_layout(restored);
+  const auto has_same_order = [&](const UserObjectPointer& object) { return has_same_label_order(objects, *object); };
+  if (archived.environment.character_rules == restored.environment.character_rules &&
+      std::ranges::all_of(archived.environment.objects, has_same_order))
+    return layout;
+  for (size_t i = 0; i < layout.indexes.size(); ++i) {
+    layout.indexes[i].is_unique = restored.indexes[i].is_unique;
+    layout.indexes[i].are_nulls_distinct = restored.indexes[i].are_nulls_distinct;
+  }
+  // Loaders call no SQL or PL/pgSQL function.
+  const Catalog loader_catalog = make_expression_catalog(restored);
+  const auto is_known = [&](uint32_t oid) { return find_user_object(loader_catalog, oid) != nullptr; };
+  for (const CheckConstraint& check : restored.checks) {
+    if (check.is_validated && std::ranges::all_of(list_named_oids(check.expression), is_known))
+      layout.checks.push_back(check);
+  }
+  return layout;
+}
+
+Table make_copy_source(const ArchivedObjects& objects, Table archived, const Table& target) {
+  // A copy converts between two enums by label, and within one by sort key. So equal ids of two enums must differ.
+  for (size_t i = 0; i < archived.columns.size(); ++i) {
+    TypeId& type = archived.columns[i].type.id;
+    const auto oid = static_cast<uint32_t>(type);
+    if (is_enum_type(get_scalar_type(type)) && type == target.columns[i].type.id && !objects.is_identical(oid, oid))
+      type = static_cast<TypeId>(oid + kOidsPerObject);
+  }
+  return archived;
+}
+
+Status check_columns_match(const ArchivedObjects& objects, const Table& archived, const Table& current) {
+  // The load would replace the archived values of a column that has become generated.
+  const auto is_same = [&](const Column& left, const Column& right) {
+    return left.name == right.name && objects.is_same_type(left.type.id, right.type.id) &&
+           left.type.modifier == right.type.modifier && (left.is_generated() || !right.is_generated());
   };
   if (std::ranges::equal(archived.columns, current.columns, is_same)) return Ok{};
   Error error =
       make_error(ErrorCode::kDatatypeMismatch, "table \"{}\" had other columns at the restored position", current.name);
   error.hint = "Restore it under another name with --as.";
   return error;
+}
+
+AdvanceSequences plan_sequence_advance(const ArchivedObjects& objects, const Table& archived, const Table& current) {
+  AdvanceSequences step;
+  for (size_t i = 0; i < current.columns.size(); ++i) {
+    const std::vector<Sequence> sources = list_column_sequences(objects.get_source(), archived, archived.columns[i]);
+    for (const Sequence& target : list_column_sequences(objects.get_target(), current, current.columns[i])) {
+      auto source = std::ranges::find_if(sources, [&](const Sequence& candidate) {
+        return find_target_sequence(objects, candidate.id) == &objects.get_target().sequences.at(target.id);
+      });
+      if (source == sources.end()) source = sources.begin();
+      if (source == sources.end() || (source->increment > 0) != (target.increment > 0)) continue;
+      const std::optional<int64_t> last_value = get_last_used_value(*source);
+      if (!last_value) continue;
+      int64_t& planned = step.last_values.try_emplace(target.id, *last_value).first->second;
+      planned = target.increment > 0 ? std::max(planned, *last_value) : std::min(planned, *last_value);
+    }
+  }
+  return step;
 }
 
 }  // namespace sidedb

@@ -1,7 +1,7 @@
 // The definitions that a restore installs, as functions of the archived catalog.
 #pragma once
 
-#include "catalog/name_resolution.h"
+#include "backup/archived_objects.h"
 #include "protocol/restore_messages.h"
 
 namespace sidedb {
@@ -10,12 +10,21 @@ namespace sidedb {
 FinishFullRestore plan_full_restore(const Catalog& source,
                                     const std::map<MapId, std::shared_ptr<const Table>>& staging_tables);
 
-// A table of source as a new table of target, still with its archived ids. It has no foreign keys or triggers. Under
-// another name it also has no sequences, and its indexes are named after it.
-FinishTableRestore plan_table_restore(const Catalog& source, Table table, const Catalog& target,
-                                      const QualifiedName& name);
+// An archived table as a new table of the target. It has no foreign keys or triggers. Under another name it also has no
+// sequences, and its indexes are named after it. A column loses a default whose sequence is missing.
+Result<FinishTableRestore> plan_table_restore(const ArchivedObjects& objects, Table table, const QualifiedName& name);
+
+// The staging layout of restored, which plan_table_restore() has made of archived. If expressions can have other
+// results in the target, it has the constraints that the load must verify again.
+Table make_restore_layout(const ArchivedObjects& objects, const Table& archived, const Table& restored);
+
+// The source of a TableCopy of the rows of archived into target.
+Table make_copy_source(const ArchivedObjects& objects, Table archived, const Table& target);
 
 // Fails unless the rows of archived can replace those of current.
-Status check_columns_match(const Table& archived, const Table& current);
+Status check_columns_match(const ArchivedObjects& objects, const Table& archived, const Table& current);
+
+// Keeps the sequences of current from repeating the values in the rows of archived, whose columns match.
+AdvanceSequences plan_sequence_advance(const ArchivedObjects& objects, const Table& archived, const Table& current);
 
 }  // namespace sidedb

@@ -1,5 +1,7 @@
 #include "primary/ddl/restore_steps.h"
 
+#include <absl/numeric/int128.h>
+
 #include "catalog/backup_changes.h"
 #include "catalog/staging_tables.h"
 #include "primary/session.h"
@@ -50,25 +52,54 @@ RestoreChanges plan_changes(SharedState& /*shared*/, const Catalog& catalog, Fin
   return changes;
 }
 
+Status check_plan_is_current(const Catalog& catalog, const FinishTableRestore& step) {
+  const auto is_unchanged = [&](const auto& entry) { return find_dependency(catalog, entry.first) == entry.second; };
+  if (std::ranges::all_of(step.dependencies, is_unchanged) &&
+      (!step.has_literal_of_own_id || catalog.last_object_id == step.last_object_id))
+    return Ok{};
+  return make_error(ErrorCode::kLoadAborted, "the schema has changed during the restore of table \"{}\"",
+                    step.table.name);
+}
+
 RestoreChanges plan_changes(SharedState& /*shared*/, const Catalog& catalog, FinishTableRestore step) {
   Table& table = step.table;
+  SIDEDB_TRY(check_plan_is_current(catalog, step));
   SIDEDB_TRY(check_table_can_be_added(catalog, table, step.sequences));
-  uint32_t last_id = catalog.last_object_id;
+  const auto raise_new_id = [&](auto& id) {
+    if (id.value > step.last_object_id) id.value += catalog.last_object_id - step.last_object_id;
+  };
   std::vector<CatalogChange> changes;
   for (Sequence& sequence : step.sequences) {
-    sequence.id = SequenceId(++last_id);
+    raise_new_id(sequence.id);
     sequence.owner_table = table.id;
-    for (Column& column : table.columns) {
-      if (column.id == sequence.owner_column && column.default_value.kind == DefaultKind::kSequence)
-        column.default_value.sequence = sequence.id;
-    }
     changes.emplace_back(PutSequence{std::move(sequence)});
   }
-  table.object_id = ObjectId(++last_id);
-  for (Index& index : table.indexes) index.object_id = ObjectId(++last_id);
-  for (CheckConstraint& check : table.checks) check.id = ObjectId(++last_id);
+  raise_new_id(table.object_id);
+  for (Column& column : table.columns) raise_new_id(column.default_value.sequence);
+  for (Index& index : table.indexes) raise_new_id(index.object_id);
+  for (CheckConstraint& check : table.checks) raise_new_id(check.id);
   SIDEDB_ASSIGN(changes.emplace_back(), take_over_restore_table(catalog, std::move(table)));
   return changes;
+}
+
+// A reservation only moves forward, so concurrent calls of nextval() cannot make it repeat a value.
+Status advance_sequence(SequenceAllocator& allocator, SequenceId id, int64_t last_value) {
+  SIDEDB_TRY(allocator.release_unused_values(id));
+  SIDEDB_ASSIGN(const Sequence state, allocator.get_state(id));
+  const absl::int128 distance = absl::int128(last_value) - state.start;
+  if (distance != 0 && (distance > 0) != (state.increment > 0)) return Ok{};
+  const absl::int128 count =
+      std::min<absl::int128>(distance / state.increment + 1 - state.reserved_count, count_unreserved_values(state));
+  if (count <= 0) return Ok{};
+  SIDEDB_TRY(allocator.reserve_values({id, static_cast<uint64_t>(count)}));
+  return allocator.release_unused_values(id);
+}
+
+// The allocator appends the records itself.
+RestoreChanges plan_changes(SharedState& shared, const Catalog& /*catalog*/, const AdvanceSequences& step) {
+  SIDEDB_TRY(shared.sequencer.check_log_space(0));
+  for (const auto& [id, last_value] : step.last_values) SIDEDB_TRY(advance_sequence(shared.sequences, id, last_value));
+  return std::vector<CatalogChange>();
 }
 
 }  // namespace
@@ -80,12 +111,16 @@ Task<Result<ProposalResult>> append_restore_step(SharedState& shared, LoopState&
   if (std::holds_alternative<FinishFullRestore>(request.step) ||
       std::holds_alternative<FinishTableRestore>(request.step))
     SIDEDB_CO_TRY(co_await session.lock_schema());
+  if (const auto* step = std::get_if<AdvanceSequences>(&request.step)) {
+    for (const auto& [id, last_value] : step->last_values)
+      SIDEDB_CO_TRY(co_await session.lock_table(get_lock_id(id), TableLockMode::kRowExclusive, LockWaitPolicy::kWait));
+  }
   const auto removal_guard = shared.sequencer.defer_server_removals();
   const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
   SIDEDB_CO_ASSIGN(
       const std::vector<CatalogChange> changes,
       std::visit([&](auto& step) { return plan_changes(shared, *catalog, std::move(step)); }, request.step));
-  if (changes.empty()) co_return ProposalResult{catalog->lsn};
+  if (changes.empty()) co_return ProposalResult{shared.sequencer.get_catalog_lsn()};
   if (!std::holds_alternative<DropRestoreTables>(request.step)) SIDEDB_CO_TRY(shared.sequencer.check_log_space(0));
   SIDEDB_CO_ASSIGN(const Lsn lsn, shared.sequencer.append_changes(changes));
   co_return ProposalResult{lsn};

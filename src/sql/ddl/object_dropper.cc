@@ -4,7 +4,7 @@
 
 #include "catalog/materialized_view.h"
 #include "sql/binder/from_binder.h"
-#include "sql/ddl/column_definition.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/routine_statements.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
@@ -85,19 +85,19 @@ Task<Status> ObjectDropper::drop_dependent_defaults(Sequence sequence, std::stri
     const ObjectId id = table->get_object_id();
     if (targets_.contains(id)) continue;
     for (const Column& column : table->columns) {
-      if (!does_default_use_sequence(*catalog, column, sequence.id)) continue;
-      if (column.identity != IdentityKind::kNone) {
-        co_return make_error(ErrorCode::kDependentObjectsStillExist,
-                             "cannot drop {} because column {} of table {} requires it", description, column.name,
-                             table->name);
-      }
-      SIDEDB_CO_TRY(co_await drop_default(*table, column, description));
+      if (list_dependencies(*catalog, *table, column).contains(compute_oid(sequence.get_object_id())))
+        SIDEDB_CO_TRY(co_await drop_default(*table, column, description));
     }
   }
   co_return Ok{};
 }
 
 Task<Status> ObjectDropper::drop_default(const Table& table, const Column& column, std::string_view description) {
+  if (column.identity != IdentityKind::kNone) {
+    co_return make_error(ErrorCode::kDependentObjectsStillExist,
+                         "cannot drop {} because column {} of table {} requires it", description, column.name,
+                         table.name);
+  }
   SIDEDB_CO_TRY(
       require_cascade(description, fmt::format("default value for column {} of table {}", column.name, table.name)));
   SIDEDB_CO_TRY(co_await context_.lock_table(table.get_object_id()));
@@ -112,11 +112,11 @@ Task<Status> ObjectDropper::drop_dependent_expressions(uint32_t oid, std::string
     const ObjectId id = table->get_object_id();
     if (table->is_staging || targets_.contains(id)) continue;
     for (const Column& column : table->columns) {
-      if (has_object_literal(*catalog, *table, column.default_value.expression, oid))
+      if (list_dependencies(*catalog, *table, column).contains(oid))
         SIDEDB_CO_TRY(co_await drop_default(*table, column, description));
     }
     for (const CheckConstraint& check : table->checks) {
-      if (!has_object_literal(*catalog, *table, check.expression, oid)) continue;
+      if (!list_dependencies(*catalog, *table, check).contains(oid)) continue;
       SIDEDB_CO_TRY(require_cascade(description, fmt::format("constraint {} on table {}", check.name, table->name)));
       SIDEDB_CO_TRY(co_await context_.lock_table(id));
       SIDEDB_CO_TRY(co_await drop_constraint(id, check.name));

@@ -1,8 +1,9 @@
 // The methods of ObjectDropper for types, functions and extensions.
 #include "catalog/materialized_view.h"
+#include "catalog/user_object_lookup.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/user_object_statements.h"
 #include "sql/ddl/user_object_usage.h"
-#include "sql/system/user_object_names.h"
 
 namespace sidedb {
 
@@ -75,11 +76,11 @@ Task<Status> ObjectDropper::drop_dependent_parts(ObjectId table, uint32_t oid, s
   }
   definition = context_.get_table(table);
   for (const Column& column : definition->columns) {
-    if (list_named_oids(column.default_value.expression).contains(oid))
+    if (list_dependencies(*context_.get_catalog(), *definition, column).contains(oid))
       SIDEDB_CO_TRY(co_await drop_default(*definition, column, description));
   }
   for (const CheckConstraint& check : definition->checks) {
-    if (!list_named_oids(check.expression).contains(oid)) continue;
+    if (!list_dependencies(*context_.get_catalog(), *definition, check).contains(oid)) continue;
     SIDEDB_CO_TRY(check_part("constraint", check.name));
     SIDEDB_CO_TRY(co_await drop_constraint(table, check.name));
   }

@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 
 #include "catalog/materialized_view.h"
+#include "catalog/user_object_lookup.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/constraints/stored_expressions.h"
@@ -201,6 +202,22 @@ Result<std::string> map_typed_literals(const Catalog& catalog, const View& view,
   return text.has_error(ErrorCode::kFeatureNotSupported) ? view.definition : text;
 }
 
+Result<std::string> map_catalog_literals(const Catalog& catalog, const Table& table, std::string_view text,
+                                         absl::FunctionRef<uint32_t(uint32_t)> map_oid,
+                                         LiteralMapper map_enum_literal) {
+  std::vector<TypeId> types(kReferenceTypes.begin(), kReferenceTypes.end());
+  for (const auto& [id, object] : catalog.user_objects) {
+    if (object->is_type()) types.push_back(get_type_id(*object));
+  }
+  const auto map_reference = [&](TypeId /*type*/, ObjectReference reference) -> Result<Value> {
+    return make_object_reference({map_oid(reference.oid), reference.name});
+  };
+  return map_literals(catalog, table, text, types, [&](TypeId type, std::string_view literal) {
+    return is_enum_type(get_scalar_type(type)) ? map_enum_literal(type, literal)
+                                               : map_literal_text(type, literal, map_reference);
+  });
+}
+
 std::set<uint32_t> list_possible_oids(const Catalog& catalog) {
   std::set<uint32_t> oids;
   for (const auto& [map, table] : catalog.tables) {
@@ -211,10 +228,16 @@ std::set<uint32_t> list_possible_oids(const Catalog& catalog) {
   return oids;
 }
 
-bool has_object_literal(const Catalog& catalog, const Table& table, std::string_view text, uint32_t oid) {
-  if (!absl::StrContains(text, std::to_string(oid))) return false;
+std::set<uint32_t> list_literal_oids(const Catalog& catalog, const Table& table, std::string_view text) {
+  std::set<uint32_t> oids;
+  add_quoted_numbers(text, oids);
+  oids.erase(oids.begin(), oids.lower_bound(kFirstUserOid));
+  if (oids.empty()) return oids;
   const Result<ParsedExpression> parsed = parse_expression(text);
-  return parsed && contains_oid(find_object_literals(catalog, table, parsed->get_node()), oid);
+  if (!parsed) return {};
+  const Result<LiteralTypes> literals = find_object_literals(catalog, table, parsed->get_node());
+  std::erase_if(oids, [&](uint32_t oid) { return !contains_oid(literals, oid); });
+  return oids;
 }
 
 bool has_object_literal(const Catalog& catalog, const View& view, uint32_t oid) {

@@ -21,10 +21,13 @@ Result<std::string> map_typed_literals(const Catalog& catalog, const Table& tabl
                                        TypeId element_type, LiteralMapper map_literal);
 Result<std::string> map_typed_literals(const Catalog& catalog, const View& view, TypeId element_type,
                                        LiteralMapper map_literal);
+// Replaces the literals whose meaning depends on catalog: the OIDs in those of this file, and the labels of enums.
+Result<std::string> map_catalog_literals(const Catalog& catalog, const Table& table, std::string_view text,
+                                         absl::FunctionRef<uint32_t(uint32_t)> map_oid, LiteralMapper map_enum_literal);
 // The OIDs of all literals in catalog, and possibly other numbers. It binds nothing, so it is fast.
 std::set<uint32_t> list_possible_oids(const Catalog& catalog);
-// Whether a literal of text has the OID. As in PostgreSQL, the elements of an array literal do not count.
-bool has_object_literal(const Catalog& catalog, const Table& table, std::string_view text, uint32_t oid);
+// The OIDs of users' objects in the literals of text. As in PostgreSQL, the elements of an array literal do not count.
+std::set<uint32_t> list_literal_oids(const Catalog& catalog, const Table& table, std::string_view text);
 bool has_object_literal(const Catalog& catalog, const View& view, uint32_t oid);
 
 }  // namespace sidedb

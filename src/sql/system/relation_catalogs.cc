@@ -1,7 +1,8 @@
 // The tables of pg_catalog that describe relations and their parts.
 #include <algorithm>
 
-#include "sql/ddl/column_definition.h"
+#include "catalog/dependency.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/user_object_usage.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/object_definitions.h"
@@ -272,14 +273,22 @@ void add_rule_dependencies(const View& view, SystemRowSink add_row) {
   }
 }
 
-// pg_dump needs them to create a sequence before the default that uses it.
-void add_default_dependencies(const Catalog& catalog, const Table& table, SystemRowSink add_row) {
+// pg_dump needs them to create an object before the default or check that uses it.
+void add_expression_dependencies(const Catalog& catalog, const Table& table, SystemRowSink add_row) {
+  const auto add_rows = [&](uint32_t class_oid, uint32_t oid, const std::set<uint32_t>& used_oids) {
+    // By DependencyKind.
+    constexpr std::array<uint32_t, 5> kClassOids{kPgNamespaceOid, kPgClassOid, kPgTypeOid, kPgTypeOid, kPgProcOid};
+    for (const uint32_t used_oid : used_oids) {
+      if (const std::optional<Dependency> used = find_dependency(catalog, used_oid))
+        add_row({class_oid, oid, 0, kClassOids[static_cast<size_t>(used->kind)], used_oid, 0, 'n'});
+    }
+  };
   for (const Column& column : table.columns) {
-    if (!has_default_expression(column)) continue;
-    for (const SequenceId sequence : list_default_sequences(catalog, column))
-      add_row({kPgAttrdefOid, compute_default_oid(table, column), 0, kPgClassOid, compute_oid(ObjectId(sequence.value)),
-               0, 'n'});
+    if (has_default_expression(column))
+      add_rows(kPgAttrdefOid, compute_default_oid(table, column), list_dependencies(catalog, table, column));
   }
+  for (const CheckConstraint& check : table.checks)
+    add_rows(kPgConstraintOid, compute_oid(check.id), list_dependencies(catalog, table, check));
 }
 
 // pg_dump needs them to create types and functions first.
@@ -290,14 +299,8 @@ void add_user_object_dependencies(const Catalog& catalog, const RelationEntry& r
     add_usage_dependencies(catalog, kPgRewriteOid, relation.oid, 0, list_used_objects(*relation.view), add_row);
   if (!relation.is_user_table()) return;
   const Table& table = *relation.table;
-  for (const Column& column : table.columns) {
+  for (const Column& column : table.columns)
     add_usage_dependencies(catalog, kPgClassOid, relation.oid, column.id.value, list_used_objects(column), add_row);
-    add_usage_dependencies(catalog, kPgAttrdefOid, compute_default_oid(table, column), 0,
-                           list_named_oids(column.default_value.expression), add_row);
-  }
-  for (const CheckConstraint& check : table.checks)
-    add_usage_dependencies(catalog, kPgConstraintOid, compute_oid(check.id), 0, list_named_oids(check.expression),
-                           add_row);
   for (const Trigger& trigger : table.triggers) {
     add_row({kPgTriggerOid, compute_oid(trigger.id), 0, kPgClassOid, relation.oid, 0, 'a'});
     add_usage_dependencies(catalog, kPgTriggerOid, compute_oid(trigger.id), 0, list_used_objects(trigger), add_row);
@@ -320,7 +323,7 @@ void generate_dependencies(const SystemCatalog& catalog, const RelationEntry& re
   } else if (relation.table != nullptr) {
     for (const ConstraintEntry& constraint : list_constraints(*relation.table))
       add_constraint_dependencies(constraint, add_row);
-    add_default_dependencies(catalog.get_catalog(), *relation.table, add_row);
+    add_expression_dependencies(catalog.get_catalog(), *relation.table, add_row);
   } else if (const auto owner = catalog.get_catalog().find_table(relation.sequence->owner_table)) {
     const auto column = std::ranges::find(owner->columns, relation.sequence->owner_column, &Column::id);
     if (column != owner->columns.end())

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/dependency.h"
 #include "catalog/materialized_view.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/column_name.h"
@@ -12,7 +13,6 @@
 namespace sidedb {
 namespace {
 
-constexpr uint32_t kInitialSchemaOid = 2200;
 constexpr uint32_t kInformationSchemaOid = 13000;
 
 std::vector<ResultColumn> list_system_columns(const SystemRelation& relation) {
