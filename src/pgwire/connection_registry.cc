@@ -12,11 +12,12 @@ Error make_descriptor_limit_error(size_t connection_limit) {
 Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> connection, RoleId login_role,
                                                      ObjectId database, std::optional<CancelKey> resumed_key) {
   const auto secret = static_cast<uint32_t>(get_environment().draw_random());
+  const bool lacks_descriptors = lacks_spare_descriptors();
   const std::scoped_lock lock(mutex_);
   if (entries_.size() >= process_id_count_) {
     return make_error(ErrorCode::kTooManyConnections, "too many connections: the maximum is {}", process_id_count_);
   }
-  if (entries_.size() >= descriptor_limit_) return make_descriptor_limit_error(descriptor_limit_);
+  if (entries_.size() >= descriptor_limit_ || lacks_descriptors) return make_descriptor_limit_error(entries_.size());
   if (resumed_key) {
     if (entries_
             .try_emplace(resumed_key->process_id, resumed_key->secret, &get_current_loop(), std::move(connection),

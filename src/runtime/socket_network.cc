@@ -123,7 +123,9 @@ Task<Result<SocketAddress>> resolve_without_blocking(const Address& address) {
 
 class SocketStream final : public Stream {
  public:
-  explicit SocketStream(FileDescriptor socket) : socket_(std::move(socket)) {
+  // The stream keeps reservation for as long as it exists.
+  explicit SocketStream(FileDescriptor socket, std::shared_ptr<void> reservation = nullptr)
+      : socket_(std::move(socket)), reservation_(std::move(reservation)) {
     const int number = socket_.get_number();
     set_option(number, IPPROTO_TCP, TCP_NODELAY, 1);
     set_option(number, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -198,6 +200,7 @@ class SocketStream final : public Stream {
 
  private:
   WatchedDescriptor socket_;
+  std::shared_ptr<void> reservation_;
 };
 
 // Sets address to the one that was bound.
@@ -234,6 +237,8 @@ class SocketListener final : public Listener {
       }
       FileDescriptor accepted(accept4(event.data.fd, nullptr, nullptr, kSocketFlags));
       if (accepted.get_number() >= get_accepted_descriptor_limit()) {
+        if (excess_reservation_.use_count() <= get_excess_connection_limit())
+          co_return std::make_unique<SocketStream>(std::move(accepted), excess_reservation_);
         co_return make_error(ErrorCode::kInsufficientResources,
                              "closed a connection, because the rest of the limit of {} open files is reserved",
                              get_open_file_limit());
@@ -257,6 +262,8 @@ class SocketListener final : public Listener {
   std::vector<FileDescriptor> sockets_;
   WatchedDescriptor socket_set_{FileDescriptor(epoll_create1(EPOLL_CLOEXEC))};  // readable if one of sockets_ is
   uint16_t port_ = 0;
+  // Shared with each stream whose descriptor is beyond get_accepted_descriptor_limit().
+  std::shared_ptr<void> excess_reservation_ = std::make_shared<char>();
 };
 
 Task<Result<std::unique_ptr<Stream>>> connect_stream(SocketAddress address, Duration timeout) {

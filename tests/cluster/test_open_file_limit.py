@@ -103,3 +103,24 @@ def test_connection_beyond_the_descriptors_is_told_why(limited_cluster, endpoint
                 stack.enter_context(connect())
         assert first_connection.execute("SELECT 1").fetchone() == (1,)
     assert list_pids(limited_cluster) == pids
+
+
+def test_connection_is_told_why_if_other_descriptors_have_taken_the_spare_ones(limited_cluster):
+    primary = next(
+        node for node in tomllib.loads(limited_cluster.cluster_file.read_text())["node"] if node["role"] == "primary"
+    )
+    log_path = limited_cluster.directory / f"logs/{primary['name']}.log"
+    log_size = len(log_path.read_text())
+    with contextlib.ExitStack() as stack:
+        # Unauthenticated connections to the RPC port stand for those that a primary has in a large cluster.
+        for _ in range(OPEN_FILE_LIMIT // 4):
+            stack.enter_context(socket.create_connection((primary["host"], primary["port"])))
+        with pytest.raises(psycopg.OperationalError, match="too many connections"):
+            for _ in range(OPEN_FILE_LIMIT):
+                stack.enter_context(limited_cluster.connect_primary())
+        # These take the descriptors that the refusals have left.
+        for _ in range(OPEN_FILE_LIMIT // 4):
+            stack.enter_context(socket.create_connection((primary["host"], primary["port"])))
+        wait_until(lambda: "closed a connection" in log_path.read_text()[log_size:], "the primary closes connections")
+        with pytest.raises(psycopg.OperationalError, match="too many connections"):
+            limited_cluster.connect_primary()
