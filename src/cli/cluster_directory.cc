@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "cli/node_process.h"
 #include "cluster_admin/cluster_observer.h"
+#include "log_client/cluster_identity.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {
@@ -18,6 +19,7 @@ namespace {
 constexpr Duration kMinimumPollPause = 20ms;
 constexpr Duration kMaximumPollPause = 200ms;
 constexpr Duration kStartTimeout = 120s;
+constexpr Duration kTermRequestTimeout = 1s;
 // A killed process releases its data directory's lock before its ports.
 constexpr Duration kPortReleaseTimeout = 5s;
 // On a busy disk, a killed process may wait seconds for its last writes.
@@ -48,6 +50,30 @@ std::string find_missing_service(const std::vector<NodeConfig>& nodes, const Nod
     }
   }
   return "";
+}
+
+// As find_missing_service(). A node that follows the log's end and has kept running through an accepted loss of commits
+// restarts within seconds of the next election, which closes its connections.
+Task<std::string> find_restarting_node(const ClusterConfig& cluster, const std::vector<NodeConfig>& nodes) {
+  LogNodeChannels state_channels = create_log_node_channels(cluster, &NodeConfig::get_rpc_address);
+  const Term skipped_term = co_await read_skipped_term(state_channels, kTermRequestTimeout);
+  for (const NodeConfig& node : nodes) {
+    if (!skipped_term || node.role == Role::kLogNode || node.role == Role::kPageServer) continue;
+    RpcChannel channel(node.get_rpc_address());
+    const Result<Term> first_term = co_await channel.call(GetFirstTerm{}, kTermRequestTimeout);
+    if (!first_term || (*first_term && *first_term < skipped_term))
+      co_return fmt::format("{} has not restarted after the accepted loss of commits", node.name);
+  }
+  co_return "";
+}
+
+// Returns an empty string once no node is about to restart. The statuses are read last, so they are of the new
+// processes.
+Task<std::string> find_missing_sql_service(const ClusterConfig& cluster, const std::vector<NodeConfig>& nodes) {
+  std::string restarting_node = co_await find_restarting_node(cluster, nodes);
+  if (!restarting_node.empty()) co_return restarting_node;
+  const NodeStatuses statuses = co_await poll_node_statuses(nodes);
+  co_return find_missing_service(nodes, statuses, /*needs_sql=*/true);
 }
 
 // The reasons of the nodes that cannot finish their recovery by themselves, one in each line.
@@ -166,7 +192,9 @@ Status start_nodes(const ClusterDirectory& directory, const ClusterConfig& clust
                    fmt::format("{} exited while starting; its log is {}", children[child], log_path),
                    read_last_line(log_path)};
     }
-    const std::string missing_service = find_missing_service(nodes, statuses, needs_sql);
+    std::string missing_service = find_missing_service(nodes, statuses, needs_sql);
+    if (missing_service.empty() && needs_sql)
+      missing_service = run_synchronously(get_main_loop(), [&] { return find_missing_sql_service(cluster, nodes); });
     if (missing_service.empty()) return Ok{};
     if (std::chrono::steady_clock::now() > deadline) {
       Error error =

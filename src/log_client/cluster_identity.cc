@@ -88,4 +88,22 @@ Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term fir
   }
 }
 
+Task<> restart_if_history_was_lost(LogNodeChannels& state_channels, Duration timeout) {
+  LogIdentityHolder& holder = get_environment().log_identity;
+  const Term term = holder.get_identity().term;
+  if (Term no_term; term && !holder.first_term.load()) {
+    // A process that first reads the log between an accepted loss and the next election has cached nothing that is
+    // lost.
+    const Term skipped_term = co_await read_skipped_term(state_channels, timeout);
+    holder.first_term.compare_exchange_strong(no_term, std::max(term, skipped_term));
+  }
+  co_await restart_if_cluster_was_replaced(state_channels, holder.first_term, timeout);
+  holder.checked_term = term;
+}
+
+bool has_unchecked_term() {
+  const LogIdentityHolder& holder = get_environment().log_identity;
+  return holder.checked_term.load() != holder.get_identity().term;
+}
+
 }  // namespace sidedb

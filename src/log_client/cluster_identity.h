@@ -37,5 +37,9 @@ Task<Term> read_skipped_term(LogNodeChannels& state_channels, Duration timeout);
 // Restarts the node if a majority of log nodes is active under another id than the process has learned.
 // The same if a loss of commits was accepted after first_term, the first term that the process has read (0 for none).
 Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Term first_term, Duration timeout);
+// The same with the process's own first term. Any of its event loops may call it.
+Task<> restart_if_history_was_lost(LogNodeChannels& state_channels, Duration timeout);
+// Whether the process has read a term since its last restart_if_history_was_lost().
+bool has_unchecked_term();
 
 }  // namespace sidedb

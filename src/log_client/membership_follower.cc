@@ -43,20 +43,13 @@ Task<> follow_log_nodes(const ClusterConfig& cluster) {
   while (!co_await learn_cluster_id(state_channels, kStateTimeout)) co_await sleep_for(kRetryInterval);
   const auto has_failed = std::make_shared<bool>();
   std::set<const NodeConfig*> followed_nodes;
-  Term first_term;
-  for (Term checked_term;; co_await sleep_for(kIdentityCheckInterval)) {
+  for (;; co_await sleep_for(kIdentityCheckInterval)) {
     state_channels.refresh_configuration();
     for (const NodeConfig* node : state_channels.get_configuration().nodes) {
       if (followed_nodes.insert(node).second) spawn(follow_log_node(cluster, *node, has_failed));
     }
-    const Term term = get_environment().log_identity.get_identity().term;
-    // A process that first reads the log between an accepted loss and the next election has cached nothing that is
-    // lost.
-    if (!first_term && term) first_term = std::max(term, co_await read_skipped_term(state_channels, kStateTimeout));
-    const bool has_new_term = std::exchange(checked_term, term) != term;
-    if (std::exchange(*has_failed, false) || has_new_term) {
-      co_await restart_if_cluster_was_replaced(state_channels, first_term, kStateTimeout);
-    }
+    if (std::exchange(*has_failed, false) || has_unchecked_term())
+      co_await restart_if_history_was_lost(state_channels, kStateTimeout);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <forward_list>
 #include <mutex>
+#include <string_view>
 
 #include "common/ids.h"
 
@@ -37,10 +38,20 @@ class LogIdentityHolder {
     if (term > latest.term) current_ = &versions_.emplace_front(LogIdentity{latest.cluster_id, term, lsn});
   }
 
+  // For restart_if_history_was_lost(). Both are zero until the process has read the log.
+  std::atomic<Term> first_term;
+  std::atomic<Term> checked_term;
+
  private:
   std::mutex mutex_;
   std::forward_list<LogIdentity> versions_{LogIdentity()};  // one per term; readers may still use the older ones
   std::atomic<const LogIdentity*> current_ = &versions_.front();
+};
+
+// Every RpcServer answers this with LogIdentityHolder::first_term.
+struct GetFirstTerm {
+  static constexpr std::string_view kMethod = "node.get_first_term";
+  using Response = Term;
 };
 
 }  // namespace sidedb

@@ -176,6 +176,8 @@ RpcServer::RpcServer() {
   add_handler<WriteVersionMarker>([](WriteVersionMarker request) { return write_version_marker(request.version); });
   add_handler<ListKeyIdentities>(
       [](ListKeyIdentities) -> Task<Result<ListKeyIdentities::Response>> { co_return list_node_key_identities(); });
+  add_handler<GetFirstTerm>(
+      [](GetFirstTerm) -> Task<Result<Term>> { co_return get_environment().log_identity.first_term.load(); });
   add_handler<Echo>([](Echo request) -> Task<Result<EchoResponse>> {
     co_return EchoResponse{std::string(std::min(request.response_bytes, kMaximumEchoBytes), '\0')};
   });

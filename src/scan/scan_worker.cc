@@ -1,5 +1,6 @@
 #include "scan/scan_worker.h"
 
+#include "log_client/cluster_identity.h"
 #include "pgwire/endpoint_credentials.h"
 #include "pgwire/error_counts.h"
 #include "pgwire/wire_server.h"
@@ -24,6 +25,7 @@ constexpr size_t kMaximumCoordinatingQueries = 32;
 constexpr size_t kExchangeThreadCount = 2;
 constexpr uint32_t kMaximumConnections = 1000;
 constexpr Duration kMemoryCheckInterval = 100ms;
+constexpr Duration kLogStateTimeout = 500ms;
 
 // Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
 class ScanWorker final : public Node {
@@ -76,6 +78,17 @@ class ScanWorker final : public Node {
 
  private:
   std::string get_spill_directory() const { return config_.data_directory + "/spill"; }
+
+  // On session_loop_. A worker that must restart does so before its first reply, so the gateway can connect again.
+  Task<Result<AccessPointer>> read_login_access() {
+    const Result<CatalogPointer> catalog = co_await load_driver_->read_latest_catalog();
+    if (has_unchecked_term()) {
+      LogNodeChannels channels = create_log_node_channels(cluster_, &NodeConfig::get_rpc_address);
+      co_await restart_if_history_was_lost(channels, kLogStateTimeout);
+    }
+    SIDEDB_CO_TRY(catalog);
+    co_return (*catalog)->access;
+  }
 
   // On session_loop_. Sessions can grow while no query allocates memory.
   Task<> enforce_memory_limit_periodically() {
@@ -140,10 +153,7 @@ class ScanWorker final : public Node {
             .first_process_id = static_cast<uint32_t>(1 + worker_index * kMaximumConnections),
             .process_id_count = kMaximumConnections,
             .memory_bytes = config_.settings.memory_bytes,
-            .read_access = [this]() -> Task<Result<AccessPointer>> {
-              SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await load_driver_->read_latest_catalog());
-              co_return catalog->access;
-            },
+            .read_access = [this] { return read_login_access(); },
             .credentials = std::move(credentials),
             .cluster = &cluster_};
   }
