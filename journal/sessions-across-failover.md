@@ -18,6 +18,8 @@ but requires that each role name still denotes the same role.
 
 ## Interrupted requests
 
+This design was [replaced](session-progress.md).
+
 The dangerous case is a client that believes itself in a block while the new session is idle: its remaining statements would each commit.
 The opposite leaves a session stuck in `25P02`. So the answer depends on whether the unanswered requests contain `BEGIN`, `COMMIT` or
 `ROLLBACK`, possibly through prepared statements. The gateway only keeps those bytes. The new primary has the parser and the restored

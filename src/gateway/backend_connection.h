@@ -5,7 +5,6 @@
 
 namespace sidedb {
 
-constexpr size_t kProxyBufferBytes = size_t{64} << 10;
 // How long a new connection waits for a server. It is longer than a failover of the primary.
 constexpr Duration kBackendTimeout = 5s;
 

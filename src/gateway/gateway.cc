@@ -7,6 +7,7 @@
 #include "gateway/backend_connection.h"
 #include "gateway/backend_pool.h"
 #include "gateway/primary_session.h"
+#include "gateway/proxy_buffer.h"
 #include "pgwire/connection_registry.h"
 #include "pgwire/endpoint_credentials.h"
 #include "pgwire/peer_monitor.h"
@@ -16,14 +17,15 @@ namespace {
 
 // After a switchover, the last messages of the previous primary may still be on their way.
 constexpr Duration kHandOffTimeout = 50ms;
+constexpr Duration kSessionResumptionTimeout = 1s;
+constexpr Duration kResumptionPollInterval = 5ms;
+constexpr Duration kScanRetryInterval = 50ms;
 
 // Copies until either stream fails, then closes both, which ends the copy in the other direction.
 Task<Ok> copy_stream(Stream& source, Stream& destination) {
-  const auto buffer = std::make_unique_for_overwrite<char[]>(kProxyBufferBytes);
-  while (true) {
-    const Result<size_t> size = co_await source.read_some({buffer.get(), kProxyBufferBytes});
-    if (!size) break;
-    if (const Status status = co_await destination.write({buffer.get(), *size}); !status) break;
+  ProxyBuffer buffer;
+  while (const Result<std::string_view> bytes = co_await buffer.read_bytes(source)) {
+    if (const Status status = co_await destination.write(*bytes); !status) break;
   }
   source.close();
   destination.close();
@@ -44,6 +46,19 @@ class PrimaryProxy {
     const auto entry = sessions_.insert(sessions_.end(), session.get());
     co_await session->relay_session();
     sessions_.erase(entry);
+  }
+
+  // As ResumeSessions.
+  Task<Status> resume_sessions(TimePoint request_time) {
+    const TimePoint deadline = request_time + kSessionResumptionTimeout;
+    if (sessions_.empty()) co_return Ok{};
+    const std::optional<PrimaryLocation> primary =
+        co_await locator_.wait_for_primary(request_time, deadline - get_monotonic_time());
+    for (; primary && get_monotonic_time() < deadline; co_await sleep_for(kResumptionPollInterval)) {
+      if (std::ranges::count_if(sessions_, &PrimarySession::request_resumption) == 0) co_return Ok{};
+    }
+    co_return make_error(ErrorCode::kTimeout, "not all sessions were resumed within {} s",
+                         kSessionResumptionTimeout / 1s);
   }
 
  private:
@@ -71,7 +86,7 @@ class Gateway final : public Node {
       co_return NodeStatus{
           .metrics = {{"scan_connections", scan_session_count_}, {"primary_connections", primary_session_count_}}};
     });
-    SIDEDB_CO_TRY(rpc_server_.listen(config.get_rpc_address()));
+    rpc_server_.add_handler<ResumeSessions>([this](ResumeSessions) { return resume_sessions(); });
     std::vector<EventLoop*> loops(config.settings.thread_count);
     const int64_t state_bytes = config.settings.memory_bytes / loops.size();
     for (EventLoop*& loop : loops) {
@@ -81,6 +96,7 @@ class Gateway final : public Node {
       });
       primary_proxies_[loop] = std::move(proxy);
     }
+    SIDEDB_CO_TRY(rpc_server_.listen(config.get_rpc_address()));
     spawn(scan_workers_.probe_members());
     spawn(accept_connections(std::move(scan_listener), {&get_current_loop()}, [this](std::unique_ptr<Stream> client) {
       return serve_client(std::move(client), Role::kScanWorker);
@@ -93,6 +109,13 @@ class Gateway final : public Node {
 
  private:
   PrimaryProxy& get_primary_proxy() const { return *primary_proxies_.at(&get_current_loop()); }
+
+  Task<Status> resume_sessions() const {
+    const TimePoint request_time = get_monotonic_time();
+    for (const auto& entry : primary_proxies_)
+      SIDEDB_CO_TRY(co_await run_on_loop(*entry.first, [&] { return entry.second->resume_sessions(request_time); }));
+    co_return Ok{};
+  }
 
   Task<> serve_client(std::unique_ptr<Stream> stream, Role role) {
     ClientStartup client(std::move(stream), credentials_.get());
@@ -132,6 +155,7 @@ class Gateway final : public Node {
   Status check_session_limits(Role role) const {
     const size_t session_limit = get_client_descriptor_limit() / 2;
     if (primary_session_count_ + scan_session_count_ > session_limit) return make_descriptor_limit_error(session_limit);
+    if (lacks_spare_descriptors()) return make_descriptor_limit_error(primary_session_count_ + scan_session_count_ - 1);
     if (role == Role::kScanWorker && scan_session_count_ > session_limit / 2)
       return make_descriptor_limit_error(session_limit / 2);
     return Ok{};
@@ -139,16 +163,34 @@ class Gateway final : public Node {
 
   // Fails only before the first byte of a reply.
   Task<Status> relay_scan_session(ClientStartup& client_startup, GatewayStartup startup) {
-    const BackendPool::Reservation backend = co_await scan_workers_.reserve_backend(kBackendTimeout);
-    if (!backend) co_return make_no_backend_error("scan worker");
-    const Result<std::unique_ptr<Stream>> server =
-        co_await open_backend_connection(backend->config, std::move(startup));
-    if (!server) co_return make_no_backend_error("scan worker", server.get_error().message);
+    const TimePoint deadline = get_monotonic_time() + kBackendTimeout;
+    for (std::string failure;; co_await sleep_for(kScanRetryInterval)) {
+      const Duration timeout = deadline - get_monotonic_time();
+      if (timeout <= Duration::zero()) co_return make_no_backend_error("scan worker", failure);
+      const BackendPool::Reservation backend = co_await scan_workers_.reserve_backend(timeout);
+      if (!backend) co_return make_no_backend_error("scan worker", failure);
+      const Status status = co_await relay_to_scan_worker(client_startup, backend->config, startup);
+      if (status) co_return status;
+      failure = status.get_error().message;
+    }
+  }
+
+  // Fails, without having used client_startup, if worker ends the connection before its first reply.
+  static Task<Status> relay_to_scan_worker(ClientStartup& client_startup, const NodeConfig& worker,
+                                           GatewayStartup startup) {
+    SIDEDB_CO_ASSIGN(const std::unique_ptr<Stream> server,
+                     co_await open_backend_connection(worker, std::move(startup)));
+    ProxyBuffer buffer;
+    ScopedTimer timer;
+    timer.start_timer(ClientStartup::kDefaultTimeout, [&server] { server->close(); });
+    SIDEDB_CO_ASSIGN(const std::string_view first_reply, co_await buffer.read_bytes(*server));
+    timer.cancel_timer();
     const std::unique_ptr<Stream> client = client_startup.release_stream();
+    if (const Status status = co_await client->write(first_reply); !status) co_return Ok{};
     PeerMonitor client_monitor(*client);
-    PeerMonitor server_monitor(**server);
-    const Future<> replies = start_task(copy_stream(**server, *client));
-    co_await copy_stream(*client, **server);
+    PeerMonitor server_monitor(*server);
+    const Future<> replies = start_task(copy_stream(*server, *client));
+    co_await copy_stream(*client, *server);
     co_await replies;
     co_return Ok{};
   }
@@ -158,7 +200,7 @@ class Gateway final : public Node {
   std::atomic<uint64_t> primary_session_count_ = 0;
   std::atomic<uint64_t> scan_session_count_ = 0;
   BackendPool scan_workers_;
-  std::map<const EventLoop*, std::unique_ptr<PrimaryProxy>> primary_proxies_;
+  std::map<EventLoop*, std::unique_ptr<PrimaryProxy>> primary_proxies_;
   RpcServer rpc_server_;
 };
 

@@ -1,6 +1,7 @@
 #include "gateway/primary_session.h"
 
 #include "gateway/backend_connection.h"
+#include "gateway/proxy_buffer.h"
 #include "pgwire/peer_monitor.h"
 
 namespace sidedb {
@@ -32,6 +33,13 @@ void PrimarySession::leave_replaced_primary() {
   if (server_ && term_ != locator_.get_primary().term) server_->close();
 }
 
+bool PrimarySession::request_resumption() {
+  // A client that does not read its replies could delay the resumption for any time.
+  if (!replied_term_ || replied_term_ == locator_.get_primary().term || is_writing_replies_) return false;
+  request_arrival_.notify();
+  return true;
+}
+
 void PrimarySession::close_streams() {
   is_closed_ = true;
   client_->close();
@@ -41,9 +49,9 @@ void PrimarySession::close_streams() {
 }
 
 Task<> PrimarySession::read_requests(std::shared_ptr<PrimarySession> self) {
-  const auto buffer = std::make_unique_for_overwrite<char[]>(kProxyBufferBytes);
-  while (const Result<size_t> size = co_await client_->read_some({buffer.get(), kProxyBufferBytes})) {
-    tracker_.add_client_bytes({buffer.get(), *size});
+  ProxyBuffer buffer;
+  while (const Result<std::string_view> bytes = co_await buffer.read_bytes(*client_)) {
+    tracker_.add_client_bytes(*bytes);
     if (!server_) request_arrival_.notify();
     co_await write_requests(self);
     while (tracker_.has_unsent_requests() && !is_closed_) co_await write_completion_.wait_without_timeout();
@@ -58,7 +66,8 @@ Task<> PrimarySession::write_requests([[maybe_unused]] std::shared_ptr<PrimarySe
     tracker_.take_unsent_requests(request_buffer_);
     // relay_replies() notices a failure, after it has read the server's last messages.
     std::ignore = co_await server->write(request_buffer_);
-    if (request_buffer_.capacity() > 2 * kProxyBufferBytes) std::string().swap(request_buffer_);
+    request_buffer_.clear();
+    release_excess_capacity(request_buffer_);
   }
   is_writing_ = false;
   write_completion_.notify();
@@ -68,14 +77,17 @@ Task<> PrimarySession::relay_replies() {
   const std::shared_ptr<Stream> server = server_;
   PeerMonitor monitor(*server);
   spawn(write_requests(shared_from_this()));
-  const auto buffer = std::make_unique_for_overwrite<char[]>(kProxyBufferBytes);
+  ProxyBuffer buffer;
   std::string replies;
-  while (const Result<size_t> size = co_await server->read_some({buffer.get(), kProxyBufferBytes})) {
-    tracker_.add_server_bytes({buffer.get(), *size}, replies);
+  while (const Result<std::string_view> bytes = co_await buffer.read_bytes(*server)) {
+    tracker_.add_server_bytes(*bytes, replies);
+    replied_term_ = term_;
     if (replies.empty()) continue;
+    is_writing_replies_ = true;
     if (const Status status = co_await client_->write(replies); !status) close_streams();
+    is_writing_replies_ = false;
     replies.clear();
-    if (replies.capacity() > 2 * kProxyBufferBytes) replies.shrink_to_fit();
+    release_excess_capacity(replies);
   }
   std::exchange(server_, nullptr)->close();
 }

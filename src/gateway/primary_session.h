@@ -19,6 +19,8 @@ class PrimarySession : public std::enable_shared_from_this<PrimarySession> {
   Task<> relay_session();
   // Leaves a primary that the locator no longer names, since a stopped one never closes its connections.
   void leave_replaced_primary();
+  // Ends the delay of an idle session. Returns false if there is no resumption to wait for.
+  bool request_resumption();
 
  private:
   Task<> read_requests(std::shared_ptr<PrimarySession> self);
@@ -35,11 +37,13 @@ class PrimarySession : public std::enable_shared_from_this<PrimarySession> {
   PrimaryLocator& locator_;
   SessionTracker tracker_;
   std::shared_ptr<Stream> server_;
-  Term term_;  // of the last server
+  Term term_;          // of the last server
+  Term replied_term_;  // of the last server that has replied
   Notifier request_arrival_;
   Notifier write_completion_;
   std::string request_buffer_;
   bool is_writing_ = false;
+  bool is_writing_replies_ = false;
   bool is_closed_ = false;
 };
 

@@ -1,7 +1,5 @@
-// Follows both directions of a session's protocol, and keeps what another primary needs to continue the session.
+// Splits both directions of a session into messages, and keeps what another primary needs to continue the session.
 #pragma once
-
-#include <deque>
 
 #include "common/result.h"
 #include "pgwire/resumption/resumption_messages.h"
@@ -11,7 +9,7 @@ namespace sidedb {
 // Not thread-safe.
 class SessionTracker {
  public:
-  // Larger requests and state entries are forwarded without a copy, so the session cannot be resumed.
+  // Larger requests, replies and state entries are forwarded without a copy, so the session cannot be resumed.
   static constexpr size_t kMaximumRetainedBytes = size_t{1} << 20;
 
   // The state is deducted from available_state_bytes, which sessions share and which outlives the tracker.
@@ -32,21 +30,23 @@ class SessionTracker {
   bool has_ended() const { return has_ended_ || (streamed_reply_bytes_ > 0 && !is_discarding_reply_); }
   // False until the client has received a message. Another server can then start the session from the beginning.
   bool has_replied() const { return has_replied_; }
-  bool has_pending_requests() const { return request_offset_ < received_offset_; }
+  bool has_pending_requests() const { return progress_.input_offset < received_offset_; }
   // The error with which the connection ends because of cause.
   Error make_termination_error(std::string_view cause) const;
   // Empty if another server can continue the session.
   std::string describe_resumption_obstacle() const;
-  // What the next server needs. take_unsent_requests() then returns the requests that it must execute.
+  // What the next server needs. take_unsent_requests() then starts again at the first unanswered request.
   SessionResumption start_resumption();
 
  private:
-  void add_request_header(char type, uint64_t size);
   void release_requests();
   // message may lack the end of its body. Returns false if it is not for the client.
   bool add_reply(std::string_view message, bool is_whole);
-  bool add_error(std::string_view fields);
-  void add_ready_for_query(char transaction_status);
+  void apply_progress(std::string_view body);
+  // A server may have executed the requests before it.
+  uint64_t get_interrupted_offset() const {
+    return std::max(interrupted_offset_, is_handed_off_ ? progress_.input_offset : sent_offset_);
+  }
   void apply_state_change(std::string_view body);
   void discard_state();
 
@@ -56,18 +56,15 @@ class SessionTracker {
   uint64_t next_header_offset_ = 0;
   uint64_t sendable_offset_ = 0;
   uint64_t sent_offset_ = 0;
-  uint64_t request_offset_ = 0;      // of the first request without its ReadyForQuery
-  uint64_t interrupted_offset_ = 0;  // an earlier server may have executed the requests before it
-  uint64_t awaited_offset_ = 0;      // the end of the last message that gets a reply
-  std::deque<uint64_t> request_ends_;
+  uint64_t interrupted_offset_ = 0;  // of the last resumption
+  SessionProgress progress_;
 
-  std::string partial_reply_;
+  std::string held_replies_;           // they wait for the rest of their message, or for their SessionProgress
   uint64_t streamed_reply_bytes_ = 0;  // the rest of a large message
   bool is_discarding_reply_ = false;
-  InterruptedRequests progress_;  // without messages
+  bool is_at_progress_ = false;  // progress_ covers all that the client has received
   bool has_replied_ = false;
   bool has_started_ = false;
-  bool is_copying_ = false;
   bool is_handed_off_ = false;
   bool has_ended_ = false;
 

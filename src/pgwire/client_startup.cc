@@ -71,6 +71,7 @@ Task<Result<std::string>> ClientStartup::read_message(char type) {
                          received_type);
   }
   SIDEDB_CO_ASSIGN(const std::string bytes, co_await read_sized_bytes(kLengthBytes, kMaximumPacketBytes));
+  message_bytes_ += sizeof received_type + bytes.size();
   co_return bytes.substr(kLengthBytes);
 }
 

@@ -34,6 +34,8 @@ class ClientStartup {
 
   // Of the certificate that the client was shown, here or by a gateway. Empty if the client does not use TLS.
   const std::string& get_certificate_hash() const { return certificate_hash_; }
+  // The total size of the messages that read_message() has read.
+  uint64_t get_message_bytes() const { return message_bytes_; }
   // Set if the peer is a gateway.
   std::optional<GatewayRequest> take_gateway_request() { return std::move(gateway_request_); }
   std::unique_ptr<Stream> release_stream();
@@ -46,6 +48,7 @@ class ClientStartup {
   std::unique_ptr<Stream> stream_;  // null during a handshake, and after a failed one
   const EndpointCredentials* credentials_;
   ScopedTimer timer_;
+  uint64_t message_bytes_ = 0;
   bool is_encrypted_ = false;
   std::string certificate_hash_;
   std::optional<GatewayRequest> gateway_request_;

@@ -56,9 +56,14 @@ Task<Status> Connection::start_session(Result<CancelKey> key, SessionStart start
     for (const Error& warning : warnings) send_notice(Severity::kWarning, warning);
   }
   SIDEDB_CO_ASSIGN(handler_, co_await options_.create_handler(*this));
-  const auto* session = dynamic_cast<const RestorableSession*>(handler_.get());
-  if (session != nullptr && start.gateway_request)
-    reporter_.emplace(output, *session, settings_, portals_, *key, start.default_settings);
+  auto* const session = dynamic_cast<RestorableSession*>(handler_.get());
+  if (session != nullptr && start.gateway_request) {
+    const SessionIdentity identity{get_environment().log_identity.get_identity().cluster_id,
+                                   settings_.get_authorization().get_login_role(), *key, start.default_settings,
+                                   start.database};
+    reporter_.emplace(output, *session, settings_, portals_, identity);
+  }
+  channel_.set_input_offset(is_resumed ? start.gateway_request->resumption->progress.input_offset : start.input_offset);
   processor_.emplace(channel_, *handler_, settings_, portals_, control_, gate_, reporter_ ? &*reporter_ : nullptr);
   if (!is_resumed) co_return processor_->start_session(std::move(start.permit));
   co_return co_await processor_->resume_session(std::move(start.permit), *start.gateway_request->resumption);

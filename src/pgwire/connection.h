@@ -15,6 +15,8 @@ struct SessionStart {
   std::optional<GatewayRequest> gateway_request;
   TransactionGate::Permit permit;  // for the login
   SettingValues default_settings;  // of the role and the database, at the first login
+  ObjectId database;
+  uint64_t input_offset = 0;  // as in SessionProgress
 };
 
 class Connection final : public SessionContext {

@@ -26,7 +26,7 @@ MessageChannel::MessageChannel(std::unique_ptr<Stream> stream, size_t maximum_me
       memory_(memory),
       input_buffer_(kInitialInputBufferBytes) {}
 
-Task<Status> MessageChannel::read_input() {
+Task<Status> MessageChannel::read_input(size_t minimum_space_bytes) {
   if (unread_input_.size() >= kMessageHeaderBytes) {
     const size_t size = get_message_size(unread_input_);
     if (size < kMessageHeaderBytes || size > maximum_message_bytes_) {
@@ -43,13 +43,15 @@ Task<Status> MessageChannel::read_input() {
     background_read_.reset();
   }
   if (is_closed_) co_return make_closed_error();
-  SIDEDB_CO_ASSIGN(const std::span<char> space, prepare_input_space(std::max<size_t>(background_input_.size(), 1)));
+  SIDEDB_CO_ASSIGN(const std::span<char> space,
+                   prepare_input_space(std::max(background_input_.size(), minimum_space_bytes)));
   size_t size = background_input_.copy(space.data(), space.size());
   background_input_.erase(0, size);  // a pending read may have added more during prepare_input_space()
   if (size == 0) {
     SIDEDB_CO_ASSIGN(size, co_await stream_->read_some(space.first(std::min(space.size(), kRetainedBufferBytes))));
   }
   unread_input_ = {input_buffer_.data(), unread_input_.size() + size};
+  read_offset_ += size;
   if (size == space.size() && input_buffer_.size() < kInputBufferBytes)
     SIDEDB_CO_TRY(prepare_input_space(kInputBufferBytes - unread_input_.size()));
   co_return Ok{};

@@ -17,7 +17,10 @@ class MessageChannel {
   std::string_view get_unread_input() const { return unread_input_; }
   // Call it when take_message() returns nullopt. kProtocolViolation for an invalid message length, and
   // kOutOfMemory if the memory account cannot hold the message.
-  Task<Status> read_input();
+  Task<Status> read_input(size_t minimum_space_bytes = 1);
+  // The offset of the unread input in the client's stream. The setter precedes the first read.
+  uint64_t get_input_offset() const { return read_offset_ - unread_input_.size(); }
+  void set_input_offset(uint64_t offset) { read_offset_ = offset; }
   // Returns true once read_input() would not wait, or false after request_wakeup().
   Task<bool> wait_for_input();
   // Ends the pending or next wait_for_input().
@@ -71,6 +74,7 @@ class MessageChannel {
   MemoryCharge output_memory_;
   std::vector<char> input_buffer_;
   std::string_view unread_input_;  // within input_buffer_
+  uint64_t read_offset_ = 0;       // of the end of unread_input_
   std::string background_input_;   // follows unread_input_ in the stream
   std::string output_;
   std::string background_output_;  // precedes output_ in the stream

@@ -2,7 +2,6 @@
 
 #include "common/memory_prefetch.h"
 #include "pgwire/message_io.h"
-#include "pgwire/resumption/interrupted_requests.h"
 
 namespace sidedb {
 namespace {
@@ -77,7 +76,7 @@ class QueryProcessor::PortalWriter final : public ResultWriter {
   }
 
   Task<Status> flush() override {
-    SIDEDB_CO_TRY(co_await processor_.flush_output());
+    SIDEDB_CO_TRY(co_await processor_.flush_partial_replies());
     co_await yield_to_foreground();  // writes to a fast client never suspend
     co_return processor_.monitor_.check_interrupt();
   }
@@ -99,40 +98,18 @@ Status QueryProcessor::start_session(TransactionGate::Permit permit) {
   return Ok{};
 }
 
-Task<Status> QueryProcessor::resume_session(TransactionGate::Permit permit, const SessionResumption& resumption) {
-  permit_ = std::move(permit);
-  if (reporter_ == nullptr) co_return make_error(ErrorCode::kProtocolViolation, "this endpoint resumes no session");
-  SessionStateReporter::PrepareFunction prepare =
-      [this](std::string_view sql, std::span<const TypeId> types) -> Task<Result<WireStatementPointer>> {
-    Result<WireStatementPointer> statement = co_await prepare_statement(sql, types);
-    handler_.fail_transaction(make_lost_transaction_error());  // releases the statement's locks
-    co_return statement;
-  };
-  SIDEDB_CO_TRY(co_await reporter_->restore_state(resumption.state, std::move(prepare)));
-  const RestorableSession& session = reporter_->get_session();
-  const InterruptionOutcome outcome =
-      answer_interrupted_requests(resumption.requests, session, [&](std::string_view name) {
-        const Result<const WireStatementPointer*> statement = portals_.get_statement(name);
-        return statement ? std::optional(session.get_statement_text(***statement)) : std::nullopt;
-      });
-  if (outcome.is_in_block) {
-    BoundPortal begin;
-    SIDEDB_CO_ASSIGN(begin.portal.statement, co_await handler_.prepare_statement("BEGIN", {}));
-    PortalWriter writer(*this, begin, kNoRowLimit);
-    SIDEDB_CO_TRY(co_await handler_.execute_portal(begin.portal, writer));
-    handler_.fail_transaction(make_lost_transaction_error());
-    loss_ = TransactionLoss::kReported;
-  }
-  if (outcome.is_loss_unreported) loss_ = TransactionLoss::kUnreported;
-  is_skipping_until_sync_ = outcome.is_skipping_until_sync;
-  std::ignore = settings_.take_unreported_settings();
-  channel_.get_output() += outcome.replies;
+Task<Status> QueryProcessor::roll_back_block() {
+  BoundPortal bound;
+  SIDEDB_CO_ASSIGN(bound.portal.statement, co_await handler_.prepare_statement("ROLLBACK", {}));
+  PortalWriter writer(*this, bound, kNoRowLimit);
+  SIDEDB_CO_TRY(co_await handler_.execute_portal(bound.portal, writer));
   co_return Ok{};
 }
 
 Task<> QueryProcessor::serve_messages() {
   Status status = co_await flush_output();
-  if (loss_ == TransactionLoss::kNone && !is_skipping_until_sync_) permit_.reset();
+  if (block_loss_ == BlockLoss::kNone && !must_fail_next_message_ && !is_skipping_until_sync_) permit_.reset();
+  if (status) status = co_await process_buffered_messages();  // those that resume_session() has read
   while (status && !channel_.is_closed()) {
     is_waiting_for_input_ = true;
     if (is_between_transactions() && handler_.is_listening()) status = co_await deliver_notifications();
@@ -167,82 +144,80 @@ Task<Status> QueryProcessor::process_buffered_messages() {
       co_await yield_to_foreground();
     const bool is_answered = is_skippable(message->type) || ends_request(message->type);
     if (!permit_ && is_answered) permit_ = gate_.try_acquire_permit();
-    if (!permit_ && is_answered) [[unlikely]] {
+    // After a message has been dropped at the closed gate, a Flush must not report it as answered.
+    if (!permit_ && (is_answered || gate_.is_closed())) [[unlikely]] {
       permit_ = co_await gate_.acquire_permit();
       if (!permit_) break;  // Connection::hand_off_session() follows
     }
     if (channel_.is_closed()) break;
     ++progress_count_;
     const auto [type, body] = *message;
-    if (is_lost_implicit_transaction() && is_answered) [[unlikely]] {
-      report_error(make_lost_transaction_error());
-      if (ends_request(type)) append_ready_for_query();
-      SIDEDB_CO_TRY(co_await flush_output());
+    if (is_skipping_until_sync_ && is_skippable(type)) {
+      if (is_interrupted_message()) SIDEDB_CO_TRY(co_await apply_requested_block_state());
       continue;
     }
-    if (is_skipping_until_sync_ && is_skippable(type)) continue;
     is_processing_execute_ = type == FrontendType::kExecute;
+    if (reporter_ != nullptr && (is_processing_execute_ || type == FrontendType::kQuery))
+      record_progress(channel_.get_input_offset() - kMessageHeaderBytes - body.size());
     Status status = Ok{};
-    switch (type) {
-      case FrontendType::kBind:
-        status = process_bind(body);
-        break;
-      case FrontendType::kDescribe:
-        status = process_describe(body);
-        break;
-      case FrontendType::kExecute:
-        status = co_await process_execute(body);
-        break;
-      case FrontendType::kSync:
-        status = co_await end_implicit_transaction();
-        break;
-      case FrontendType::kParse:
-        status = co_await process_parse(body);
-        break;
-      case FrontendType::kQuery:
-        status = co_await process_query(body);
-        break;
-      case FrontendType::kClose:
-        status = process_close(body);
-        break;
-      case FrontendType::kFunctionCall:
-        status = make_error(ErrorCode::kFeatureNotSupported, "the function call protocol is not supported");
-        break;
-      case FrontendType::kTerminate:
-        channel_.close();
-        co_return Ok{};
-      case FrontendType::kFlush:
-        status = co_await process_flush();
-        break;
-      case FrontendType::kCopyData:  // a client may still send these after a COPY has failed
-      case FrontendType::kCopyDone:
-      case FrontendType::kCopyFail:
-        break;
-      default:
-        co_return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
-                             static_cast<uint8_t>(type));
+    const bool must_fail = is_answered && std::exchange(must_fail_next_message_, false);
+    if (must_fail) [[unlikely]] {
+      status = make_lost_transaction_error();
+    } else {
+      switch (type) {
+        case FrontendType::kBind:
+          status = process_bind(body);
+          break;
+        case FrontendType::kDescribe:
+          status = process_describe(body);
+          break;
+        case FrontendType::kExecute:
+          status = co_await process_execute(body);
+          break;
+        case FrontendType::kSync:
+          status = co_await end_implicit_transaction();
+          break;
+        case FrontendType::kParse:
+          status = co_await process_parse(body);
+          break;
+        case FrontendType::kQuery:
+          status = co_await process_query(body);
+          break;
+        case FrontendType::kClose:
+          status = process_close(body);
+          break;
+        case FrontendType::kFunctionCall:
+          status = make_error(ErrorCode::kFeatureNotSupported, "the function call protocol is not supported");
+          break;
+        case FrontendType::kTerminate:
+          channel_.close();
+          co_return Ok{};
+        case FrontendType::kFlush:
+          status = co_await process_flush();
+          break;
+        case FrontendType::kCopyData:  // a client may still send these after a COPY has failed
+        case FrontendType::kCopyDone:
+        case FrontendType::kCopyFail:
+          break;
+        default:
+          co_return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
+                               static_cast<uint8_t>(type));
+      }
     }
-    if (!status) report_error(status.get_error());
+    if (!status) {
+      report_error(status.get_error());
+      if (is_interrupted_message()) SIDEDB_CO_TRY(co_await apply_requested_block_state());
+    }
     if (ends_request(type)) append_ready_for_query();
     // The permit stays until the replies have been sent.
     if (ends_request(type) && try_flush_in_background()) continue;
-    if (ends_request(type) || type == FrontendType::kFlush || channel_.is_output_full())
+    // A gateway counts the rest of a failed COPY as pending until it learns that it has been read.
+    const bool ends_input = reporter_ != nullptr && !is_answered && channel_.get_unread_input().empty();
+    if (ends_request(type) || type == FrontendType::kFlush || channel_.is_output_full() || ends_input || must_fail)
       SIDEDB_CO_TRY(co_await flush_output());
     if (ends_request(type) && handler_.get_transaction_status() == TransactionStatus::kIdle) permit_.reset();
   }
   co_return Ok{};
-}
-
-bool QueryProcessor::is_lost_implicit_transaction() const {
-  return loss_ == TransactionLoss::kUnreported && handler_.get_transaction_status() == TransactionStatus::kIdle;
-}
-
-// COMMIT in a failed block succeeds as a rollback, which a client that has seen no error would take for a commit.
-Status QueryProcessor::end_lost_block(const WireStatement& statement) {
-  if (std::exchange(loss_, TransactionLoss::kNone) != TransactionLoss::kUnreported) return Ok{};
-  const RestorableSession& session = reporter_->get_session();
-  const TransactionEffects effects = session.list_transaction_effects(session.get_statement_text(statement));
-  return effects.at(0) == TransactionEffect::kRollback ? Status(Ok{}) : make_lost_transaction_error();
 }
 
 bool QueryProcessor::try_flush_in_background() {
@@ -255,11 +230,30 @@ bool QueryProcessor::try_flush_in_background() {
   }
   std::optional<Task<Status>> wait = handler_.make_background_write_wait();
   if (!wait) return false;
+  if (reporter_ != nullptr) {
+    reporter_->report_changes_and_unnamed_statement();
+    record_progress(channel_.get_input_offset());
+    report_progress();
+  }
   channel_.write_output_in_background(*std::move(wait));
   return true;
 }
 
 Task<Status> QueryProcessor::flush_output() {
+  if (reporter_ != nullptr) {
+    reporter_->report_changes_and_unnamed_statement();
+    record_progress(channel_.get_input_offset());
+  }
+  return write_replies();
+}
+
+Task<Status> QueryProcessor::flush_partial_replies() {
+  progress_.is_partially_answered = true;
+  return write_replies();
+}
+
+Task<Status> QueryProcessor::write_replies() {
+  if (reporter_ != nullptr) report_progress();
   if (channel_.get_output().empty()) co_return Ok{};
   if (!channel_.is_closed()) {
     if (const Status status = co_await handler_.wait_before_write(); !status) {
@@ -272,7 +266,8 @@ Task<Status> QueryProcessor::flush_output() {
 
 Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
   channel_.set_receiving_copy_data(true);
-  if (!channel_.get_output().empty()) SIDEDB_CO_TRY(co_await flush_output());
+  if (!std::exchange(progress_.is_copying, true) || !channel_.get_output().empty())
+    SIDEDB_CO_TRY(co_await flush_partial_replies());
   while (true) {
     if (is_time_slice_expired()) co_await yield_to_foreground();
     const std::optional<FrontendMessage> message = channel_.take_message();
@@ -282,9 +277,6 @@ Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
       SIDEDB_CO_TRY(status);
       continue;
     }
-    if (message->type == FrontendType::kSync && reporter_ != nullptr)
-      append_empty_message(channel_.get_output(), kIgnoredSyncMessage);
-    if (channel_.is_output_full()) SIDEDB_CO_TRY(co_await flush_output());
     if (message->type == FrontendType::kFlush || message->type == FrontendType::kSync) continue;
     SIDEDB_CO_TRY(monitor_.check_interrupt());
     if (message->type == FrontendType::kCopyData) co_return message->body;
@@ -356,7 +348,7 @@ Task<Status> QueryProcessor::process_query(std::string_view body) {
     has_ended_transaction = i + 1 == statements.size();
     SIDEDB_CO_TRY(co_await execute_portal(*bound, kNoRowLimit, has_ended_transaction));
     portals_.close_portal("");
-    if (channel_.is_output_full()) SIDEDB_CO_TRY(co_await flush_output());
+    if (channel_.is_output_full() && !has_ended_transaction) SIDEDB_CO_TRY(co_await flush_partial_replies());
   }
   if (!has_result) append_empty_message(channel_.get_output(), kEmptyQueryResponse);
   if (has_ended_transaction || channel_.is_closed()) co_return Ok{};
@@ -387,6 +379,7 @@ Status QueryProcessor::process_bind(std::string_view body) {
   SIDEDB_ASSIGN(const WireStatementPointer* statement, portals_.get_statement(message.statement_name));
   record_query_start(portals_.get_shown_text(message.statement_name));
   SIDEDB_TRY(open_portal(message, *statement));
+  has_bound_portal_ = true;
   if (reporter_ != nullptr && message.statement_name.empty()) reporter_->record_unnamed_bind();
   append_empty_message(channel_.get_output(), kBindComplete);
   return Ok{};
@@ -434,7 +427,6 @@ Status QueryProcessor::process_close(std::string_view body) {
 }
 
 Task<Status> QueryProcessor::process_flush() {
-  if (reporter_ != nullptr) reporter_->report_changes_and_unnamed_statement();
   if (is_skipping_until_sync_ || !portals_.may_have_runnable_portal()) co_return Ok{};
   monitor_.begin_statement(settings_.get_statement_timeout());
   const Status status = co_await handler_.start_bound_portals();
@@ -477,6 +469,8 @@ Result<BoundPortal*> QueryProcessor::open_portal(const BindMessage& message, con
 
 // An implicit transaction commits before its last CommandComplete, so that a client sees success or failure, not both.
 Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_limit, bool ends_implicit_transaction) {
+  if (is_interrupted_message() && !get_statement_effect(*bound.portal.statement).is_repeatable) [[unlikely]]
+    co_return make_lost_transaction_error();
   const bool was_in_block = handler_.get_transaction_status() != TransactionStatus::kIdle;
   PortalWriter writer(*this, bound, row_limit);
   monitor_.begin_statement(settings_.get_statement_timeout());
@@ -486,8 +480,9 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   monitor_.end_statement();
   bound.is_runnable = result && result->is_suspended;
   SIDEDB_CO_TRY(result);
-  if (loss_ != TransactionLoss::kNone) [[unlikely]]
+  if (block_loss_ != BlockLoss::kNone) [[unlikely]]
     SIDEDB_CO_TRY(end_lost_block(*bound.portal.statement));
+  if (reporter_ != nullptr) reporter_->report_changes();
   bound.executed_row_count += result->row_count.value_or(0);
   if (result->is_suspended) {
     append_empty_message(channel_.get_output(), kPortalSuspended);
@@ -495,13 +490,16 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   }
   if (bound.portal.statement->returns_rows) bound.completed_command = result->command;
   if (ends_implicit_transaction && !channel_.is_closed()) SIDEDB_CO_TRY(co_await end_implicit_transaction());
-  if (reporter_ != nullptr) reporter_->report_changes();
   append_command_complete(
       channel_.get_output(), result->command,
       result->excluded_row_count ? *result->row_count - *result->excluded_row_count : result->row_count);
   if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle)
     portals_.close_transaction_portals();
   co_return Ok{};
+}
+
+void QueryProcessor::record_application_name() {
+  activity_.application_name = truncate_shown_text(settings_.get_setting("application_name")->value);
 }
 
 void QueryProcessor::record_query_start(std::string_view shown_text) {
@@ -543,13 +541,11 @@ void QueryProcessor::prefetch_pipeline() {
 }
 
 void QueryProcessor::report_error(Error error) {
-  // The savepoints of a lost block are gone too.
-  if (loss_ == TransactionLoss::kUnreported ||
-      (loss_ == TransactionLoss::kReported && error.code == ErrorCode::kInvalidSavepointSpecification)) {
-    error = make_lost_transaction_error();
-    loss_ = is_lost_implicit_transaction() ? TransactionLoss::kNone : TransactionLoss::kReported;
+  if (block_loss_ != BlockLoss::kNone || is_interrupted_message()) {
+    error = fail_resumed_transaction(std::move(error));
+  } else {
+    handler_.fail_transaction(error);
   }
-  handler_.fail_transaction(error);
   append_error_message(channel_.get_output(), Severity::kError, error);
   is_skipping_until_sync_ = true;
 }
@@ -557,19 +553,19 @@ void QueryProcessor::report_error(Error error) {
 void QueryProcessor::append_ready_for_query() {
   channel_.set_receiving_copy_data(false);
   is_skipping_until_sync_ = false;
-  // A lost block counts as failed only once the client has had an error, or the next server would not report the loss.
+  has_bound_portal_ = false;
+  // A lost block counts as failed only once the client has had an error.
   const TransactionStatus status =
-      loss_ == TransactionLoss::kUnreported ? TransactionStatus::kInTransaction : handler_.get_transaction_status();
+      block_loss_ == BlockLoss::kUnreported ? TransactionStatus::kInTransaction : handler_.get_transaction_status();
   if (status == TransactionStatus::kIdle) {
     portals_.close_transaction_portals();
     handler_.append_notifications(channel_.get_output());
   }
   for (const SessionSettings::Setting& setting : settings_.take_unreported_settings()) {
     MessageBuilder(channel_.get_output(), kParameterStatus).add_string(setting.name).add_string(setting.value);
-    if (setting.name == "application_name") activity_.application_name = truncate_shown_text(setting.value);
+    if (setting.name == "application_name") record_application_name();
   }
   activity_.ready_time = convert_wall_time_to_timestamp(get_environment().get_wall_time());
-  if (reporter_ != nullptr) reporter_->report_changes_and_unnamed_statement();
   MessageBuilder(channel_.get_output(), kReadyForQuery).add_integer(static_cast<char>(status));
 }
 

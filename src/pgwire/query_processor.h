@@ -3,6 +3,7 @@
 
 #include "pgwire/message_channel.h"
 #include "pgwire/portal_store.h"
+#include "pgwire/resumption/interrupted_requests.h"
 #include "pgwire/resumption/session_state_reporter.h"
 #include "pgwire/statement_monitor.h"
 #include "pgwire/transaction_gate.h"
@@ -52,14 +53,18 @@ class QueryProcessor {
 
  private:
   class PortalWriter;
-  // Whether the open transaction was lost with an earlier server, and whether the client knows that.
-  enum class TransactionLoss : uint8_t { kNone, kUnreported, kReported };
+  // Whether the open block was lost with an earlier server, and whether the client has had an error in it.
+  enum class BlockLoss : uint8_t { kNone, kUnreported, kReported };
 
   // Tells the client if status is a protocol violation or a lack of memory.
   void close_channel(const Status& status);
   // These fail only if the connection must end.
   Task<Status> process_buffered_messages();
+  // Between two messages.
   Task<Status> flush_output();
+  // Within a Query or an Execute.
+  Task<Status> flush_partial_replies();
+  Task<Status> write_replies();
   // At the end of a request. If the next one is buffered, it need not wait for the log or the socket.
   bool try_flush_in_background();
   // Returns once input has arrived.
@@ -79,14 +84,29 @@ class QueryProcessor {
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql, std::span<const TypeId> parameter_types);
   Result<BoundPortal*> open_portal(const BindMessage& message, const WireStatementPointer& statement);
   Task<Status> execute_portal(BoundPortal& bound, uint64_t row_limit, bool ends_implicit_transaction);
+  // Sends no reply.
+  Task<Status> roll_back_block();
+  void record_application_name();
   void record_query_start(std::string_view shown_text);
   void prefetch_state() const;
   void prefetch_pipeline();
-  // These two tell the client of a TransactionLoss::kUnreported that would otherwise cause no error.
-  bool is_lost_implicit_transaction() const;
-  Status end_lost_block(const WireStatement& statement);
   void report_error(Error error);
   void append_ready_for_query();
+
+  // ---- For sessions of a gateway, in query_processor_resumption.cc ----
+  // Sets progress_ to the state between two messages, at input_offset.
+  void record_progress(uint64_t input_offset);
+  void report_progress();
+  // Whether an earlier server may have executed the current message.
+  bool is_interrupted_message() const { return channel_.get_input_offset() <= interrupted_.end_offset; }
+  StatementEffect get_statement_effect(const WireStatement& statement) const;
+  // Fails the transaction, and returns the error that the client gets for error.
+  Error fail_resumed_transaction(Error error);
+  // After an interrupted message has failed or was skipped: opens or ends the block, as that message asked.
+  Task<Status> apply_requested_block_state();
+  void enter_lost_block();
+  // After statement has succeeded in a lost block.
+  Status end_lost_block(const WireStatement& statement);
 
   MessageChannel& channel_;
   SessionHandler& handler_;
@@ -98,7 +118,12 @@ class QueryProcessor {
   StatementMonitor monitor_;
   Activity activity_;
   TransactionGate::Permit permit_;
-  TransactionLoss loss_ = TransactionLoss::kNone;
+  SessionProgress progress_;
+  InterruptedRequests interrupted_;
+  BlockLoss block_loss_ = BlockLoss::kNone;
+  // An earlier server has left an implicit transaction open, or a reply incomplete.
+  bool must_fail_next_message_ = false;
+  bool has_bound_portal_ = false;  // since the last ReadyForQuery
   uint64_t progress_count_ = 0;
   bool is_waiting_for_input_ = false;
   bool is_skipping_until_sync_ = false;

@@ -89,6 +89,11 @@ class SessionSettings {
   std::vector<Setting> list_assigned_settings() const;
   // The reported parameters whose values differ from those that the previous call returned.
   std::vector<Setting> take_unreported_settings();
+  // Whether commit_changes() would leave other values than roll_back_changes().
+  bool has_uncommitted_changes() const {
+    return has_provisional_changes_ &&
+           std::ranges::any_of(entries_, [](const Entry& entry) { return entry.commit_value != entry.rollback_value; });
+  }
   // The names and values that committed transactions have set. The version grows whenever they may have changed.
   std::vector<std::pair<std::string, std::string>> list_committed_changes() const;
   uint64_t get_committed_version() const { return committed_version_; }

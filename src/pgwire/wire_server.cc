@@ -36,12 +36,19 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
     SIDEDB_CO_ASSIGN(SessionIdentity identity, read_session_identity(start.gateway_request->resumption->state));
     resumed_role = identity.login_role;
     resumed_key = identity.cancel_key;
+    start.database = identity.database;
     start.default_settings = std::move(identity.default_settings);
   }
   SIDEDB_CO_ASSIGN(const Login login, co_await authenticate_client(client, request, options_, resumed_role));
   // An endpoint without a catalog has one database.
   SIDEDB_CO_ASSIGN(const ObjectId database_id,
                    options_.read_access ? resolve_database(*login.access, request.database) : ObjectId());
+  if (resumed_role && database_id != start.database) {
+    co_return make_error(ErrorCode::kAdminShutdown, "terminating connection because database \"{}\" was dropped",
+                         request.database);
+  }
+  start.database = database_id;
+  start.input_offset = client.get_message_bytes();
   if (!resumed_role) start.default_settings = list_session_defaults(*login.access, login.role, database_id);
   std::unique_ptr<Stream> owned_stream = client.release_stream();
   Stream& stream = *owned_stream;

@@ -41,6 +41,13 @@ struct ListSessions {
   using Response = std::vector<SessionActivity>;
 };
 
+// For a gateway. After a change of the primary, its sessions are on no node until it has resumed them. It does that at
+// once for all of them, and answers when the primary has them.
+struct ResumeSessions {
+  static constexpr std::string_view kMethod = "session.resume_sessions";
+  using Response = Ok;
+};
+
 // Of a node's sessions, those that are starting included.
 struct SessionCounts {
   uint64_t role_count = 0;

@@ -11,7 +11,7 @@
 #include "sql/session/lock_statement.h"
 #include "sql/session/notification_statements.h"
 #include "sql/session/plan_execution.h"
-#include "sql/session/transaction_effects.h"
+#include "sql/session/statement_effects.h"
 
 namespace sidedb {
 namespace {
@@ -102,11 +102,21 @@ class SqlSession final : public BaseSession, public RestorableSession {
     return engine_->check_may_keep_schema_lock(get_connection().get_settings().get_authorization().get_login_role());
   }
 
-  std::string_view find_unrestorable_state() const override {
+  std::string_view find_unrestorable_state() override {
+    // The loss of the open transaction would undo its DROP.
+    has_temporary_objects_ = (has_temporary_objects_ && get_transaction_start()) ||
+                             has_temporary_objects(*engine_->get_catalog(), temporary_schema_);
+    if (has_temporary_objects_) return "a temporary object";
     if (is_listening()) return "a LISTEN";  // its client must learn that it may have missed notifications
-    if (has_temporary_objects(*engine_->get_catalog(), temporary_schema_)) return "a temporary object";
     return engine_->has_session_locks() ? "an advisory lock" : "";
   }
+
+  bool may_commit_unrestorable_state() const override {
+    return (has_executed_listen_ || temporary_schema_ != get_connection().get_settings().get_temporary_schema()) &&
+           get_transaction_start();
+  }
+
+  void enter_lost_block() override { replace_transaction_by_lost_block(); }
 
   std::string_view get_statement_text(const WireStatement& prepared) const override {
     const auto& statement = static_cast<const SqlStatement&>(prepared);
@@ -114,8 +124,8 @@ class SqlSession final : public BaseSession, public RestorableSession {
     return statement.tree->get_statement_text(0);
   }
 
-  TransactionEffects list_transaction_effects(std::string_view sql) const override {
-    return parse_transaction_effects(sql);
+  std::optional<StatementEffects> list_statement_effects(std::string_view sql) const override {
+    return parse_statement_effects(sql);
   }
 
   void interrupt(const Error& error) override {
@@ -263,6 +273,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
     if (portal.state) return static_cast<PendingResult&>(*portal.state).write_rows(writer);
     if (statement.plan) return execute_plan(state_, portal, writer);
     const ParseNode& node = statement.get_node();
+    if (node.node_case == PG_QUERY__NODE__NODE_LISTEN_STMT) has_executed_listen_ = true;
     if (node.node_case == PG_QUERY__NODE__NODE_LISTEN_STMT || node.node_case == PG_QUERY__NODE__NODE_NOTIFY_STMT)
       return execute_notification_statement(state_, node);
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock_statement(state_, *node.lock_stmt);
@@ -277,7 +288,10 @@ class SqlSession final : public BaseSession, public RestorableSession {
     co_return Ok{};
   }
 
-  void begin_transaction() override { engine_->begin_transaction(); }
+  void begin_transaction() override {
+    has_executed_listen_ = false;
+    engine_->begin_transaction();
+  }
   Task<Status> commit_transaction() override {
     temporary_schema_ = get_connection().get_settings().get_temporary_schema();
     if (!state_.commit_actions.empty()) return run_commit_actions_and_commit(state_);
@@ -313,7 +327,9 @@ class SqlSession final : public BaseSession, public RestorableSession {
   StatementCache& statement_cache_;
   SessionState state_;
   ObjectId database_;
-  std::string temporary_schema_;  // at the last commit; the connection may be destroyed first
+  std::string temporary_schema_;        // at the last commit; the connection may be destroyed first
+  bool has_temporary_objects_ = false;  // at the last find_unrestorable_state()
+  bool has_executed_listen_ = false;    // in the open transaction
 };
 
 }  // namespace

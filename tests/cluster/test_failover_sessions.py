@@ -1,15 +1,14 @@
 """Sessions on the gateway outlive the primary: at a crash, at a pause and at a planned switchover."""
 
 import concurrent.futures
-import json
-import signal
 import threading
 
 import psycopg
 import pytest
 from psycopg import errors
 from psycopg.pq import ExecStatus, TransactionStatus
-from support.cluster import SIDEDB, run_cluster, run_program, wait_until
+from support.cluster import run_cluster, wait_until
+from support.failover import replace_primary, switch_primary
 
 SLEEP = "SELECT pg_sleep(600)"
 
@@ -33,26 +32,6 @@ def connect(cluster):
     yield open_connection
     for connection in connections:
         connection.close()
-
-
-def switch_primary(cluster, *options, check=True):
-    result = run_program(
-        SIDEDB, "primary", "switchover", "--cluster", cluster.cluster_file, "--json", *options, check=check
-    )
-    return json.loads(result.stdout) if check else result
-
-
-def replace_primary(cluster, method="kill"):
-    name = cluster.list_nodes("primary")[0]["name"]
-    if method == "switchover":
-        switch_primary(cluster, "--grace-seconds=0")
-        return
-    cluster.signal_node(name, signal.SIGSTOP)
-    if method == "pause":
-        wait_until(lambda: cluster.list_nodes("primary")[0]["name"] != name, "a standby has taken over")
-    cluster.kill_node(name)
-    wait_until(lambda: cluster.list_nodes("primary")[0]["name"] != name, "a standby has taken over")
-    cluster.start_node(name)
 
 
 def read_value(connection, query):
@@ -106,7 +85,8 @@ def test_no_statement_of_a_lost_block_commits(cluster, connect):
         continued.execute("INSERT INTO items VALUES (%s)", [10])
     with pytest.raises(errors.InFailedSqlTransaction):
         continued.execute("INSERT INTO items VALUES (11)")
-    assert continued.execute("COMMIT").statusmessage == "ROLLBACK"
+    with pytest.raises(errors.SerializationFailure):
+        continued.execute("COMMIT")
     committed.execute("")
     replace_primary(cluster)
     with pytest.raises(errors.SerializationFailure):

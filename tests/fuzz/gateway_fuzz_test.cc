@@ -19,6 +19,10 @@ std::string make_wire_message(char type, std::string_view body) {
   return output;
 }
 
+std::string make_progress_message(uint64_t input_offset) {
+  return make_wire_message(kSessionProgressMessage, serialize(SessionProgress{input_offset}));
+}
+
 // Pipelined queries, and their replies as the server sends them and as the client gets them.
 struct Conversation {
   std::vector<std::string> queries;
@@ -28,12 +32,15 @@ struct Conversation {
 
 Conversation draw_conversation(Mutator& mutator) {
   Conversation conversation;
+  uint64_t input_offset = 0;
   for (uint64_t count = 1 + mutator.draw_integer(6); count > 0; --count) {
     conversation.queries.push_back(make_wire_message('Q', std::string(mutator.draw_integer(40), 'a' + count)));
     const std::string reply = make_wire_message('D', std::string(mutator.draw_integer(40), 'd')) +
                               make_wire_message('C', "tag") + make_wire_message('Z', "I");
     const SessionStateChange change{fmt::to_string(mutator.draw_integer(3)), "value"};
-    conversation.server_replies.push_back(make_wire_message(kSessionStateMessage, serialize(change)) + reply);
+    input_offset += conversation.queries.back().size();
+    conversation.server_replies.push_back(make_wire_message(kSessionStateMessage, serialize(change)) + reply +
+                                          make_progress_message(input_offset));
     conversation.client_replies += reply;
   }
   return conversation;
@@ -53,7 +60,7 @@ std::string take_requests(SessionTracker& tracker) {
 
 void complete_login(SessionTracker& tracker) {
   std::string output;
-  tracker.add_server_bytes(make_wire_message('Z', "I"), output);
+  tracker.add_server_bytes(make_wire_message('Z', "I") + make_progress_message(0), output);
 }
 
 void check_resumption_at_random_byte(Mutator& mutator) {
@@ -80,12 +87,17 @@ void check_resumption_at_random_byte(Mutator& mutator) {
   }
   ASSERT_TRUE(conversation.client_replies.starts_with(client_input));
   ASSERT_EQ(tracker.describe_resumption_obstacle(), "");
-  // The next server learns of each request without a complete reply, and executes only those that none has received.
+  // The next server gets each request without a complete reply, and learns which of them one may have executed.
+  const size_t answered_count = replied_count - (unread_reply.empty() ? 0 : 1);
   const size_t answered_bytes =
-      replied_bytes - (unread_reply.empty() ? 0 : conversation.queries[replied_count - 1].size());
-  ASSERT_EQ(tracker.start_resumption().requests.messages, server_input.substr(answered_bytes));
+      replied_bytes - (unread_reply.empty() ? 0 : conversation.queries[answered_count].size());
+  ASSERT_EQ(std::ranges::count(client_input, 'Z'), answered_count);
+  ASSERT_TRUE(client_input.empty() || client_input.ends_with(make_wire_message('Z', "I")));
+  const SessionResumption resumption = tracker.start_resumption();
+  ASSERT_EQ(resumption.progress.input_offset, answered_bytes);
+  ASSERT_EQ(resumption.interrupted_offset, server_input.size());
   tracker.add_client_bytes(unread_requests);
-  ASSERT_EQ(server_input + take_requests(tracker), requests);
+  ASSERT_EQ(take_requests(tracker), requests.substr(answered_bytes));
 }
 
 void relay_mutated_streams(Mutator& mutator, SessionTracker& tracker) {

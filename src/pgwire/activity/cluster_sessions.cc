@@ -43,9 +43,14 @@ Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, CountSe
 }
 
 Task<ClusterSessions> list_cluster_sessions(const ClusterConfig& cluster) {
+  ClusterSessions result;
+  const std::vector<const NodeConfig*> gateways = cluster.list_nodes(Role::kGateway);
+  const std::vector<Status> resumptions = co_await call_endpoint_nodes(gateways, ResumeSessions{}, kListTimeout);
+  for (size_t index = 0; index < gateways.size(); ++index) {
+    if (resumptions[index].has_error(ErrorCode::kTimeout)) result.silent_nodes.push_back(gateways[index]->name);
+  }
   const std::vector<const NodeConfig*> nodes = list_endpoint_nodes(cluster);
   auto responses = co_await call_endpoint_nodes(nodes, ListSessions{}, kListTimeout);
-  ClusterSessions result;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (responses[index].has_error(ErrorCode::kTimeout)) result.silent_nodes.push_back(nodes[index]->name);
     if (!responses[index]) continue;

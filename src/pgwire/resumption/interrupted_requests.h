@@ -1,8 +1,10 @@
-// Decides what a client is told about the requests that a lost primary has not answered. Nothing is executed.
+// What a lost primary may have done with the requests that it has not answered.
+//
+// The next primary processes those requests like any others, but each statement that is not repeatable fails instead of
+// running. So the client gets the messages that it would get after any other error.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
+#include "pgwire/portal_store.h"
 #include "pgwire/resumption/restorable_session.h"
 #include "pgwire/resumption/resumption_messages.h"
 
@@ -10,17 +12,21 @@ namespace sidedb {
 
 // kSerializationFailure.
 Error make_lost_transaction_error();
+// kOutcomeUnknown.
+Error make_unknown_outcome_error();
 
-struct InterruptionOutcome {
-  std::string replies;
-  bool is_in_block = false;  // the block stays aborted until the client ends it
-  bool is_skipping_until_sync = false;
-  bool is_loss_unreported = false;  // the client awaits no reply, so its next statement must fail
+struct InterruptedRequests {
+  uint64_t end_offset = 0;
+  bool has_unrepeatable_statement = false;
+  bool may_have_committed = false;
+  bool changes_session = false;  // if they have committed
+  // By the end offset of each message that executes statements: whether the client has asked for an open transaction
+  // block by then. It may already have sent later requests that rely on that.
+  std::map<uint64_t, bool> block_states;
 };
 
-// find_statement_text returns the text of a statement that was prepared earlier, if it is known.
-InterruptionOutcome answer_interrupted_requests(
-    const InterruptedRequests& requests, const RestorableSession& session,
-    absl::FunctionRef<std::optional<std::string_view>(std::string_view name)> find_statement_text);
+// messages is the input from progress.input_offset on. portals has the session's prepared statements.
+InterruptedRequests analyze_interrupted_requests(const SessionProgress& progress, std::string_view messages,
+                                                 const RestorableSession& session, const PortalStore& portals);
 
 }  // namespace sidedb

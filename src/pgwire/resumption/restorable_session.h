@@ -5,20 +5,32 @@
 
 namespace sidedb {
 
-enum class TransactionEffect : uint8_t { kNone, kBegin, kCommit, kRollback, kUnknown };
-using TransactionEffects = std::vector<TransactionEffect>;
+enum class BlockEffect : uint8_t { kNone, kBegin, kCommit, kRollback };
+
+struct StatementEffect {
+  BlockEffect block = BlockEffect::kNone;
+  bool is_chained = false;       // AND CHAIN
+  bool is_repeatable = false;    // it affects only the session, so a new server may execute it again
+  bool changes_session = false;  // once its transaction commits
+};
+using StatementEffects = std::vector<StatementEffect>;
 
 class RestorableSession {
  public:
   virtual ~RestorableSession() = default;
 
-  // Names state that outlives the transaction and that another server cannot restore. Empty if there is none. It is
-  // called after every statement.
-  virtual std::string_view find_unrestorable_state() const = 0;
+  // Names state that outlives the transaction and that another server cannot restore, whether the open transaction
+  // commits or not. Empty if there is none. It is called after every statement.
+  virtual std::string_view find_unrestorable_state() = 0;
+  // Whether the commit of the open transaction may add such state.
+  virtual bool may_commit_unrestorable_state() const = 0;
+  // Rolls back any open transaction, and leaves a failed block without savepoints. In it, SAVEPOINT succeeds without
+  // effect, because psycopg cannot end a transaction in which that has failed.
+  virtual void enter_lost_block() = 0;
   // The text from which statement can be prepared again.
   virtual std::string_view get_statement_text(const WireStatement& statement) const = 0;
-  // The effects of the statements in sql, without executing them. AND CHAIN adds a kBegin.
-  virtual TransactionEffects list_transaction_effects(std::string_view sql) const = 0;
+  // The effects of the statements in sql, without executing them. nullopt if sql cannot be parsed.
+  virtual std::optional<StatementEffects> list_statement_effects(std::string_view sql) const = 0;
 };
 
 }  // namespace sidedb

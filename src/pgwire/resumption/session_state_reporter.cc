@@ -1,5 +1,8 @@
 #include "pgwire/resumption/session_state_reporter.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+
 #include "common/serialization.h"
 #include "pgwire/message_io.h"
 
@@ -21,7 +24,18 @@ struct ReportedStatement {
   std::string sql;
   std::vector<TypeId> parameter_types;
   std::vector<ResultColumn> columns;
+  // At its preparation.
+  std::string time_zone;
+  SearchPath search_path;
 };
+
+constexpr std::string_view kTimeZoneSetting = "TimeZone";
+
+std::string format_quoted_search_path(const SearchPath& search_path) {
+  return absl::StrJoin(search_path, ",", [](std::string* output, const std::string& schema_name) {
+    absl::StrAppend(output, "\"", absl::StrReplaceAll(schema_name, {{"\"", "\"\""}}), "\"");
+  });
+}
 
 }  // namespace
 
@@ -32,14 +46,17 @@ Result<SessionIdentity> read_session_identity(const SessionStateEntries& state) 
   return make_error(ErrorCode::kAdminShutdown, "the session belongs to cluster {}", identity.cluster_id);
 }
 
-SessionStateReporter::SessionStateReporter(std::string& output, const RestorableSession& session,
-                                           SessionSettings& settings, PortalStore& portals, CancelKey cancel_key,
-                                           const SettingValues& default_settings)
+SessionStateReporter::SessionStateReporter(std::string& output, RestorableSession& session, SessionSettings& settings,
+                                           PortalStore& portals, const SessionIdentity& identity)
     : output_(output), session_(session), settings_(settings), portals_(portals) {
   portals_.start_recording_changes();
-  report_entry(kIdentityKey,
-               serialize(SessionIdentity{get_environment().log_identity.get_identity().cluster_id,
-                                         settings.get_authorization().get_login_role(), cancel_key, default_settings}));
+  report_entry(kIdentityKey, serialize(identity));
+}
+
+void SessionStateReporter::report_progress(const SessionProgress& progress) {
+  if (std::exchange(reported_progress_, progress) == progress && output_.empty()) return;
+  const MessageBuilder message(output_, kSessionProgressMessage);
+  append_serialized(output_, progress);
 }
 
 void SessionStateReporter::report_entry(std::string_view key, std::optional<std::string> value) {
@@ -52,7 +69,8 @@ void SessionStateReporter::report_statement(std::string_view name) {
   if (const Result<const WireStatementPointer*> pointer = portals_.get_statement(name)) {
     const WireStatement& statement = ***pointer;
     value = serialize(ReportedStatement{std::string(session_.get_statement_text(statement)), statement.parameter_types,
-                                        statement.columns});
+                                        statement.columns, settings_.get_setting(kTimeZoneSetting)->value,
+                                        settings_.get_search_path()});
   }
   if (name.empty()) is_unnamed_statement_reported_ = value.has_value();
   report_entry(fmt::format("{}{}", kStatementKeyPrefix, name), std::move(value));
@@ -100,14 +118,33 @@ Status SessionStateReporter::restore_settings(std::string_view value) {
   return make_error(ErrorCode::kInvalidAuthorization, "the session's role was renamed or dropped");
 }
 
+// A statement keeps the time zone of its literals. Each execution resolves its names again, so any search path that
+// gives it the same columns will do.
+Task<Result<WireStatementPointer>> SessionStateReporter::restore_statement(std::string_view value,
+                                                                           const PrepareFunction& prepare_statement) {
+  SIDEDB_CO_ASSIGN(const ReportedStatement reported, deserialize<ReportedStatement>(value));
+  std::vector<SearchPath> search_paths{reported.search_path};
+  if (reported.search_path != settings_.get_search_path()) search_paths.push_back(settings_.get_search_path());
+  for (const SearchPath& search_path : search_paths) {
+    if (reported.time_zone != settings_.get_setting(kTimeZoneSetting)->value)
+      SIDEDB_CO_TRY(settings_.set_value(kTimeZoneSetting, reported.time_zone, SettingScope::kTransaction));
+    if (search_path != settings_.get_search_path())
+      SIDEDB_CO_TRY(
+          settings_.set_value("search_path", format_quoted_search_path(search_path), SettingScope::kTransaction));
+    const Result<WireStatementPointer> statement = co_await prepare_statement(reported.sql, reported.parameter_types);
+    settings_.roll_back_changes();
+    if (statement && (*statement)->columns == reported.columns) co_return statement;
+  }
+  co_return WireStatementPointer();
+}
+
 Task<Status> SessionStateReporter::restore_state(const SessionStateEntries& state, PrepareFunction prepare_statement) {
   if (const auto entry = state.find(kSettingsKey); entry != state.end()) SIDEDB_CO_TRY(restore_settings(entry->second));
   for (const auto& [key, value] : state) {
     if (!key.starts_with(kStatementKeyPrefix)) continue;
-    SIDEDB_CO_ASSIGN(const ReportedStatement reported, deserialize<ReportedStatement>(value));
-    const Result<WireStatementPointer> statement = co_await prepare_statement(reported.sql, reported.parameter_types);
-    if (statement && (*statement)->columns == reported.columns) {
-      SIDEDB_CO_TRY(portals_.add_statement(key.substr(kStatementKeyPrefix.size()), *statement));
+    SIDEDB_CO_ASSIGN(WireStatementPointer statement, co_await restore_statement(value, prepare_statement));
+    if (statement) {
+      SIDEDB_CO_TRY(portals_.add_statement(key.substr(kStatementKeyPrefix.size()), std::move(statement)));
     } else {
       report_entry(key, std::nullopt);
     }

@@ -12,6 +12,7 @@ struct SessionIdentity {
   RoleId login_role;
   CancelKey cancel_key;
   SettingValues default_settings;
+  ObjectId database;
 };
 
 // Fails if state is of another cluster.
@@ -20,13 +21,15 @@ Result<SessionIdentity> read_session_identity(const SessionStateEntries& state);
 // Belongs to the connection's event loop. The constructor's arguments outlive it.
 class SessionStateReporter {
  public:
-  SessionStateReporter(std::string& output, const RestorableSession& session, SessionSettings& settings,
-                       PortalStore& portals, CancelKey cancel_key, const SettingValues& default_settings);
+  SessionStateReporter(std::string& output, RestorableSession& session, SessionSettings& settings, PortalStore& portals,
+                       const SessionIdentity& identity);
 
-  const RestorableSession& get_session() const { return session_; }
-  // Call it before each message that tells the client of a change.
+  RestorableSession& get_session() const { return session_; }
+  // Call it last before each write. Appends nothing if there is neither output nor progress.
+  void report_progress(const SessionProgress& progress);
+  // Call it after each statement, while the settings are still those under which that has run.
   void report_changes();
-  // The same before a wait for the client. Most unnamed statements are bound by then, and are never reported.
+  // The same before a write between two messages. Most unnamed statements are bound by then, and are never reported.
   void report_changes_and_unnamed_statement();
   void record_unnamed_bind() { is_unnamed_statement_bound_ = true; }
 
@@ -39,11 +42,15 @@ class SessionStateReporter {
   void report_entry(std::string_view key, std::optional<std::string> value);
   void report_statement(std::string_view name);
   Status restore_settings(std::string_view value);
+  // Null if the statement is left out.
+  Task<Result<WireStatementPointer>> restore_statement(std::string_view value,
+                                                       const PrepareFunction& prepare_statement);
 
   std::string& output_;
-  const RestorableSession& session_;
+  RestorableSession& session_;
   SessionSettings& settings_;
   PortalStore& portals_;
+  std::optional<SessionProgress> reported_progress_;
   uint64_t settings_version_ = 0;
   std::string reported_settings_;
   std::string_view reported_unrestorable_state_;

@@ -34,6 +34,7 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   Task<Status> describe_statement(ParsedStatement& statement);
   Status check_statement_allowed(const ParsedStatement& statement) const;
   void begin_implicit_transaction() { transaction_.begin_implicit_transaction(); }
+  void replace_transaction_by_lost_block() { transaction_.enter_lost_block(); }
   void end_command() { transaction_.end_command(); }
   // Several statements in one Query message count as a transaction block too.
   bool is_in_block() const {

@@ -36,7 +36,8 @@ TransactionStatus TransactionControl::get_status() const {
 Status TransactionControl::check_statement_allowed(const ParseNode& statement) const {
   if (state_ != State::kFailedBlock) return Ok{};
   if (statement.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT &&
-      recovers_from_failure(*statement.transaction_stmt))
+      (recovers_from_failure(*statement.transaction_stmt) ||
+       (is_block_lost_ && statement.transaction_stmt->kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT)))
     return Ok{};
   return make_failed_transaction_error();
 }
@@ -70,6 +71,12 @@ void TransactionControl::fail_transaction() {
   if (is_in_block) state_ = State::kFailedBlock;
 }
 
+void TransactionControl::enter_lost_block() {
+  roll_back_transaction();
+  state_ = State::kFailedBlock;
+  is_block_lost_ = true;
+}
+
 Task<Result<std::string_view>> TransactionControl::execute_statement(const PgQuery__TransactionStmt& statement) {
   if (statement.kind >= PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_PREPARE) {
     co_return make_unsupported_error("two-phase commit");
@@ -85,6 +92,7 @@ Task<Result<std::string_view>> TransactionControl::execute_statement(const PgQue
     connection_.send_notice(Severity::kWarning,
                             {ErrorCode::kNoActiveSqlTransaction, "there is no transaction in progress"});
   }
+  is_block_lost_ = false;
   const bool commits =
       statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT && state_ != State::kFailedBlock;
   if (commits) {
@@ -109,6 +117,7 @@ Result<std::string_view> TransactionControl::execute_savepoint_command(const PgQ
   if (state_ == State::kImplicit) return make_no_block_error("a savepoint");
   const std::string_view name = statement.savepoint_name;
   if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT) {
+    if (is_block_lost_) return "SAVEPOINT";
     if (savepoints_.size() == kMaximumSavepointCount) {
       return make_error(ErrorCode::kProgramLimitExceeded,
                         "a transaction cannot have more than {} unreleased savepoints", kMaximumSavepointCount);

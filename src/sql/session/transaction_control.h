@@ -52,6 +52,8 @@ class TransactionControl {
   // Rolls back at once, to the newest savepoint if there is one, releasing the locks. A block stays failed until the
   // client rolls back too.
   void fail_transaction();
+  // As RestorableSession::enter_lost_block().
+  void enter_lost_block();
 
   // BEGIN, COMMIT, ROLLBACK or a savepoint command, in an open or failed transaction. Returns the command tag.
   Task<Result<std::string_view>> execute_statement(const PgQuery__TransactionStmt& statement);
@@ -81,6 +83,7 @@ class TransactionControl {
   TransactionProperties& properties_;
   TransactionBackend& backend_;
   State state_ = State::kIdle;
+  bool is_block_lost_ = false;
   uint64_t statement_count_ = 0;         // of the transaction, the running one included
   bool shares_start_timestamp_ = false;  // the next statement belongs to the command that has begun the transaction
   std::vector<Savepoint> savepoints_;    // while there is one, the backend's transaction is open even in a failed block

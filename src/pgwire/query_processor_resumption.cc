@@ -1,0 +1,126 @@
+// The part of QueryProcessor that reports a session's progress to its gateway, and continues from such a report.
+#include "pgwire/query_processor.h"
+
+namespace sidedb {
+
+Task<Status> QueryProcessor::resume_session(TransactionGate::Permit permit, const SessionResumption& resumption) {
+  permit_ = std::move(permit);
+  if (reporter_ == nullptr) co_return make_error(ErrorCode::kProtocolViolation, "this endpoint resumes no session");
+  SessionStateReporter::PrepareFunction prepare =
+      [this](std::string_view sql, std::span<const TypeId> types) -> Task<Result<WireStatementPointer>> {
+    Result<WireStatementPointer> statement = co_await prepare_statement(sql, types);
+    handler_.fail_transaction(make_lost_transaction_error());  // releases the statement's locks
+    co_return statement;
+  };
+  SIDEDB_CO_TRY(co_await reporter_->restore_state(resumption.state, std::move(prepare)));
+  // The next ReadyForQuery sends all reported parameters, since the client may have those of a lost transaction.
+  record_application_name();
+  activity_.ready_time = convert_wall_time_to_timestamp(get_environment().get_wall_time());
+
+  progress_ = resumption.progress;
+  const size_t interrupted_bytes =
+      std::max(resumption.interrupted_offset, progress_.input_offset) - progress_.input_offset;
+  while (channel_.get_unread_input().size() < interrupted_bytes)
+    SIDEDB_CO_TRY(co_await channel_.read_input(interrupted_bytes - channel_.get_unread_input().size()));
+  interrupted_ = analyze_interrupted_requests(progress_, channel_.get_unread_input().substr(0, interrupted_bytes),
+                                              reporter_->get_session(), portals_);
+  if (interrupted_.may_have_committed && interrupted_.changes_session) {
+    co_return make_error(ErrorCode::kOutcomeUnknown,
+                         "terminating connection because the primary changed, and it is unknown whether a transaction "
+                         "that changes the session has committed");
+  }
+  if (progress_.transaction >= ClientTransaction::kBlock) enter_lost_block();
+  if (progress_.transaction == ClientTransaction::kBlock) block_loss_ = BlockLoss::kUnreported;
+  must_fail_next_message_ = progress_.transaction == ClientTransaction::kImplicit || progress_.is_partially_answered;
+  is_skipping_until_sync_ = progress_.is_skipping_until_sync;
+  co_return Ok{};
+}
+
+void QueryProcessor::record_progress(uint64_t input_offset) {
+  progress_.input_offset = input_offset;
+  if (must_fail_next_message_) return;  // the earlier server's report still holds
+  const TransactionStatus status = handler_.get_transaction_status();
+  ClientTransaction transaction = ClientTransaction::kNone;
+  if (status == TransactionStatus::kInTransaction || block_loss_ == BlockLoss::kUnreported) {
+    transaction = ClientTransaction::kBlock;
+  } else if (status == TransactionStatus::kFailed) {
+    transaction = ClientTransaction::kFailedBlock;
+  } else if (has_bound_portal_ && !is_skipping_until_sync_ &&
+             (portals_.may_have_runnable_portal() || handler_.get_transaction_start())) {
+    transaction = ClientTransaction::kImplicit;
+  }
+  progress_ = {.input_offset = input_offset,
+               .transaction = transaction,
+               .has_uncommitted_state =
+                   transaction != ClientTransaction::kNone &&
+                   (settings_.has_uncommitted_changes() || reporter_->get_session().may_commit_unrestorable_state()),
+               .is_skipping_until_sync = is_skipping_until_sync_,
+               .may_have_committed = input_offset < interrupted_.end_offset && interrupted_.may_have_committed};
+}
+
+void QueryProcessor::report_progress() {
+  if (portals_.may_have_runnable_portal()) {
+    progress_.has_bound_command = std::ranges::any_of(portals_.list_idle_portals(), [](const BoundPortal* bound) {
+      return bound->is_runnable && !bound->portal.statement->returns_rows;
+    });
+  }
+  reporter_->report_progress(progress_);
+}
+
+StatementEffect QueryProcessor::get_statement_effect(const WireStatement& statement) const {
+  const RestorableSession& session = reporter_->get_session();
+  const std::optional<StatementEffects> effects = session.list_statement_effects(session.get_statement_text(statement));
+  return effects && !effects->empty() ? effects->front() : StatementEffect{};
+}
+
+Error QueryProcessor::fail_resumed_transaction(Error error) {
+  const bool is_in_block = handler_.get_transaction_status() != TransactionStatus::kIdle;
+  // Whatever the error is, the earlier server may not have had it.
+  const bool hides_outcome = is_interrupted_message() && interrupted_.has_unrepeatable_statement;
+  if (hides_outcome) {
+    // If the client's BEGIN has failed there too, its later requests have committed by themselves.
+    if (!is_in_block) interrupted_.may_have_committed = true;
+    error = interrupted_.may_have_committed ? make_unknown_outcome_error() : make_lost_transaction_error();
+  } else if (block_loss_ == BlockLoss::kUnreported ||
+             (block_loss_ == BlockLoss::kReported && error.code == ErrorCode::kInvalidSavepointSpecification)) {
+    error = make_lost_transaction_error();
+  }
+  handler_.fail_transaction(error);
+  if (is_in_block && (hides_outcome || block_loss_ != BlockLoss::kNone)) enter_lost_block();
+  return error;
+}
+
+Task<Status> QueryProcessor::apply_requested_block_state() {
+  const auto state = interrupted_.block_states.find(channel_.get_input_offset());
+  if (state == interrupted_.block_states.end() || !interrupted_.has_unrepeatable_statement) co_return Ok{};
+  if (state->second == (handler_.get_transaction_status() != TransactionStatus::kIdle)) co_return Ok{};
+  if (state->second) {
+    enter_lost_block();
+    co_return Ok{};
+  }
+  block_loss_ = BlockLoss::kNone;
+  co_return co_await roll_back_block();
+}
+
+void QueryProcessor::enter_lost_block() {
+  reporter_->get_session().enter_lost_block();
+  block_loss_ = BlockLoss::kReported;
+}
+
+// COMMIT in a failed block succeeds as a rollback, which most drivers take for a commit. An earlier error does not
+// suffice, because drivers discard those of their own statements.
+Status QueryProcessor::end_lost_block(const WireStatement& statement) {
+  const StatementEffect effect = get_statement_effect(statement);
+  if (effect.block == BlockEffect::kNone) return Ok{};
+  block_loss_ = effect.is_chained ? BlockLoss::kReported : BlockLoss::kNone;
+  if (effect.block != BlockEffect::kRollback) return make_lost_transaction_error();
+  if (!effect.is_chained) return Ok{};
+  const Error error{
+      ErrorCode::kAdminShutdown,
+      "terminating connection because the primary changed, and AND CHAIN needs the isolation level of the "
+      "lost transaction"};
+  channel_.close(error);
+  return error;
+}
+
+}  // namespace sidedb

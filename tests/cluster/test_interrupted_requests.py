@@ -1,0 +1,304 @@
+"""The replies, the transaction status and the session state after a change of the primary, message by message.
+
+Each test prepares many sessions and then changes the primary once.
+"""
+
+import os
+import signal
+import socket
+import struct
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg import errors
+from support.cluster import run_cluster, wait_until
+from support.failover import replace_primary, switch_primary
+from support.protocol import build_execute_message, build_portal_messages, encode_messages
+
+SYNC = (b"S", b"")
+FLUSH = (b"H", b"")
+INSERT = "INSERT INTO items VALUES (1)"
+CLOSED = "closed"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), "--standbys=1", "--loaders=1", "--scan-workers=1") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def connect(cluster):
+    url = cluster.get_status()["stable_primary_url"]
+    connections = []
+
+    def open_connection(**options):
+        connections.append(psycopg.connect(url, autocommit=True, sslmode="disable", prepare_threshold=None, **options))
+        return connections[-1]
+
+    open_connection().execute("DROP TABLE IF EXISTS items; CREATE TABLE items (id int)")
+    yield open_connection
+    for connection in connections:
+        connection.close()
+
+
+def build_query(sql):
+    return [(b"Q", sql.encode() + b"\0")]
+
+
+def build_statement(sql):
+    return [*build_portal_messages("", sql), build_execute_message("")]
+
+
+def send_messages(connection, *messages):
+    with socket.socket(fileno=os.dup(connection.fileno())) as duplicate:
+        duplicate.settimeout(120)
+        duplicate.sendall(encode_messages(*messages))
+
+
+def read_replies(connection, count):
+    """The next count command tags, SQLSTATEs and transaction statuses, or fewer and CLOSED."""
+
+    def read_bytes(size):
+        data = b""
+        while len(data) < size and (part := duplicate.recv(size - len(data))):
+            data += part
+        return data
+
+    replies = []
+    with socket.socket(fileno=os.dup(connection.fileno())) as duplicate:
+        duplicate.settimeout(120)
+        while len(replies) < count:
+            if not (header := read_bytes(5)):
+                return [*replies, CLOSED]
+            kind, size = struct.unpack("!ci", header)
+            body = read_bytes(size - 4).decode(errors="replace")
+            if kind in b"CZ":
+                replies.append(body.rstrip("\0"))
+            elif kind == b"E":
+                replies += [field[1:] for field in body.split("\0") if field.startswith("C")]
+    return replies
+
+
+def assert_session_is_in_step(connection):
+    send_messages(connection, *build_query("ROLLBACK; SELECT 1 FROM generate_series(1, 7)"))
+    assert read_replies(connection, 3) == ["ROLLBACK", "SELECT 7", "I"]
+
+
+# The answered messages, their replies, the messages that the paused primary gets, and the replies to those.
+INTERRUPTIONS = [
+    ([], [], build_query("BEGIN"), ["BEGIN", "T"]),
+    ([], [], [*build_statement("BEGIN ISOLATION LEVEL SERIALIZABLE"), SYNC], ["BEGIN", "T"]),
+    ([], [], build_query("DISCARD ALL"), ["DISCARD ALL", "I"]),
+    ([], [], build_query("SET app.tenant = 1; RESET ROLE"), ["SET", "RESET", "I"]),
+    (build_query("BEGIN"), ["BEGIN", "T"], build_query("ROLLBACK"), ["ROLLBACK", "I"]),
+    (build_query("BEGIN"), ["BEGIN", "T"], build_query("DEALLOCATE ALL"), ["40001", "E"]),
+    (build_query("BEGIN"), ["BEGIN", "T"], [*build_statement("SAVEPOINT nested"), SYNC], ["SAVEPOINT", "T"]),
+    (
+        [],
+        [],
+        [
+            *build_query("BEGIN; SAVEPOINT nested"),
+            *build_query(INSERT),
+            *build_query("ROLLBACK TO nested"),
+            *build_query("SAVEPOINT next"),
+        ],
+        ["BEGIN", "SAVEPOINT", "T", "40001", "E", "40001", "E", "SAVEPOINT", "E"],
+    ),
+    # JDBC with autosave.
+    (
+        [],
+        [],
+        [*build_statement("BEGIN"), *build_query("SAVEPOINT automatic"), *build_statement(INSERT), SYNC],
+        ["BEGIN", "SAVEPOINT", "T", "40001", "E"],
+    ),
+    # After an error, a server skips a Query.
+    ([], [], [*build_statement(INSERT), *build_query(INSERT), SYNC], ["08007", "I"]),
+    (
+        [],
+        [],
+        [*build_query("BEGIN"), *build_query(INSERT), *build_query("COMMIT"), *build_query("BEGIN")],
+        ["BEGIN", "T", "08007", "E", "08007", "I", "BEGIN", "T"],
+    ),
+    (
+        [],
+        [],
+        [*build_statement("BEGIN"), *build_statement(INSERT), *build_statement("COMMIT"), SYNC],
+        ["BEGIN", "08007", "I"],
+    ),
+    ([*build_statement(INSERT), FLUSH], ["INSERT 0 1"], [SYNC], ["08007", "I"]),
+    (
+        [*build_statement("BEGIN"), *build_statement(INSERT), FLUSH],
+        ["BEGIN", "INSERT 0 1"],
+        [SYNC, *build_query("COMMIT")],
+        ["T", "08007", "I"],
+    ),
+    # The client has had an error, so the old primary has skipped the COMMIT.
+    (
+        [*build_statement("BEGIN"), *build_statement("SELECT 1 / 0"), FLUSH],
+        ["BEGIN", "22012"],
+        [*build_statement("COMMIT"), SYNC],
+        ["E"],
+    ),
+    (
+        [
+            *build_query("BEGIN"),
+            *build_portal_messages("rows", "SELECT generate_series(1, 9)"),
+            build_execute_message("rows", 1),
+            SYNC,
+        ],
+        ["BEGIN", "T", "T"],
+        [build_execute_message("rows", 1), SYNC],
+        ["40001", "E"],
+    ),
+    (
+        [*build_query("BEGIN"), *build_portal_messages("end", "COMMIT"), SYNC],
+        ["BEGIN", "T", "T"],
+        [build_execute_message("end"), SYNC],
+        ["08007", "E"],
+    ),
+    ([], [], [*build_statement("SELECT " + " " * 500_000 + "1"), *build_statement(INSERT), SYNC], ["08007", "I"]),
+    # The session's state would depend on the unknown outcome.
+    ([], [], build_query("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL"), ["08007", CLOSED]),
+    ([], [], build_query("SELECT set_config('app.tenant', '', false)"), ["08007", CLOSED]),
+    ([], [], build_query("SELECT set_config('app.tenant', '', true)"), ["08007", "I"]),
+    ([], [], build_query(f"CREATE TEMP TABLE items (id int); {INSERT}"), ["08007", CLOSED]),
+    (build_query("BEGIN; SET app.tenant = 1"), ["BEGIN", "SET", "T"], build_query("COMMIT"), ["08007", CLOSED]),
+    (build_query("BEGIN; SET app.tenant = 1"), ["BEGIN", "SET", "T"], build_query(INSERT), ["40001", "E"]),
+    (build_query("BEGIN; SET LOCAL app.tenant = 1"), ["BEGIN", "SET", "T"], build_query("COMMIT"), ["08007", "I"]),
+    (build_query("BEGIN; LISTEN changes"), ["BEGIN", "LISTEN", "T"], build_query("COMMIT"), ["08007", CLOSED]),
+    (
+        build_query("BEGIN; CREATE TEMP TABLE copy (id int)"),
+        ["BEGIN", "CREATE TABLE", "T"],
+        build_query("COMMIT"),
+        ["08007", CLOSED],
+    ),
+]
+
+
+def test_interrupted_requests_get_the_replies_of_an_ordinary_error(create_cluster):
+    # No standby takes over before the gateway has forwarded every request.
+    cluster = create_cluster("--standbys=1", "--loaders=1", "--scan-workers=0")
+    url = cluster.get_status()["stable_primary_url"]
+    sessions = [psycopg.connect(url, autocommit=True, sslmode="disable") for _ in INTERRUPTIONS]
+    sessions[0].execute("CREATE TABLE items (id int)")
+    for session, (answered_messages, replies, _, _) in zip(sessions, INTERRUPTIONS, strict=True):
+        send_messages(session, *answered_messages)
+        assert read_replies(session, len(replies)) == replies
+    primary_id, standby_id = (cluster.get_node(name)["pid"] for name in ("primary-1", "standby-1"))
+    os.kill(standby_id, signal.SIGSTOP)
+    os.kill(primary_id, signal.SIGSTOP)
+    for process_id in (standby_id, primary_id):
+        wait_until(lambda process_id=process_id: is_stopped(process_id), f"process {process_id} is stopped")
+    for session, (_, _, messages, _) in zip(sessions, INTERRUPTIONS, strict=True):
+        send_messages(session, *messages)
+    wait_until(lambda: count_unread_bytes(sessions) == 0, "the gateway has read the requests")
+    os.kill(standby_id, signal.SIGCONT)
+    for session, (answered_messages, _, messages, replies) in zip(sessions, INTERRUPTIONS, strict=True):
+        assert read_replies(session, len(replies)) == replies, repr([answered_messages, messages])[:500]
+        if CLOSED not in replies:
+            assert_session_is_in_step(session)
+        session.close()
+    with psycopg.connect(url) as connection:
+        assert connection.execute("SELECT count(*) FROM items").fetchone() == (0,)
+
+
+def is_stopped(process_id):
+    return all("\nState:\tT" in path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/status"))
+
+
+def count_unread_bytes(connections):
+    """Those that the clients have sent, and that the peers have not read."""
+    ports = set()
+    for connection in connections:
+        with socket.socket(fileno=os.dup(connection.fileno())) as duplicate:
+            ports.add((duplicate.getsockname()[1], duplicate.getpeername()[1]))
+    byte_count = 0
+    for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
+        _, local, remote, _, queues, *_ = line.split()
+        local_port, remote_port, unsent, unread = (
+            int(text, 16) for text in (local[-4:], remote[-4:], *queues.split(":"))
+        )
+        byte_count += unsent * ((local_port, remote_port) in ports) + unread * ((remote_port, local_port) in ports)
+    return byte_count
+
+
+def test_a_switchover_repeats_no_statement_after_a_skipped_query(cluster, connect):
+    session = connect()
+    send_messages(session, *build_statement("SELECT 1 / 0"), *build_query("SELECT 1"), SYNC, *build_query(INSERT))
+    assert read_replies(session, 4) == ["22012", "I", "INSERT 0 1", "I"]
+    switch_primary(cluster)
+    assert_session_is_in_step(session)
+    assert connect().execute("SELECT count(*) FROM items").fetchone() == (1,)
+
+
+def test_a_lost_block_never_commits_and_leaves_no_state(cluster, connect):
+    nested, failed, chained, zoned, dropping = (connect(application_name="billing") for _ in range(5))
+    dropping.execute("CREATE TEMP TABLE items (id int)")
+    for session in (nested, failed, chained):
+        session.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; {INSERT}; SAVEPOINT inner_block")
+    with pytest.raises(errors.DivisionByZero):
+        failed.execute("SELECT 1 / 0")
+    zoned.execute("BEGIN; SET LOCAL TimeZone = 'Asia/Tokyo'")
+    dropping.execute("BEGIN; DROP TABLE items")
+    for _ in range(2):
+        replace_primary(cluster, "switchover")
+        for session in (nested, failed):
+            with pytest.raises(errors.SerializationFailure):
+                session.execute("ROLLBACK TO inner_block")
+    for session in (nested, failed):
+        with pytest.raises(errors.SerializationFailure):
+            session.execute("COMMIT")
+        assert session.execute("SELECT count(*) FROM items").fetchone() == (0,)
+    # The next transaction would have another isolation level, or use the permanent table.
+    for session, statement in ((chained, "ROLLBACK AND CHAIN"), (dropping, "COMMIT")):
+        with pytest.raises(psycopg.OperationalError):
+            session.execute(statement)
+        assert session.closed
+    zoned.execute("ROLLBACK")
+    assert zoned.info.parameter_status("TimeZone") == zoned.execute("SHOW TimeZone").fetchone()[0] == "UTC"
+    query = "SELECT application_name FROM pg_stat_activity WHERE pid = pg_backend_pid()"
+    assert zoned.execute(query).fetchone() == ("billing",)
+
+
+def test_a_prepared_statement_keeps_its_time_zone_and_search_path(cluster, connect):
+    session = connect()
+    session.execute('''CREATE SCHEMA "Tenant ""1"""; CREATE TABLE "Tenant ""1""".bookings AS SELECT 7 AS id''')
+    select_tenant = '''SET LOCAL search_path = "Tenant ""1"""'''
+    session.execute(f"{select_tenant}; PREPARE by_path AS TABLE bookings")
+    session.execute("SET LOCAL TimeZone = 'Asia/Tokyo'; PREPARE by_zone AS SELECT timestamptz '2027-01-01'::text")
+    for _ in range(2):
+        switch_primary(cluster)
+        assert session.execute("EXECUTE by_zone").fetchone() == ("2026-12-31 15:00:00+00",)
+        with session.transaction():
+            session.execute(select_tenant)
+            assert session.execute("EXECUTE by_path").fetchone() == (7,)
+        assert session.execute("SHOW search_path").fetchone() == connect().execute("SHOW search_path").fetchone()
+
+
+def test_sessions_are_listed_and_terminated_right_after_a_switchover(cluster, connect):
+    administrator = connect()
+    sessions = [connect(application_name="expelled") for _ in range(20)]
+    switch_primary(cluster)
+    query = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE application_name = 'expelled'"
+    assert administrator.execute(query).fetchone() == (len(sessions),)
+    for session in sessions:
+        with pytest.raises(psycopg.OperationalError):
+            session.execute("SELECT 1")
+
+
+def test_a_session_is_not_resumed_in_another_database_of_the_same_name(cluster, connect):
+    connect().execute("CREATE DATABASE replaced")
+    session = connect(dbname="replaced")
+    gateway_id = cluster.get_node("gateway-1")["pid"]
+    os.kill(gateway_id, signal.SIGSTOP)
+    try:
+        switch_primary(cluster)
+        with cluster.connect_primary() as administrator:
+            administrator.execute("DROP DATABASE replaced")
+            administrator.execute("CREATE DATABASE replaced")
+    finally:
+        os.kill(gateway_id, signal.SIGCONT)
+    with pytest.raises(psycopg.OperationalError):
+        session.execute("CREATE TABLE misplaced (id int)")
