@@ -16,7 +16,7 @@ constexpr uint64_t kSampledRowsPerBlock = 64;
 
 Status visit_archived_entries(const Archive& archive, std::span<const LayerSlice> slices, const KeyRange& range,
                               EntryVisitor visit) {
-  const Status status = merge_slices(archive, slices, range, visit);
+  Status status = merge_slices(archive, slices, range, visit);
   if (!status.has_error(ErrorCode::kDataCorrupted)) return status;
   SIDEDB_ASSIGN(const auto heads, archive.list_heads());
   if (heads.empty())
