@@ -19,6 +19,8 @@ CREATE TABLE states (state state PRIMARY KEY, history state[]);
 INSERT INTO states VALUES ('new', '{new,NULL}'), ('shipped', '{new,shipped}');
 CREATE TABLE grades (grade grade CHECK (grade >= 'low'));
 INSERT INTO grades VALUES ('high');
+CREATE TABLE ratings (grade grade CHECK (grade >= 'low' AND get_price() > 0));
+INSERT INTO ratings VALUES ('high');
 CREATE TABLE orders (
     id serial PRIMARY KEY,
     second_id int DEFAULT nextval('orders_id_seq'),
@@ -109,6 +111,11 @@ def test_definition_is_bound_by_name_in_another_cluster(source, target):
 
 def test_check_is_verified_if_labels_have_another_order(source, target):
     assert_restore_fails("grades_grade_check", target, source.url, source.first_lsn, "grades")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaders cannot evaluate a check that calls a function")
+def test_check_with_a_function_is_verified_if_labels_have_another_order(source, target):
+    assert_restore_fails("ratings_grade_check", target, source.url, source.first_lsn, "ratings")
 
 
 def test_pg_depend_has_the_objects_of_literals(source):
