@@ -105,7 +105,7 @@ def compare_file(path, arguments, cluster, postgres):
                 report.add_finding(path.name, finding)
             if not comparison.is_connected():
                 return report, False
-    with connectors[0]() as reference, cluster.connect_primary() as primary:
+    with connectors[0]() as reference, connectors[2]() as primary:
         return report, drop_all_objects(reference) and drop_all_objects(primary)
 
 
@@ -116,7 +116,8 @@ def compare_files(paths, arguments):
         directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=arguments.output_directory))
         try:
             with run_cluster(directory, settings=CLUSTER_SETTINGS) as cluster, run_postgres() as postgres:
-                run_psql(postgres.url, "-c", f"CREATE DATABASE {DATABASE_NAME}")
+                for url in (postgres.url, cluster.primary_url):
+                    run_psql(url, "-c", f"CREATE DATABASE {DATABASE_NAME}")
                 for path in paths[len(reports) :]:
                     reports[path], is_reusable = compare_file(path, arguments, cluster, postgres)
                     if not is_reusable:

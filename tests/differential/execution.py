@@ -8,7 +8,7 @@ import threading
 
 import psycopg
 from psycopg import pq
-from support.sql_results import read_outcome
+from support.sql_results import Outcome, read_outcome
 
 
 def is_in_transaction(connection):
@@ -26,8 +26,9 @@ def wait_for_result(libpq):
 def run_statement(connection, text, copy_data=b""):
     """The outcome, with the rows in the order of arrival. Each line of COPY TO is a row."""
     libpq = connection.pgconn
-    if libpq.nonblocking:  # setting it fails on a lost connection
-        libpq.nonblocking = 0
+    if libpq.status != pq.ConnStatus.OK:
+        return Outcome(sqlstate="none", message="the connection is lost")
+    libpq.nonblocking = 0
     result = libpq.exec_(text.encode(errors="surrogateescape"))
     copied_rows = []
     while result.status in (pq.ExecStatus.COPY_IN, pq.ExecStatus.COPY_OUT):
@@ -43,7 +44,8 @@ def run_statement(connection, text, copy_data=b""):
             result = following_result
             if result.status in (pq.ExecStatus.COPY_IN, pq.ExecStatus.COPY_OUT):
                 break
-    outcome = read_outcome(connection, result)
+    # A query for a type's name would disturb the session, and the statement may have dropped the type.
+    outcome = read_outcome(connection, result, identify_type=lambda _, oid: oid)
     outcome.rows = outcome.rows or ([] if outcome.sqlstate else copied_rows)
     return outcome
 

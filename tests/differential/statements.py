@@ -76,6 +76,8 @@ def rewrite_for_coverage(statement):
 
     A temporary or unlogged relation becomes a permanent one, and EXPLAIN of a query becomes the query.
     """
+    if "pg_terminate_backend" in statement.text.lower():  # which can end the comparison's own sessions
+        return None
     flags = re.IGNORECASE | re.DOTALL
     text = re.sub(r"^(create\s+(?:or\s+replace\s+)?)(?:temp|temporary|unlogged)\s", r"\1", statement.text, flags=flags)
     explain = re.match(r"explain\s*(?:\([^)]*\)|(?:analy[sz]e\s+|verbose\s+)*)\s*(.*)", text, flags)

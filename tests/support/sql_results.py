@@ -40,7 +40,7 @@ def identify_type(connection, oid):
     return result.get_value(0, 0)
 
 
-def read_outcome(connection, result, statement=None):
+def read_outcome(connection, result, statement=None, identify_type=identify_type):
     """The rows are sorted if statement is given and has no ORDER BY."""
     outcome = Outcome(transaction_status=connection.pgconn.transaction_status)
     if result.status == pq.ExecStatus.FATAL_ERROR:
