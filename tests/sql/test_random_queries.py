@@ -66,8 +66,8 @@ class Comparison:
 
     def add_outcomes(self, statement, actual, expected):
         self.counts["total"] += 1
-        # PostgreSQL reports another modifier after its planner has removed a branch, but not in a Describe message.
-        for outcome in (actual, expected) if re.search("CASE|coalesce|nullif", statement) else ():
+        # PostgreSQL reports another modifier after it has removed a branch or inlined a function, but not in Describe.
+        for outcome in (actual, expected) if re.search("CASE|coalesce|nullif|copy_value", statement) else ():
             outcome.columns = [(name, type_oid, -1) for name, type_oid, _ in outcome.columns]
         if "0A000" in (actual.sqlstate, expected.sqlstate):
             self.counts["refused"] += expected.sqlstate is None

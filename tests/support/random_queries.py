@@ -144,6 +144,9 @@ ORDERED_AGGREGATES = {
 class QueryGenerator(random.Random):
     """A scope is a list of (column, family). Queries name their columns c0, c1 and so on."""
 
+    column_values = COLUMN_VALUES
+    total_templates = TOTAL_TEMPLATES
+
     def __init__(self, seed, tables):
         super().__init__(seed)
         self.tables = tables
@@ -154,11 +157,12 @@ class QueryGenerator(random.Random):
         def generate_value(values):
             return "NULL" if self.random() < 0.15 else f"'{self.choice(values)}'"
 
-        rows = ([str(i), *(generate_value(values) for *_, values in COLUMN_VALUES.values())] for i in range(row_count))
+        columns = self.column_values.values()
+        rows = ([str(i), *(generate_value(values) for *_, values in columns)] for i in range(row_count))
         return ", ".join(f"({', '.join(row)})" for row in rows)
 
     def generate_literal(self, family):
-        type_name, values = self.choice([entry[1:] for entry in COLUMN_VALUES.values() if entry[0] == family])
+        type_name, values = self.choice([entry[1:] for entry in self.column_values.values() if entry[0] == family])
         value = self.choice(values)
         if family in ("integer", "numeric") and value != "NaN" and self.random() < 0.6:
             return f"({value})" if family == "integer" or not value.isdigit() else f"({value}.0)"
@@ -166,14 +170,16 @@ class QueryGenerator(random.Random):
 
     def generate_expression(self, family, scope, depth, is_total=True):
         columns = [name for name, column_family in scope if column_family == family]
-        template_sets = [TOTAL_TEMPLATES] if is_total else [TOTAL_TEMPLATES, PARTIAL_TEMPLATES, PARTIAL_TEMPLATES]
+        template_sets = (
+            [self.total_templates] if is_total else [self.total_templates, PARTIAL_TEMPLATES, PARTIAL_TEMPLATES]
+        )
         if depth <= 0 or (self.random() < 0.15 and family != "boolean"):
             return self.choice(columns) if columns and self.random() < 0.75 else self.generate_literal(family)
         template = self.choice([item for each in template_sets for item in each["any"] + each.get(family, [])])
         return f"({self.fill_template(template, family, scope, depth - 1, is_total)})"
 
     def fill_template(self, template, family, scope, depth, is_total=True):
-        is_generic = template in TOTAL_TEMPLATES["any"] + PARTIAL_TEMPLATES["any"]
+        is_generic = template in self.total_templates["any"] + PARTIAL_TEMPLATES["any"]
         same_family = family if is_generic else self.choose_family(scope)
 
         def fill_placeholder(match):
@@ -192,7 +198,7 @@ class QueryGenerator(random.Random):
     def generate_table(self):
         """Returns a FROM item and its scope, which starts with its key."""
         alias = f"t{next(self.alias_numbers)}"
-        columns = [("id", "integer"), *((name, entry[0]) for name, entry in COLUMN_VALUES.items())]
+        columns = [("id", "integer"), *((name, entry[0]) for name, entry in self.column_values.items())]
         return f"{self.choice(self.tables)} {alias}", [(f"{alias}.{name}", family) for name, family in columns]
 
     def generate_projection(self):
@@ -206,7 +212,7 @@ class QueryGenerator(random.Random):
         return self.generate_relation(self.choose_families(), [], depth=2)
 
     def choose_families(self):
-        return self.choices([entry[0] for entry in COLUMN_VALUES.values()], k=self.randint(1, 3))
+        return self.choices([entry[0] for entry in self.column_values.values()], k=self.randint(1, 3))
 
     def generate_relation(self, families, outer_scope, depth):
         if depth > 0 and self.random() < 0.2:
