@@ -144,3 +144,22 @@ def test_shards_that_have_left_all_their_servers_are_restored(create_cluster):
     assert "No page server has all rows" in discard_commits(cluster)
     for table in ("t", "u"):
         assert_table_rows(cluster, table, OLD_ROWS)
+
+
+def test_a_shard_is_restored_from_a_server_that_it_had_just_left(create_cluster):
+    settings = ["replica_count=1", "minimum_history_ms=600000", "flush_interval_ms=200"]
+    cluster = start_cluster(create_cluster, "--page-servers=2", settings=settings)
+    cluster.run_command("node drain", "page-2")
+    load_text(cluster, "kept", "k,v\n6,6\n")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    take_snapshots(cluster, "page_server", ["page-2"])
+    cluster.run_command("node add", "page-2")
+    cluster.run_command("node drain", "page-1")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    take_snapshots(cluster, "page_server", ["page-1"])
+    take_snapshots(cluster, "log_node")
+    wait_until(lambda: cluster.get_node("page-1")["metrics"]["stored_bytes"] == 0, "the moved replicas have expired")
+    restore_snapshots(cluster)
+    assert "No page server has all rows" in discard_commits(cluster)
+    assert_table_rows(cluster, "t", [*OLD_ROWS, (6, 6)])
+    assert_table_rows(cluster, "u", OLD_ROWS)

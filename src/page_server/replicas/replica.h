@@ -53,6 +53,7 @@ struct Replica : ReplicaMetadata {
   std::shared_ptr<Memtable> active_memtable;
   // A committed record that is not applied yet removes the replica, so it is incomplete and ignores the log.
   bool is_abandoned = false;
+  TimePoint expiration_time = TimePoint::max();  // of a retired replica, whatever the history horizon is
   // Set while an intact replica is copied for the history that a peer has: what the flushes since then have collected.
   std::optional<ReplicaMetadata> history_of_new_runs;
   uint64_t required_checkpoint = 0;             // the state is durable once the checkpoint with this number is

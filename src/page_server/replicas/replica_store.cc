@@ -126,7 +126,8 @@ Task<> ReplicaStore::collect_history() {
       catalog_history_.discard_range({gap.begin, std::min({gap.end, flushed_lsn, retention_.get_horizon()})});
     }
     const auto is_expired = [&](const ReplicaPointer& replica) {
-      return replica->drop_lsn && replica->drop_lsn <= retention_.get_collection_horizon(replica->map);
+      return replica->drop_lsn && (replica->drop_lsn <= retention_.get_collection_horizon(replica->map) ||
+                                   replica->expiration_time <= get_monotonic_time());
     };
     if (std::ranges::any_of(view_->replicas, is_expired)) {
       std::vector<ReplicaPointer> replicas = view_->replicas;

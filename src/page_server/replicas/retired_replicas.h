@@ -1,7 +1,7 @@
-// A server that replays the log may remove a replica before its new holder, which replays it too, has a copy. After a
-// restore of volume snapshots that is the only one. So it is kept like the replica of a dropped map, until the history
-// horizon passes the removal, under ids that no read, mutation or copy uses. Only `sidedb log accept-data-loss` reads
-// it. See journal/bug-snapshots-across-load.md.
+// After a restore of volume snapshots, the new holder of a shard may have no copy, although the old holder has applied
+// the move. So a replica that has moved away is kept like that of a dropped map, until the history horizon passes the
+// move, under ids that no read, mutation or copy uses. Only `sidedb log accept-data-loss` reads it. See
+// journal/bug-snapshots-across-load.md and journal/bug-snapshots-across-move.md.
 #pragma once
 
 #include "page_server/replicas/replica_placement.h"
@@ -16,7 +16,8 @@ inline MapId get_original_map(MapId map) { return MapId(map.value & ~kRetiredMap
 inline bool is_retired_map(MapId map) { return map != get_original_map(map); }
 
 // replicas is the result of reconcile_replicas() for view. Removes the retired replicas whose range the server has
-// again and, if is_replaying, adds those that the transition has moved away.
+// again, and adds those that the transition has moved away. Unless is_replaying, they expire after a few seconds, if
+// the server keeps running.
 void update_retired_replicas(std::vector<ReplicaPointer>& replicas, const ServerView& view,
                              const CatalogTransition& transition, bool is_replaying);
 
