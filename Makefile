@@ -29,6 +29,9 @@ CTEST_ARGUMENTS ?= --exclude-regex 'Simulation|Seed'
 endif
 DISTRIBUTED_TESTS := tests/cluster/test_scan_sql.py tests/cluster/test_scan_shapes.py tests/cluster/test_scan_tpch.py \
   tests/sql/test_random_queries.py tests/sql/test_random_shapes.py -k "not primary"
+OFFLOAD_TESTS := $(patsubst %,tests/sql/test_%.py,scripts schema values views view_definitions privileges \
+  prepared_statements random_statements random_joins random_queries random_schema_changes) \
+  -k "not scan and not random_calls and not beyond_a_limit and not nested_savepoints"
 CPP_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 
 # What sanitizer-test runs. Apart from the executable, these C++ tests need few libraries.
@@ -41,7 +44,7 @@ SHORT_CLUSTER_TESTS := tests/cluster/test_authentication.py tests/cluster/test_l
   tests/cluster/test_scan_distribution.py::test_outputs_spill_and_fragments_obey_the_memory_limit
 
 .PHONY: dependencies lock configure compile build test unit-test cluster-test sanitizer-build sanitizer-test lint format demo \
-  package install clean
+  distributed-test offload-test package install clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target sidedb
@@ -63,7 +66,7 @@ configure: dependencies
 compile: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) $(if $(TARGETS),--target $(TARGETS))
 
-test: unit-test cluster-test $(if $(SANITIZER),,distributed-test)
+test: unit-test cluster-test $(if $(SANITIZER),,distributed-test offload-test)
 
 # Runs the test executables in TARGETS (default: all).
 unit-test: compile
@@ -78,6 +81,10 @@ cluster-test: build
 # The comparisons of scans with PostgreSQL again, with every query divided among the scan workers.
 distributed-test: build
 	SIDEDB_TEST_SETTINGS=force_distribution=1 $(MAKE) cluster-test PYTEST_ARGUMENTS='$(DISTRIBUTED_TESTS)'
+
+# The primary's comparisons with PostgreSQL again, with every statement offloaded that workers and loaders accept.
+offload-test: build
+	SIDEDB_TEST_SETTINGS=force_offload=1 $(MAKE) cluster-test PYTEST_ARGUMENTS='$(OFFLOAD_TESTS)'
 
 sanitizer-build:
 	$(MAKE) compile SANITIZER=address,undefined TARGETS='sidedb $(SHORT_ADDRESS_TESTS)'

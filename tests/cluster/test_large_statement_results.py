@@ -149,3 +149,12 @@ def test_load_of_a_statement_cannot_be_reverted(cluster, primary, statement):
     load = max(json.loads(cluster.run_command("loads list", "--json").stdout), key=lambda load: load["lsn"])
     assert cluster.run_command("loads revert", load["label"], check=False).returncode == 1
     assert fetch_value(primary, "SELECT count(*) FROM copied") == ROW_COUNT
+
+
+@pytest.mark.parametrize("key", ["id + 2999", "-least(id, 2999)", "-nullif(id, 7)"])
+def test_violation_has_the_message_and_fields_of_postgres(primary, postgres, key):
+    statement = f"INSERT INTO accounts (id) SELECT {key} FROM accounts"
+    with postgres.connect(options=OPTIONS) as reference:
+        reference.execute(SCHEMA)
+        actual, expected = (run_simple_query(session, statement).violation_fields for session in (primary, reference))
+    assert (actual[0], actual[2:]) == (expected[0], expected[2:])

@@ -1,4 +1,5 @@
 -- When SCROLL and WITH HOLD cursors compute their rows.
+-- offload off: an offloaded cursor computes all rows at its first FETCH.
 CREATE TABLE fetched_rows (id int PRIMARY KEY); INSERT INTO fetched_rows SELECT generate_series(1, 6); CREATE ROLE row_fetcher
 
 BEGIN; SET LOCAL app.step = 'declare'

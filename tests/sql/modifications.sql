@@ -92,7 +92,9 @@ INSERT INTO batched_inserts SELECT i * 37 % 301, 'a', i FROM generate_series(1, 
 INSERT INTO batched_inserts SELECT 1000 + i % 150, 'a', i FROM generate_series(1, 200) i; -- error 23505
 INSERT INTO batched_inserts SELECT 32600 + i, 'a', i FROM generate_series(1, 200) i; -- error 22003
 INSERT INTO batched_inserts SELECT nullif(i, 130), 'b', i FROM generate_series(1, 200) i; -- error 23502
+-- offload off: a load computes all rows before it checks a constraint.
 INSERT INTO batched_inserts SELECT CASE i WHEN 70 THEN 1 WHEN 71 THEN 99999 ELSE i END, 'c', i FROM generate_series(1, 200) i; -- error 23505
+-- offload on
 INSERT INTO batched_inserts SELECT id + 1, kind, total FROM batched_inserts ON CONFLICT (id, kind) DO UPDATE SET total = batched_inserts.total + excluded.total;
 SELECT * FROM batched_inserts ORDER BY id, kind;
 DROP TABLE batched_inserts;

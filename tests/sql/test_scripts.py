@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from support.cluster import FORCED_SETTINGS
 from support.sql_scripts import list_script_differences
 
 SCRIPTS = sorted(Path(__file__).parent.glob("*.sql"))
@@ -38,3 +39,22 @@ def test_session_commands_match_postgres(cluster, postgres, endpoint):
         script = Path(__file__).parent / "sessions/session_commands.sql"
         differences = list_script_differences(script, reference, primary if endpoint == "primary" else scan)
     assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE offloaded_copy AS TABLE offloaded_rows",
+        "SELECT count(*) FROM offloaded_rows",
+        "INSERT INTO offloaded_rows VALUES (1, 1)",
+        "BEGIN; UPDATE offloaded_rows SET value = 2 WHERE value = 1; COMMIT",
+    ],
+)
+def test_small_statement_is_offloaded_only_if_forced(cluster, administrator, statement):
+    def count_offloaded_statements():
+        return sum(node["metrics"]["offloaded_statements"] for node in cluster.list_nodes("scan_worker"))
+
+    administrator.execute("CREATE TABLE IF NOT EXISTS offloaded_rows (id int PRIMARY KEY, value int)")
+    earlier_count = count_offloaded_statements()
+    administrator.execute(statement)
+    assert count_offloaded_statements() - earlier_count == int("force_offload=1" in FORCED_SETTINGS)

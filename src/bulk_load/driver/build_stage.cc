@@ -4,6 +4,7 @@
 
 #include "bulk_load/driver/input_completeness.h"
 #include "bulk_load/input/record_encoder.h"
+#include "sql/constraints/violation_errors.h"
 
 namespace sidedb {
 
@@ -133,6 +134,7 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
   } else if (const std::optional<DuplicateKey>& duplicate = result->duplicate_key) {
     const Table& table = *context_.plan.tables[context_.plan.partitions[partition_index].table_index].table;
     const std::string key_text = format_primary_key(table, duplicate->row);
+    if (context_.options.statement) co_return make_unique_error(table, table.primary_key_name, key_text);
     Error error = make_error(
         ErrorCode::kUniqueViolation, "{}: key {} of table \"{}\" occurs twice in the input, first at {}",
         map_stage_.format_origin(duplicate->second), key_text, table.name, map_stage_.format_origin(duplicate->first));

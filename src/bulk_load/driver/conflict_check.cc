@@ -4,6 +4,7 @@
 #include "bulk_load/input/record_encoder.h"
 #include "catalog/extract_order.h"
 #include "page_client/read_lease.h"
+#include "sql/constraints/violation_errors.h"
 
 namespace sidedb {
 namespace {
@@ -58,8 +59,10 @@ Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> con
   if (!*conflict) co_return Ok{};
   if (load.begin.snapshot_lsn) co_return make_concurrent_write_error(table);
   if (extract_conflict) co_return make_extract_error(table, load, *extract_conflict);
-  co_return add_policy_explanation(make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"",
-                                              format_primary_key(table, (*conflict)->version.row), table.name));
+  const std::string key_text = format_primary_key(table, (*conflict)->version.row);
+  if (load.begin.statement) co_return make_unique_error(table, table.primary_key_name, key_text);
+  co_return add_policy_explanation(
+      make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"", key_text, table.name));
 }
 
 // A conflict takes precedence over other errors.

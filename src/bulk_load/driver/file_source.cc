@@ -73,8 +73,8 @@ Status check_key_spellings_are_unused(const Table& table, const Table& written_t
 
 class FileSource final : public InputSource {
  public:
-  FileSource(SpooledStreams streams, TablesByName initial_tables)
-      : streams_(std::move(streams)), initial_tables_(std::move(initial_tables)) {}
+  FileSource(SpooledStreams streams, TablesByName initial_tables, bool is_query_result)
+      : streams_(std::move(streams)), initial_tables_(std::move(initial_tables)), is_query_result_(is_query_result) {}
 
   Task<Result<uint64_t>> list_input(LoadContext& context) override {
     SIDEDB_CO_ASSIGN(files_, co_await list_input_files(context, streams_));
@@ -244,7 +244,7 @@ class FileSource final : public InputSource {
   }
 
   std::string format_origin(size_t split_index, uint64_t line) const override {
-    return format_record_location(*get_file(split_index).file, line);
+    return is_query_result_ ? "" : format_record_location(*get_file(split_index).file, line);
   }
 
  private:
@@ -304,6 +304,7 @@ class FileSource final : public InputSource {
   SpooledStreams streams_;
   // Of a load with streams: its tables before those were read. DDL since then aborts it, as if it had been open.
   const TablesByName initial_tables_;
+  const bool is_query_result_;  // its lines mean nothing to the client
   std::vector<ListedFile> files_;
   std::vector<Binding> bindings_;  // per file
   std::vector<Split> splits_;      // parallel to LoadPlan::splits
@@ -325,7 +326,7 @@ Task<Result<std::shared_ptr<InputSource>>> create_file_source(LoadContext& conte
     }
   }
   SIDEDB_CO_ASSIGN(SpooledStreams streams, co_await spool_streams(context));
-  co_return std::make_shared<FileSource>(std::move(streams), std::move(tables));
+  co_return std::make_shared<FileSource>(std::move(streams), std::move(tables), context.options.statement.has_value());
 }
 
 std::vector<SplitRange> divide_file(const InputFile& file, uint64_t split_bytes) {

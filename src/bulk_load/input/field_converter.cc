@@ -5,6 +5,7 @@
 #include "bulk_load/input/canonical_values.h"
 #include "bulk_load/input/json_arrays.h"
 #include "bulk_load/input/value_spelling.h"
+#include "sql/constraints/violation_errors.h"
 #include "types/input_error.h"
 
 namespace sidedb {
@@ -255,6 +256,12 @@ Result<Cell> FieldConverter::compute_default(size_t column_index, uint64_t recor
 }
 
 Error FieldConverter::make_value_error(size_t column_index, std::span<const TextField> fields, Error error) const {
+  if (layout_.seed.statement) {
+    if (error.code != ErrorCode::kNotNullViolation) return error;
+    error = make_not_null_error(*layout_.table, layout_.table->columns[column_index], {});
+    error.detail.clear();  // the row is not complete
+    return error;
+  }
   const Conversion& conversion = conversions_[column_index];
   std::string value = "DEFAULT";
   if (conversion.field_index != kNoField) {

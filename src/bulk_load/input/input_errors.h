@@ -18,7 +18,7 @@ inline Error make_record_size_error() {
 }
 
 inline Error add_location(Error error, std::string_view location) {
-  error.message = fmt::format("{}: {}", location, error.message);
+  if (!location.empty()) error.message = fmt::format("{}: {}", location, error.message);
   return error;
 }
 

@@ -3,6 +3,7 @@
 #include "bulk_load/constraints/constraint_checker.h"
 #include "bulk_load/driver/conflict_check.h"
 #include "primary/publish/load_corrector.h"
+#include "sql/constraints/violation_errors.h"
 
 namespace sidedb {
 namespace {
@@ -206,6 +207,8 @@ Error ConflictChecker::make_conflict_error(const WrittenRow& written) const {
   const TableCodec codec(*table);
   std::vector<Cell> cells(table->columns.size());
   if (codec.decode_row(written.row, cells)) {
+    if (load_.begin.statement)
+      return make_unique_error(*table, table->primary_key_name, codec.get_primary_key_codec().format_key(cells));
     error.detail = fmt::format("Key {} already exists.", codec.get_primary_key_codec().format_key(cells));
   }
   error.hint = "--on-conflict replace overwrites existing rows; keep-newer keeps those written after --since.";

@@ -68,7 +68,7 @@ class ResultStream final : public MessageBuffer {
 
 // The client knows neither the load nor the options of `sidedb load`.
 Error convert_load_error(Error error, const SessionAuthorization& authorization, const Table& table) {
-  if (error.hint.find("--") != std::string::npos) error.hint.clear();
+  if (error.hint.find("--") != std::string::npos || error.code == ErrorCode::kForeignKeyViolation) error.hint.clear();
   if (error.code == ErrorCode::kLoadAborted) error.code = ErrorCode::kSerializationFailure;
   return hide_unreadable_values(std::move(error), authorization, table);
 }

@@ -1,6 +1,7 @@
 #include "sql/offload/large_write.h"
 
 #include "sql/constraints/foreign_key_queue.h"
+#include "sql/constraints/violation_errors.h"
 #include "sql/expression/evaluator.h"
 #include "sql/offload/query_offloader.h"
 #include "sql/parser/parse_nodes.h"
@@ -72,6 +73,15 @@ Result<LoadColumns> list_inserted_columns(const PgQuery__InsertStmt& statement, 
     SIDEDB_ASSIGN(const std::string value,
                   format_inserted_value(*values[table.get_column_index(column.id)], i, context));
     columns.add_column(column, value);
+  }
+  // A load would report this as a defect of its input's header.
+  for (const Column& column : table.columns) {
+    if (!column.is_not_null || column.is_generated() || column.default_value.kind != DefaultKind::kNone ||
+        columns.has_column(column))
+      continue;
+    Error error = make_not_null_error(table, column, {});
+    error.detail.clear();
+    return error;
   }
   return columns;
 }

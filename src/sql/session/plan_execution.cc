@@ -279,10 +279,13 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     const DetachableSection section;
     context.node_states.clear();
   };
-  // After a load, a transaction block could not go on.
   if (session.settings.force_offload != 0 && !is_in_block) [[unlikely]] {
-    Result<ExecutionResult> result = co_await run_as_load(get_parsed_statement(portal).get_node(), *plan, context);
-    if (result || !is_offload_refusal(result.get_error())) co_return result;
+    // After a load, the transaction could run no further statement.
+    SIDEDB_CO_ASSIGN(const bool has_further_request, co_await session.connection.has_pipelined_request());
+    if (!has_further_request) {
+      Result<ExecutionResult> result = co_await run_as_load(get_parsed_statement(portal).get_node(), *plan, context);
+      if (result || !is_offload_refusal(result.get_error())) co_return result;
+    }
   }
   uint64_t row_count = 0;
   const auto write_row = [&]() -> Task<Result<Flow>> {

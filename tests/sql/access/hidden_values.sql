@@ -8,12 +8,14 @@ CREATE SEQUENCE invoices; SELECT nextval('invoices')
 CREATE TABLE payments (id int DEFAULT nextval('finance.receipts'), code text DEFAULT 'r' || nextval('finance.receipts'))
 ALTER TABLE payments OWNER TO supplier
 SET ROLE supplier
+-- offload off: an offloaded UPDATE or DELETE needs SELECT.
 UPDATE prices SET price = NULL -- error 23502
 UPDATE prices SET price = 1000 -- error 23514
 UPDATE prices SET id = 3 -- error 23505
 UPDATE prices SET contract = 'same' -- error 23505
 DELETE FROM prices -- error 23503
 UPDATE offers SET contract = 'missing' -- error 23503
+-- offload on
 INSERT INTO prices (price, id) VALUES (8, 3) -- error 23514
 INSERT INTO prices VALUES (3) -- error 23502
 INSERT INTO prices DEFAULT VALUES -- error 23502

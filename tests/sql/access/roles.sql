@@ -138,11 +138,13 @@ INSERT INTO lanes VALUES (10, 'd', 4) ON CONFLICT DO NOTHING
 INSERT INTO lanes VALUES (10, 'd', 4) ON CONFLICT (id) DO UPDATE SET price = 0 -- error 42501
 INSERT INTO lanes SELECT id + 20, NULL, amount FROM margins -- error 42501
 INSERT INTO margins (lane, amount) VALUES (3, 30)
+-- offload off: an offloaded UPDATE or DELETE needs SELECT.
 UPDATE lanes SET price = 7
 UPDATE lanes SET price = price + 1 -- error 42501
 UPDATE lanes SET price = 8 WHERE id = 1 -- error 42501
 DELETE FROM lanes WHERE lanes IS NULL -- error 42501
 BEGIN; DELETE FROM lanes; ROLLBACK
+-- offload on
 SET SESSION AUTHORIZATION DEFAULT
 GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO app
 GRANT SELECT ON margins TO app

@@ -9,7 +9,9 @@ CREATE TABLE orders (id serial PRIMARY KEY, origin text DEFAULT 'public');
 CREATE TABLE sales.orders (id serial PRIMARY KEY, origin text DEFAULT 'sales', other int REFERENCES orders);
 INSERT INTO orders DEFAULT VALUES;
 INSERT INTO sales.orders (other) VALUES (1), (1);
+-- offload off: a load takes other values from a sequence.
 INSERT INTO sales.orders (other) VALUES (2); -- error 23503
+-- offload on
 SELECT origin FROM orders;
 SET search_path = missing, sales, public;
 SELECT origin FROM orders;

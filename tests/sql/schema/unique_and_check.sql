@@ -45,18 +45,22 @@ CREATE INDEX CONCURRENTLY ON users (visits); -- error 25001
 ROLLBACK;
 CREATE TABLE amounts (value numeric UNIQUE, ratio float8 UNIQUE, label char(4) UNIQUE NULLS NOT DISTINCT);
 INSERT INTO amounts VALUES (1.0, 0, 'a'), (NULL, 'NaN', NULL);
+-- offload off: a load may show either spelling of a repeated value.
 INSERT INTO amounts VALUES (1.00, 1, 'b'); -- error 23505
 INSERT INTO amounts VALUES (2, '-0', 'b'); -- error 23505
+-- offload on
 INSERT INTO amounts VALUES (2, 'NaN', 'b'); -- error 23505
 INSERT INTO amounts VALUES (2, 2, 'a  '); -- error 23505
 INSERT INTO amounts VALUES (2, 2, NULL); -- error 23505
 -- A long INSERT reports its first violation.
 CREATE TABLE pairs (a int UNIQUE, b int UNIQUE CHECK (b <> 990));
 INSERT INTO pairs SELECT i, nullif(i, 50) FROM generate_series(0, 300) i;
+-- offload off: a load reports any one of its violations.
 INSERT INTO pairs SELECT i, NULL FROM generate_series(500, 300, -1) i; -- error 23505
 INSERT INTO pairs SELECT CASE i WHEN 985 THEN 1 ELSE i END, CASE i WHEN 980 THEN 2 ELSE i END FROM generate_series(900, 999) i; -- error 23505
 INSERT INTO pairs SELECT 1000 + least(i, 61 - i), NULL FROM generate_series(1, 60) i; -- error 23505
 INSERT INTO pairs SELECT 1000 + i % 200, NULL FROM generate_series(20, 400) i; -- error 23505
+-- offload on
 BEGIN;
 SAVEPOINT first;
 DELETE FROM pairs WHERE a = 1;
@@ -109,7 +113,9 @@ INSERT INTO tickets VALUES (DEFAULT, 7) RETURNING *;
 INSERT INTO tickets VALUES (50); -- error 428C9
 INSERT INTO tickets OVERRIDING SYSTEM VALUE VALUES (50) RETURNING *;
 INSERT INTO tickets OVERRIDING USER VALUE VALUES (60, 60) RETURNING *;
+-- offload off: a load takes other values from a sequence.
 INSERT INTO tickets (number) VALUES (NULL); -- error 23502
+-- offload on
 UPDATE tickets SET id = 9; -- error 428C9
 UPDATE tickets SET id = DEFAULT, number = 1 WHERE id = 50 RETURNING *;
 DROP SEQUENCE tickets_id_seq CASCADE; -- error 2BP01
