@@ -16,4 +16,6 @@ until the code showed that the gateway restarts as well.
 
 **Cost.** The first scan login of a term asks all log nodes for their state, which takes 500 ms if one is paused. So does `cluster up`.
 
-**Test.** `test_no_connection_reaches_a_node_that_is_about_to_restart`.
+**Test.** `test_no_connection_reaches_a_node_that_is_about_to_restart`. Its gateway variant fails without the fix. Its `cluster up`
+variant passed without the fix in three forms (plain, with the nodes paused, and with the primary started last). The machine was
+overloaded, and the command probably took longer than the restart.

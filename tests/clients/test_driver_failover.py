@@ -126,7 +126,7 @@ def wait_until_all_commit(connection, names):
 
 
 def test_each_outcome_of_a_driver_matches_the_table(create_cluster, tmp_path):
-    cluster = create_cluster("--standbys=1", "--loaders=1", "--scan-workers=0")
+    cluster = create_cluster("--standbys=2", "--loaders=1", "--scan-workers=0")
     url = cluster.get_status()["stable_primary_url"]
     is_stopped = threading.Event()
     with contextlib.ExitStack() as stack:

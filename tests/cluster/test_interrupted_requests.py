@@ -24,7 +24,7 @@ CLOSED = "closed"
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with run_cluster(tmp_path_factory.mktemp("cluster"), "--standbys=1", "--loaders=1", "--scan-workers=1") as cluster:
+    with run_cluster(tmp_path_factory.mktemp("cluster"), "--standbys=2", "--loaders=1", "--scan-workers=1") as cluster:
         yield cluster
 
 
@@ -186,7 +186,7 @@ def test_interrupted_requests_get_the_replies_of_an_ordinary_error(create_cluste
     for session, (answered_messages, replies, _, _) in zip(sessions, INTERRUPTIONS, strict=True):
         send_messages(session, *answered_messages)
         assert read_replies(session, len(replies)) == replies
-    primary_id, standby_id = (cluster.get_node(name)["pid"] for name in ("primary-1", "standby-1"))
+    primary_id, standby_id = (cluster.list_nodes(role)[0]["pid"] for role in ("primary", "standby"))
     os.kill(standby_id, signal.SIGSTOP)
     os.kill(primary_id, signal.SIGSTOP)
     for process_id in (standby_id, primary_id):
@@ -280,7 +280,19 @@ def test_a_prepared_statement_keeps_its_time_zone_and_search_path(cluster, conne
 def test_sessions_are_listed_and_terminated_right_after_a_switchover(cluster, connect):
     administrator = connect()
     sessions = [connect(application_name="expelled") for _ in range(20)]
+    warnings = []
+    administrator.add_notice_handler(warnings.append)
+
+    def list_sessions():
+        """A listing that has timed out on a node warns."""
+        warnings.clear()
+        rows = administrator.execute(
+            "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'expelled'"
+        ).fetchall()
+        return not warnings and rows
+
     switch_primary(cluster)
+    assert wait_until(list_sessions, "a listing is complete") == [(len(sessions),)]
     query = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE application_name = 'expelled'"
     assert administrator.execute(query).fetchone() == (len(sessions),)
     for session in sessions:
