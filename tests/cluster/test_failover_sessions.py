@@ -8,7 +8,7 @@ import pytest
 from psycopg import errors
 from psycopg.pq import ExecStatus, TransactionStatus
 from support.cluster import run_cluster, wait_until
-from support.failover import replace_primary, switch_primary
+from support.failover import open_gateway_connections, replace_primary, switch_primary
 
 SLEEP = "SELECT pg_sleep(600)"
 
@@ -21,17 +21,9 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def connect(cluster):
-    url = cluster.get_status()["stable_primary_url"]
-    connections = []
-
-    def open_connection(**options):
-        connections.append(psycopg.connect(url, autocommit=True, **options))
-        return connections[-1]
-
-    open_connection().execute("DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, amount int)")
-    yield open_connection
-    for connection in connections:
-        connection.close()
+    with open_gateway_connections(cluster) as open_connection:
+        open_connection().execute("DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, amount int)")
+        yield open_connection
 
 
 def read_value(connection, query):

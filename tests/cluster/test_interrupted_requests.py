@@ -13,7 +13,7 @@ import psycopg
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster, wait_until
-from support.failover import replace_primary, switch_primary
+from support.failover import open_gateway_connections, replace_primary, switch_primary
 from support.protocol import build_execute_message, build_portal_messages, encode_messages
 
 SYNC = (b"S", b"")
@@ -30,17 +30,9 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def connect(cluster):
-    url = cluster.get_status()["stable_primary_url"]
-    connections = []
-
-    def open_connection(**options):
-        connections.append(psycopg.connect(url, autocommit=True, sslmode="disable", prepare_threshold=None, **options))
-        return connections[-1]
-
-    open_connection().execute("DROP TABLE IF EXISTS items; CREATE TABLE items (id int)")
-    yield open_connection
-    for connection in connections:
-        connection.close()
+    with open_gateway_connections(cluster, sslmode="disable", prepare_threshold=None) as open_connection:
+        open_connection().execute("DROP TABLE IF EXISTS items; CREATE TABLE items (id int)")
+        yield open_connection
 
 
 def build_query(sql):
@@ -314,3 +306,20 @@ def test_a_session_is_not_resumed_in_another_database_of_the_same_name(cluster, 
         os.kill(gateway_id, signal.SIGCONT)
     with pytest.raises(psycopg.OperationalError):
         session.execute("CREATE TABLE misplaced (id int)")
+
+
+def wait_until_active(observer, session):
+    query = "SELECT 1 FROM pg_stat_activity WHERE pid = %s AND state = 'active'"
+    wait_until(lambda: observer.execute(query, [session.info.backend_pid]).fetchall(), "the statement runs")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new primary sees only the text of the statement")
+def test_a_session_that_an_interrupted_function_may_have_changed_is_closed(cluster, connect):
+    session = connect()
+    session.execute(
+        "CREATE FUNCTION select_tenant() RETURNS text LANGUAGE sql AS $$SELECT set_config('app.tenant', '1', false)$$"
+    )
+    send_messages(session, *build_query("SELECT select_tenant(), pg_sleep(600)"))
+    wait_until_active(connect(), session)
+    replace_primary(cluster, "switchover")
+    assert read_replies(session, 2) == ["08007", CLOSED]

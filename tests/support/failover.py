@@ -1,9 +1,22 @@
-"""Changes of a test cluster's primary."""
+"""Changes of a test cluster's primary, and the sessions that outlive them."""
 
+import contextlib
 import json
 import signal
 
+import psycopg
+
 from support.cluster import SIDEDB, run_program, wait_until
+
+
+@contextlib.contextmanager
+def open_gateway_connections(cluster, **common_options):
+    """Yields a function that opens an autocommit connection to the gateway, and closes all of them afterwards."""
+    url = cluster.get_status()["stable_primary_url"]
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(
+            contextlib.closing(psycopg.connect(url, autocommit=True, **common_options, **options))
+        )
 
 
 def switch_primary(cluster, *options, check=True):
