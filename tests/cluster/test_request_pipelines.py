@@ -4,6 +4,7 @@ import contextlib
 import signal
 import socket
 import struct
+from pathlib import Path
 
 import pytest
 from support.cluster import wait_until
@@ -48,6 +49,12 @@ def connection(cluster):
         yield result
 
 
+def is_process_stopped(process_id):
+    """kill() returns before the threads have stopped, and until then they may still acknowledge a record."""
+    paths = Path(f"/proc/{process_id}/task").glob("*/stat")
+    return all(path.read_text().rpartition(")")[2].split()[0] == "T" for path in paths)
+
+
 def count_commits(cluster):
     return sum(node["metrics"].get("committed_transactions", 0) for node in cluster.list_nodes("primary"))
 
@@ -61,6 +68,7 @@ def test_later_requests_run_but_no_reply_leaves_before_the_log_is_durable(cluste
             for node in stopped_nodes:
                 cluster.signal_node(node["name"], signal.SIGSTOP)
                 pause.callback(cluster.signal_node, node["name"], signal.SIGCONT)
+                wait_until(lambda node=node: is_process_stopped(node["pid"]), f"{node['name']} has stopped")
             stream = stack.enter_context(
                 send_queries(connection, *(f"INSERT INTO entries VALUES ({i})" for i in (1, 2, 3)))
             )
