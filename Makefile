@@ -41,7 +41,7 @@ SHORT_CLUSTER_TESTS := tests/cluster/test_authentication.py tests/cluster/test_l
   tests/cluster/test_scan_distribution.py::test_outputs_spill_and_fragments_obey_the_memory_limit
 
 .PHONY: dependencies lock configure compile build test unit-test cluster-test sanitizer-build sanitizer-test lint format demo \
-  package install clean
+  model-test package install clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target sidedb
@@ -63,7 +63,10 @@ configure: dependencies
 compile: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) $(if $(TARGETS),--target $(TARGETS))
 
-test: unit-test cluster-test $(if $(SANITIZER),,distributed-test)
+test: unit-test cluster-test $(if $(SANITIZER),,distributed-test model-test)
+
+model-test:
+	DEPENDENCY_DIRECTORY=$(DEPENDENCY_DIRECTORY) tests/models/check_models.sh --short
 
 # Runs the test executables in TARGETS (default: all).
 unit-test: compile

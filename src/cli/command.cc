@@ -3,6 +3,7 @@
 #include <sysexits.h>
 
 #include "common/diagnostics.h"
+#include "log_client/log_search.h"
 #include "runtime/log_locations.h"
 #include "runtime/socket_network.h"
 
@@ -35,6 +36,13 @@ void set_command_action(CLI::App& command, std::function<Status()> action) {
   });
 }
 
+void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action) {
+  set_cluster_file_action(command, [action = std::move(action)](const ClusterConfig& cluster) {
+    run_synchronously(get_main_loop(), [&] { return read_logged_members(cluster); });
+    return action(cluster);
+  });
+}
+
 Result<ClusterConfig> open_cluster(const std::string& path) {
   SIDEDB_ASSIGN(ClusterConfig cluster, read_cluster_config(path));
   enable_log_locations();
@@ -42,7 +50,7 @@ Result<ClusterConfig> open_cluster(const std::string& path) {
   return cluster;
 }
 
-void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action) {
+void set_cluster_file_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action) {
   const CLI::Option* path = command.add_option("--cluster", "The cluster file")->type_name("FILE")->required();
   set_command_action(command, [path, action = std::move(action)]() -> Status {
     // Static because coroutines on the main loop may refer to it until the process exits.

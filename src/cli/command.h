@@ -27,6 +27,8 @@ int flush_output(int exit_code);
 Result<ClusterConfig> open_cluster(const std::string& path);
 
 // Adds the required option --cluster, and an action that receives the parsed file.
+void set_cluster_file_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action);
+// The same, but the action's cluster also has the members of the log, if a log node is active.
 void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action);
 
 // An option such as 12h, in s, m, h or d.

@@ -75,7 +75,7 @@ void add_log_command(CLI::App& application) {
   command->add_flag("--force", *is_forced,
                     "Continue even if a shard has no replica that responds, the shards have no position in common, or "
                     "a return to a position before a load is needed");
-  set_cluster_action(*command, [is_forced](const ClusterConfig& cluster) -> Status {
+  set_cluster_file_action(*command, [is_forced](const ClusterConfig& cluster) -> Status {
     SIDEDB_ASSIGN(const AcceptedLoss loss,
                   run_synchronously(get_main_loop(), [&] { return accept_data_loss(cluster, *is_forced); }));
     print_loss(loss);

@@ -6,8 +6,10 @@
 #include "cli/local_cluster_layout.h"
 #include "cli/node_process.h"
 #include "cluster_admin/membership_editor.h"
+#include "cluster_admin/node_calls.h"
 #include "common/diagnostics.h"
 #include "runtime/file_system.h"
+#include "runtime/node.h"
 
 namespace sidedb {
 namespace {
@@ -115,7 +117,6 @@ Task<Status> wait_until_active(MembershipEditor& editor, NodeName name) {
 }
 
 Status add_node(const ClusterConfig& cluster, MembershipEditor& editor, const NodeArguments& arguments) {
-  SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.refresh_catalog(); }));
   SIDEDB_ASSIGN(const NodeConfig node, define_node(cluster, arguments));
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.add_node(node); }));
   if (arguments.is_local()) {
@@ -163,7 +164,7 @@ Status remove_node(const ClusterConfig& cluster, MembershipEditor& editor, const
   }
   if (node.role == Role::kLogNode && !arguments.is_local()) {
     print_output(
-        "list the current log nodes in each cluster file: a starting process finds the log only through them\n");
+        "list the current log nodes in each cluster file: commands and new nodes find the log only through them\n");
   }
   if (const NodeConfig* other = find_node_sharing_directory(cluster, node)) {
     print_output("{} is removed; keep its data directory {}, which overlaps that of {}\n", node.name,
@@ -179,6 +180,28 @@ Status remove_node(const ClusterConfig& cluster, MembershipEditor& editor, const
   print_output("{} is removed; its data directory {} on {} can be deleted\n", node.name, node.data_directory,
                node.host);
   return Ok{};
+}
+
+// The first change of the log's members records the standbys of the file that the primary has read at its start. Those
+// that were added to the file since have been candidates too, and stay so.
+Task<Status> add_omitted_standbys(const ClusterConfig& cluster, MembershipEditor& editor) {
+  SIDEDB_CO_TRY(co_await editor.refresh_catalog());
+  for (const NodeConfig* node : cluster.list_primary_candidates()) {
+    if (cluster.get_state(node->name) != MemberState::kJoining) continue;
+    if (!co_await call_node(*node, GetNodeStatus{})) continue;
+    SIDEDB_CO_TRY(co_await editor.add_node(*node));
+    SIDEDB_CO_TRY(co_await wait_until_active(editor, node->name));
+  }
+  co_return Ok{};
+}
+
+Status run_node_action(NodeAction action, const ClusterConfig& cluster, MembershipEditor& editor,
+                       const NodeArguments& arguments) {
+  SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.refresh_catalog(); }));
+  const bool had_configuration = cluster.members.get_configuration_number() > 0;
+  SIDEDB_TRY(action(cluster, editor, arguments));
+  if (had_configuration) return Ok{};
+  return run_synchronously(get_main_loop(), [&] { return add_omitted_standbys(cluster, editor); });
 }
 
 CLI::App& add_node_subcommand(CLI::App& parent, const std::string& name, const std::string& description,
@@ -203,7 +226,7 @@ CLI::App& add_node_subcommand(CLI::App& parent, const std::string& name, const s
     static const auto editor = run_synchronously(get_main_loop(), []() -> Task<std::unique_ptr<MembershipEditor>> {
       co_return std::make_unique<MembershipEditor>(*cluster);
     });
-    return action(*cluster, *editor, *arguments);
+    return run_node_action(action, *cluster, *editor, *arguments);
   });
   return command;
 }

@@ -15,6 +15,7 @@
 #include "gateway/gateway.h"
 #include "loader/loader.h"
 #include "log_client/history_guard.h"
+#include "log_client/known_log_nodes.h"
 #include "log_client/log_reader.h"
 #include "log_client/membership_follower.h"
 #include "log_client/settings_follower.h"
@@ -138,6 +139,11 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
     if (role != Role::kLogNode && role != Role::kPageServer) start_guarding_history(cluster);
     spawn(exit_after_removal(cluster, name));
   });
+  if (config->role != Role::kLogNode) {
+    spawn_on(get_main_loop(), [&cluster, config, stored = read_known_log_nodes(cluster, *config)] {
+      return maintain_known_log_nodes(cluster, *config, stored);
+    });
+  }
   SIDEDB_ASSIGN(const auto node,
                 run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config, cluster_path); }));
   spawn_on(get_main_loop(), [config] { return serve_metrics(*config); });
@@ -154,7 +160,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
 void add_serve_command(CLI::App& application) {
   CLI::App* command = application.add_subcommand("serve", "Run one node in the foreground");
   const CLI::Option* name = command->add_option("--node", "The node's name")->type_name("NAME")->required();
-  set_cluster_action(*command, [command, name](const ClusterConfig& cluster) {
+  set_cluster_file_action(*command, [command, name](const ClusterConfig& cluster) {
     return serve_node(cluster, command->get_option("--cluster")->as<std::string>(), name->as<std::string>());
   });
 }

@@ -197,7 +197,7 @@ void add_status_command(CLI::App& application) {
       command->add_flag("--usage", "Add each process's CPU, memory, disk and network totals")->needs("--json");
   const CLI::Option* check =
       command->add_flag("--check", "Exit with 1, and name the problems, unless the cluster is healthy");
-  set_cluster_action(*command, [json, usage, check](const ClusterConfig& cluster) -> Status {
+  set_cluster_file_action(*command, [json, usage, check](const ClusterConfig& cluster) -> Status {
     const ClusterSummary summary = run_synchronously(get_main_loop(), [&] {
       static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
       return summarize_cluster(cluster, *log_reader);

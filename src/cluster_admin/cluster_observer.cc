@@ -90,6 +90,7 @@ Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& 
   for (const NodeConfig& node : summary.nodes) {
     const Result<NodeStatus>& status = summary.statuses.at(node.name);
     if (!status) continue;
+    if (cluster.get_state(node.name) == MemberState::kJoining) summary.joining_nodes.push_back(node.name);
     if (node.role == Role::kLogNode) summary.end_lsn = std::max(summary.end_lsn, Lsn(status->get_metric("flush_lsn")));
     if (node.role == Role::kPageServer) {
       summary.stored_bytes += status->get_metric("stored_bytes");

@@ -25,6 +25,7 @@ Task<DroppedReplicasByServer> poll_dropped_replicas(const std::vector<NodeConfig
 struct ClusterSummary {
   std::vector<NodeConfig> nodes;  // the current members; those of the cluster file if no log node answers
   NodeStatuses statuses;
+  std::vector<NodeName> joining_nodes;
   NodeName primary;  // the winner of the newest term; empty if no log node answers
   Lsn commit_lsn;
   Lsn end_lsn;

@@ -225,6 +225,10 @@ Task<Result<AcceptedLoss>> accept_data_loss(const ClusterConfig& cluster, bool i
   if (const Status status = co_await recover_lost_shards(cluster, channels, rewinder, may_discard, loss); !status)
     loss.recovery_error = status.get_error();
   if (!loss.end_lsn && !loss.recovery_error) co_await skip_lost_positions(cluster);
+  if (!loss.recovery_error && !loss.recovery.target && !loss.recovery.lost_shards.empty()) {
+    loss.recovery_error = make_error(ErrorCode::kObjectNotInPrerequisiteState, "table \"{}\" stays unreadable",
+                                     loss.recovery.lost_shards.front().table_name);
+  }
   loss.forced_lsn = rewinder.get_forced_lsn();
   co_return loss;
 }

@@ -4,6 +4,7 @@
 #include "protocol/failover_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/placement_messages.h"
+#include "runtime/log_contact.h"
 #include "runtime/version_marker.h"
 
 namespace sidedb {
@@ -34,6 +35,10 @@ Task<NodeConditions> sample_conditions(const ClusterSummary& summary) {
       nodes[node.role == Role::kStandby ? Role::kPrimary : node.role].push_back(node);
   }
   NodeConditions conditions;
+  for (const NodeName& name : summary.joining_nodes) {
+    conditions[name] = {
+        "joining", fmt::format(R"(it can neither vote nor take over until "sidedb node add {}" has finished)", name)};
+  }
   for (const auto& [role, role_nodes] : nodes) {
     const auto versions = co_await collect_answers(role_nodes, GetSupportedVersion{});
     for (const auto& [name, version] : versions) {
@@ -51,6 +56,12 @@ Task<NodeConditions> sample_conditions(const ClusterSummary& summary) {
   if (!healths.contains(summary.primary) || !lagging_servers.contains(summary.primary)) co_return conditions;
   for (const NodeName& name : lagging_servers.at(summary.primary)) {
     conditions[name] = {"lagging", "it is more than log_retention_limit_bytes behind the log"};
+  }
+  for (const auto& [role, role_nodes] : nodes) {
+    const auto contacts = co_await collect_answers(role_nodes, CheckLogContact{});
+    for (const auto& [name, is_log_reachable] : contacts) {
+      if (!is_log_reachable) conditions[name] = {"disconnected", "it reaches no majority of the log nodes"};
+    }
   }
   add_peer_conditions(nodes[Role::kPageServer], healths.at(summary.primary).page_server_round_trips_us, conditions);
   add_peer_conditions(nodes[Role::kLogNode], healths.at(summary.primary).log_node_round_trips_us, conditions);

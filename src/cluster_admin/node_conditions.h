@@ -6,7 +6,7 @@
 namespace sidedb {
 
 struct NodeCondition {
-  std::string_view state;  // "slow", "lagging" or "disconnected"
+  std::string_view state;  // such as "slow" or "disconnected"
   std::string reason;
 };
 using NodeConditions = std::map<NodeName, NodeCondition>;

@@ -2,8 +2,9 @@
 
 #include <set>
 
-#include "log_client/cluster_identity.h"
+#include "log_client/log_search.h"
 #include "protocol/recovery_messages.h"
+#include "runtime/log_contact.h"
 #include "runtime/log_locations.h"
 
 namespace sidedb {
@@ -15,6 +16,12 @@ constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kStateTimeout = 500ms;
 constexpr Duration kIdentityCheckInterval = 1s;
 constexpr Duration kLogScanTimeout = 30s;
+constexpr Duration kLogContactTimeout = 3s;
+
+struct LogConnections {
+  bool has_failed = false;  // since the last check of the cluster's identity
+  std::set<const NodeConfig*> connected_nodes;
+};
 
 // Returns false if the log node does not respond.
 Task<bool> learn_location(const NodeConfig& node) {
@@ -24,37 +31,60 @@ Task<bool> learn_location(const NodeConfig& node) {
   co_return state.is_ok();
 }
 
-Task<> follow_log_node(const ClusterConfig& cluster, const NodeConfig& node, std::shared_ptr<bool> has_failed) {
+Task<> follow_log_node(const ClusterConfig& cluster, const NodeConfig& node,
+                       std::shared_ptr<LogConnections> connections) {
   RpcChannel channel(node.get_bulk_address());
   for (; cluster.get_state(node.name) != MemberState::kRemoved; co_await sleep_for(kRetryInterval)) {
     for (bool is_reachable = co_await learn_location(node); is_reachable;) {
+      connections->connected_nodes.insert(&node);
       const WaitForMembers request{cluster.members.get_version(), kChangeTimeoutMilliseconds};
       const Result<Members> members = co_await channel.call(request, kResponseTimeout);
       if (members) cluster.members.update_quorum_members(*members);
       if (members) cluster.members.update_members(*members);
       is_reachable = members.is_ok();
     }
-    *has_failed = true;
+    connections->connected_nodes.erase(&node);
+    connections->has_failed = true;
+  }
+}
+
+Task<> maintain_log_contact(const ClusterConfig& cluster, std::shared_ptr<const LogConnections> connections) {
+  LogContact contact(cluster);
+  for (TimePoint contact_time = get_monotonic_time();; co_await sleep_for(kRetryInterval)) {
+    const LogConfiguration configuration = get_log_configuration(cluster);
+    const auto voter_count = std::ranges::count_if(configuration.list_member_indexes(), [&](size_t index) {
+      return configuration.is_voter(index) && connections->connected_nodes.contains(configuration.nodes[index]);
+    });
+    if (std::cmp_greater_equal(voter_count, configuration.get_majority())) contact_time = get_monotonic_time();
+    contact.set_log_reachable(get_monotonic_time() < contact_time + kLogContactTimeout);
+    // A process that has never reached the log cannot tell its cluster from another one, or from a copy.
+    std::vector<Address> hints = contact.take_announced_addresses();
+    const ClusterId cluster_id = get_environment().log_identity.get_identity().cluster_id;
+    if (cluster_id && !hints.empty()) co_await learn_active_configuration(cluster, cluster_id, std::move(hints));
   }
 }
 
 Task<> follow_log_nodes(const ClusterConfig& cluster) {
   LogNodeChannels state_channels = create_log_node_channels(cluster, &NodeConfig::get_rpc_address);
-  while (!co_await learn_cluster_id(state_channels, kStateTimeout)) co_await sleep_for(kRetryInterval);
-  const auto has_failed = std::make_shared<bool>();
+  const auto connections = std::make_shared<LogConnections>();
+  spawn(maintain_log_contact(cluster, connections));
+  while (!co_await learn_cluster_id(state_channels, kStateTimeout)) {
+    co_await sleep_for(kRetryInterval);
+    state_channels.refresh_configuration();
+  }
   std::set<const NodeConfig*> followed_nodes;
   Term first_term;
   for (Term checked_term;; co_await sleep_for(kIdentityCheckInterval)) {
     state_channels.refresh_configuration();
     for (const NodeConfig* node : state_channels.get_configuration().nodes) {
-      if (followed_nodes.insert(node).second) spawn(follow_log_node(cluster, *node, has_failed));
+      if (followed_nodes.insert(node).second) spawn(follow_log_node(cluster, *node, connections));
     }
     const Term term = get_environment().log_identity.get_identity().term;
     // A process that first reads the log between an accepted loss and the next election has cached nothing that is
     // lost.
     if (!first_term && term) first_term = std::max(term, co_await read_skipped_term(state_channels, kStateTimeout));
     const bool has_new_term = std::exchange(checked_term, term) != term;
-    if (std::exchange(*has_failed, false) || has_new_term) {
+    if (std::exchange(connections->has_failed, false) || has_new_term) {
       co_await restart_if_cluster_was_replaced(state_channels, first_term, kStateTimeout);
     }
   }

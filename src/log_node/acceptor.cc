@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/election_number.h"
-#include "log_client/cluster_identity.h"
+#include "log_node/configuration_exchange.h"
 #include "log_node/log_continuation.h"
 
 namespace sidedb {
@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kControlFileName = "control";
 constexpr Duration kFlushTimeout = 5s;
 constexpr Duration kPeerCountTimeout = 250ms;
+constexpr Duration kStartRetryInterval = 250ms;
 constexpr Duration kStreamingTimeout = 50ms;
 constexpr Duration kAcknowledgmentWriteInterval = 1s;
 // Once a vote is durable, the candidate has this fraction of a lease to send its first heartbeat before another can
@@ -29,6 +30,15 @@ std::vector<NodeName> list_log_node_names(const LogConfiguration& configuration)
   names.reserve(configuration.nodes.size());
   for (const NodeConfig* node : configuration.nodes) names.push_back(node->name);
   return names;
+}
+
+// False if the peers that contradict this node may have missed a change of the members.
+bool is_refusal_final(const LogConfiguration& configuration, const LogNodeStates& peers) {
+  if (configuration.number > 0)
+    return select_quorum_members(configuration, peers).size() >= configuration.get_majority();
+  return std::ranges::any_of(peers, [&](const std::optional<LogNodeState>& peer) {
+    return peer && !peer->is_recovering && !check_log_node_count(*peer, configuration.get_index_count());
+  });
 }
 
 // True if the peer has committed a later term at an LSN that the local checkpoint, at start, already covers.
@@ -105,7 +115,15 @@ Task<Status> Acceptor::recover_state() {
   // Later writes replace the evidence, so the control file must have its result first.
   const bool has_new_configuration =
       configuration_.number > (record ? get_configuration_number(record->quorum_members) : 0);
-  if (record_lost_entries(recovered, has_mixed_files) || has_new_configuration) SIDEDB_CO_TRY(co_await write_record());
+  const bool has_new_evidence = record_lost_entries(recovered, has_mixed_files);
+  for (size_t attempt = 0; has_new_evidence || has_new_configuration; ++attempt) {
+    const Status status = co_await write_record();
+    // The node counts for no quorum until finish_recovery() has stored the configuration.
+    if (status || (status.has_error(ErrorCode::kDiskFull) && !has_new_evidence)) break;
+    if (!status.has_error(ErrorCode::kDiskFull)) co_return status;
+    if (attempt == 0) spdlog::warn("{}; waiting for free space", status.get_error().message);
+    co_await sleep_for(kStartRetryInterval);
+  }
   if (!recovered.mark || recovered.mark->position <= recovered.highest_boundary) co_return Ok{};
   co_return co_await directory_.update_mark([](FlushRecord& mark) { mark.position = {}; });
 }
@@ -130,31 +148,43 @@ Task<Status> Acceptor::recover_configuration() {
   if (record_.node_names != list_log_node_names(channels.get_configuration())) {
     peers = co_await discover_log_nodes(channels, {record_.cluster_id}, kPeerCountTimeout);
   }
+  for (size_t attempt = 0;; ++attempt) {
+    const Status status = select_configuration(peers);
+    if (status) break;
+    if (is_refusal_final(channels.get_configuration(), peers) &&
+        channels.get_configuration().number == configuration_.number) {
+      co_return status;
+    }
+    if (attempt == 0) spdlog::warn("waiting for log nodes that confirm this: {}", status.get_error().message);
+    co_await sleep_for(kStartRetryInterval);
+    co_await search_later_configuration(cluster_, *this, {});
+    peers = co_await discover_log_nodes(channels, {record_.cluster_id}, kPeerCountTimeout);
+  }
+  if (configuration_.number == 0 && record_.node_names.size() > configuration_.get_index_count()) {
+    co_return make_error(ErrorCode::kConfigFileError,
+                         "the cluster file has {} log nodes, but this log has {}; leaving some out could lose commits",
+                         configuration_.get_index_count(), record_.node_names.size());
+  }
+  proof_.update_candidates(cluster_);
+  if (configuration_.number > 0) record_.location_hash = location_hash_;
+  co_return Ok{};
+}
+
+Status Acceptor::select_configuration(const LogNodeStates& peers) {
   do {
     configuration_ = get_log_configuration(cluster_);
     record_.quorum_members = cluster_.members.list_quorum_members();
   } while (configuration_.number != get_configuration_number(record_.quorum_members));
   const std::optional<size_t> node_index = configuration_.find_index(name_);
   if (!node_index) {
-    co_return make_error(ErrorCode::kConfigFileError, "{} is not a member of the log; add it with \"sidedb node add\"",
-                         name_);
+    return make_error(ErrorCode::kConfigFileError, "{} is not a member of the log; add it with \"sidedb node add\"",
+                      name_);
   }
   node_index_ = *node_index;
-  proof_.update_candidates(cluster_);
-  if (configuration_.number > 0) {
-    record_.location_hash = location_hash_;
-    co_return Ok{};
-  }
-  const size_t node_count = configuration_.get_index_count();
-  if (record_.node_names.size() > node_count) {
-    co_return make_error(ErrorCode::kConfigFileError,
-                         "the cluster file has {} log nodes, but this log has {}; leaving some out could lose commits",
-                         node_count, record_.node_names.size());
-  }
   for (const std::optional<LogNodeState>& peer : peers) {
-    if (peer) SIDEDB_CO_TRY(check_log_node_count(*peer, node_count));
+    if (peer && configuration_.number == 0) SIDEDB_TRY(check_log_node_count(*peer, configuration_.get_index_count()));
   }
-  co_return Ok{};
+  return Ok{};
 }
 
 Task<Status> Acceptor::store_configuration() {

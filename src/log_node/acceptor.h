@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/log_configuration.h"
+#include "log_client/cluster_identity.h"
 #include "log_node/log_store.h"
 #include "log_node/primary_lease.h"
 #include "log_node/restart_proof.h"
@@ -39,7 +40,8 @@ class Acceptor {
  public:
   Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig& cluster, const NodeConfig& config);
 
-  // Reads the control file and recovers the store. The node is then recovering until finish_recovery().
+  // Reads the control file and recovers the store. The node is then recovering until finish_recovery(). It waits while
+  // only outdated peers may deny that the node is a member, or while the disk has no room for evidence of a loss.
   Task<Status> recover_state();
   // Durably records that the node has lost state.
   Task<Status> mark_state_lost();
@@ -68,6 +70,7 @@ class Acceptor {
   size_t get_node_index() const { return node_index_; }
 
   LogNodeState get_state() const;
+  StoredIdentity get_directory_identity() const { return {record_.cluster_id, !record_.is_state_lost && record_.term}; }
   bool has_mixed_files() const { return record_.has_mixed_files; }
   // These four are thread-safe.
   ClusterId get_cluster_id() const { return cluster_id_; }
@@ -96,6 +99,8 @@ class Acceptor {
   void store_heartbeat_time();
   // Takes the configuration of the control file, of the peers or of the cluster file.
   Task<Status> recover_configuration();
+  // Moves to the latest configuration, and fails if this node does not fit it or the peers' cluster files.
+  Status select_configuration(const LogNodeStates& peers);
   // The logged addresses in a copy of the directory lead to the original's nodes.
   Status check_logged_addresses_apply() const;
   LogNodeState get_state_without_members() const;

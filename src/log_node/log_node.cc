@@ -4,6 +4,7 @@
 
 #include "common/election_number.h"
 #include "log_node/catalog_follower.h"
+#include "log_node/configuration_exchange.h"
 #include "log_node/disk_validator.h"
 #include "log_node/log_continuation.h"
 #include "log_node/log_scrubber.h"
@@ -57,6 +58,8 @@ class LogNode : public Node {
     spawn(store_.run_maintenance(
         [this] { return acceptor_.get_state().is_intact || synchronizer_.are_peers_complete(); }));
     synchronizer_.start_polling();
+    spawn(follow_announcements(cluster_, acceptor_));
+    spawn_on(*read_loops.back(), [this] { return announce_log_nodes(cluster_, config_.name); });
     spawn(scrub_metadata());
     spawn_on(*read_loops.front(), [this] { return catalog_follower_.follow_log(); });
     spawn_on(*read_loops.back(), [this] { return scrub_log(store_, config_.settings); });

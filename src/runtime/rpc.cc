@@ -2,6 +2,7 @@
 
 #include "runtime/credential_files.h"
 #include "runtime/frame_connection.h"
+#include "runtime/log_contact.h"
 #include "runtime/log_locations.h"
 #include "runtime/node.h"
 #include "runtime/running_settings.h"
@@ -166,6 +167,9 @@ RpcServer::RpcServer() {
   set_sender_check([](const LogIdentity& sender) {
     return check_cluster_id(get_environment().log_identity.get_identity().cluster_id, sender.cluster_id);
   });
+  add_handler<AnnounceLogNodes>(
+      [](AnnounceLogNodes request) -> Task<Result<uint64_t>> { co_return LogContact::receive_announcement(request); });
+  add_handler<CheckLogContact>([](CheckLogContact) -> Task<Result<bool>> { co_return LogContact::is_log_reachable(); });
   add_handler<GetProcessUsage>(
       [](GetProcessUsage) -> Task<Result<ProcessUsage>> { co_return get_environment().get_process_usage(); });
   add_handler<GetSupportedVersion>(

@@ -471,3 +471,23 @@ def test_the_command_names_page_servers_that_are_older_than_the_start_of_the_log
     start_nodes(cluster, excluded_names=["log-2"])
     result = cluster.run_command("log accept-data-loss", check=False)
     assert "page-1" in result.stdout + result.stderr
+
+
+def test_the_command_fails_while_a_table_stays_unreadable(create_cluster):
+    settings = ["flush_interval_ms=100", "log_file_bytes=262144"]
+    cluster = create_cluster("--page-servers=1", "--loaders=1", "--scan-workers=1", settings=settings)
+    execute(cluster, "CREATE TABLE t (k int PRIMARY KEY, v int)")
+    load_rows(cluster, OLD_ROWS)
+    load_lsn = cluster.get_status()["commit_lsn"]
+
+    def truncate_log():
+        execute(cluster, "INSERT INTO filler SELECT repeat(md5(k::text), 100) FROM generate_series(1, 50) k")
+        return all(node["metrics"]["start_lsn"] > load_lsn for node in cluster.list_nodes("log_node"))
+
+    execute(cluster, "CREATE TABLE filler (note text)")
+    wait_until(truncate_log, "the log is truncated")
+    cluster.kill_node("page-1")
+    shutil.rmtree(cluster.directory / "data/page-1")
+    cluster.start_node("page-1")
+    result = cluster.run_command("log accept-data-loss", "--force", check=False)
+    assert result.returncode == 1 and "stays unreadable" in result.stderr

@@ -43,8 +43,10 @@ def test_a_returning_log_node_does_not_restore_lost_membership_changes(create_cl
 def test_the_command_refuses_if_a_log_node_that_the_file_lacks_has_a_longer_log(create_cluster):
     cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000")
     original_file = cluster.cluster_file.read_text()
-    run_node_command(cluster, "add", "--role=log_node")
-    run_node_command(cluster, "remove", "log-3")
+    # log-4 announces itself only to the members, log-1 and log-5, which are down.
+    for name in ("log-3", "log-2"):
+        run_node_command(cluster, "add", "--role=log_node")
+        run_node_command(cluster, "remove", name)
     execute(cluster, "INSERT INTO t VALUES (6, 6)")
     wait_for_page_servers(cluster, "flushed_lsn")
     current_file = cluster.cluster_file.read_text()
@@ -53,16 +55,18 @@ def test_the_command_refuses_if_a_log_node_that_the_file_lacks_has_a_longer_log(
         os.kill(process_id, signal.SIGKILL)
     wait_until(lambda: sum(node["pid"] is not None for node in cluster.get_status()["nodes"]) == 1, "only log-4 runs")
     cluster.cluster_file.write_text(original_file)
-    shutil.rmtree(cluster.directory / "data/log-1")
-    start_nodes(cluster, excluded_names=["log-2"])
+    for name in ("log-1", "log-2"):
+        shutil.rmtree(cluster.directory / "data" / name)
+    start_nodes(cluster, excluded_names=["log-1"])
 
     result = cluster.run_command("log accept-data-loss", check=False)
     assert result.returncode == 1 and "log-4" in result.stderr
-    cluster.kill_node("log-1")
+    cluster.kill_node("log-2")
     cluster.kill_node("log-3")
-    cluster.cluster_file.write_text(current_file)
     cluster.start_node("log-1")
+    wait_until(lambda: cluster.get_node("log-1")["metrics"]["configuration_number"] > 0, "log-1 has found log-4")
     cluster.run_command("log accept-data-loss")
+    cluster.cluster_file.write_text(current_file)
     assert_table_rows(cluster, "t", [*OLD_ROWS, (6, 6)])
 
 
