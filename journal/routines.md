@@ -6,8 +6,8 @@ libpg_query can parse PL/pgSQL, but only to JSON and without a catalog, so it ca
 block structure. It passes each expression and statement as text to the ordinary binder, where variables become parameters. A statement keeps its plan while the catalog,
 the search path, the time zone and the types of its variables stay the same.
 
-A nested statement runs in the caller's session, so the row budget, the memory limit and cancellation need no code of their own. A volatile function takes a new snapshot for
-each statement, and the caller's is retained and restored around the call. An `EXCEPTION` block is a savepoint. SQL functions are not inlined.
+A nested statement runs in the caller's session, so the memory limit and cancellation need no code of their own. `routine-visibility.md` has the rows that it
+sees. An `EXCEPTION` block is a savepoint. SQL functions are not inlined.
 
 Nothing but the primary's executor fires triggers. A load that skipped them would silently break what they maintain, so `BeginLoad` refuses the table. That check
 is in the catalog, where it also covers offloaded writes and a trigger that is created while a load starts.

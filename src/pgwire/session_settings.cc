@@ -118,6 +118,11 @@ Status SessionSettings::set_value(std::string_view name, std::string_view value,
   return Ok{};
 }
 
+std::string SessionSettings::get_session_value(std::string_view name) const {
+  const Entry* entry = find_entry(name);
+  return entry != nullptr ? entry->commit_value : "";
+}
+
 Status SessionSettings::reset_value(std::string_view name, SettingScope scope) {
   SIDEDB_ASSIGN(Entry* const entry, find_writable_entry(name));
   const bool resets_role = entry->name == kSessionUserSetting;  // to that of the startup packet, if it has one

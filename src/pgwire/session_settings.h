@@ -65,6 +65,8 @@ class SessionSettings {
   // Sets the value that RESET restores. Not provisional.
   Status set_startup_value(std::string_view name, std::string_view value);
   Status set_value(std::string_view name, std::string_view value, SettingScope scope = SettingScope::kSession);
+  // The value without the changes of SettingScope::kTransaction. Empty if name has no entry.
+  std::string get_session_value(std::string_view name) const;
   Status reset_value(std::string_view name, SettingScope scope = SettingScope::kSession);
   // As RESET ALL, which leaves role and session_authorization as they are.
   void reset_all_values();

@@ -87,7 +87,7 @@ void Session::begin_statement() {
   if (std::exchange(may_show_writes_, true)) transaction_.observe_lsn(hidden_lsn_);
   lsn_before_statement_ = transaction_.observed_lsn;
   if (snapshot_ && has_transaction_snapshot(isolation_level_)) return;
-  if (views_ && views_->has_open_view()) {
+  if (views_ && views_->has_retained_snapshot()) {
     // The announced snapshot stays that of the oldest view.
     snapshot_ = owner_.retain_history_from(shared_.sequencer.get_visible_lsn());
     return;
@@ -111,18 +111,14 @@ void Session::set_result_dependency(ResultDependency dependency) {
 
 std::shared_ptr<StatementView> Session::retain_statement_view() {
   if (!views_) views_ = std::make_unique<StatementViews>(transaction_.writes, snapshot_);
-  return views_->create_view();
-}
-
-std::shared_ptr<StatementView> Session::retain_snapshot() {
-  if (!views_) views_ = std::make_unique<StatementViews>(transaction_.writes, snapshot_);
-  return views_->create_snapshot_view();
+  return views_->create_view(catalog_.get_catalog()->last_object_id);
 }
 
 size_t Session::get_savepoint_count() const { return savepoints_ ? savepoints_->stack.size() : 0; }
 
-Status Session::enter_statement_view(StatementView& view) {
-  if (views_ && views_->try_enter_view(view)) return Ok{};
+Status Session::enter_statement_view(StatementView* view) {
+  if (!views_) views_ = std::make_unique<StatementViews>(transaction_.writes, snapshot_);
+  if (views_->try_enter_view(view)) return Ok{};
   return Error{ErrorCode::kInvalidCursorName, "the portal's transaction has ended"};
 }
 
@@ -446,8 +442,9 @@ Task<Status> Session::lock_table(MapId table, TableLockMode mode, LockWaitPolicy
   }
   SIDEDB_CO_TRY(result);
   observe_latest_commit();
-  // A statement that took its snapshot before the lock must see what the previous holder committed.
-  if (snapshot_) begin_statement();
+  // A statement that took its snapshot before the lock must see what the previous holder committed. One that is
+  // in a view has already read rows.
+  if (snapshot_ && !is_in_statement_view()) begin_statement();
   co_return Ok{};
 }
 

@@ -31,10 +31,9 @@ class Session final : public EngineSession {
   void begin_statement() override;
   void set_result_dependency(ResultDependency dependency) override;
   std::shared_ptr<StatementView> retain_statement_view() override;
-  Status enter_statement_view(StatementView& view) override;
+  Status enter_statement_view(StatementView* view) override;
   void leave_statement_view() override { views_->leave_view(); }
-  std::shared_ptr<StatementView> retain_snapshot() override;
-  void restore_snapshot(const StatementView& snapshot) override { snapshot_ = StatementViews::get_snapshot(snapshot); }
+  bool is_in_statement_view() const override { return find_entered_views() != nullptr; }
   size_t get_savepoint_count() const override;
   Task<Status> commit() override;
   void rollback() override;
@@ -87,6 +86,9 @@ class Session final : public EngineSession {
   bool has_written_key(MapId map, std::string_view key) const override {
     return transaction_.find_write(map, key) != nullptr;
   }
+  LaterWrite find_later_write(MapId map, std::string_view key) const override {
+    return is_in_statement_view() ? views_->find_later_write(map, key) : LaterWrite::kNone;
+  }
   std::optional<std::vector<RowPointer>> list_restorable_rows(MapId map, std::string_view key) override;
   void retain_replaced_row(MapId map, std::string_view key, const RowPointer& row) override {
     transaction_.writes->retain_replaced_row(map, key, row);
@@ -136,13 +138,16 @@ class Session final : public EngineSession {
     UndoLog undo_log;
   };
 
+  // Null unless a view is entered.
+  const StatementViews* find_entered_views() const { return views_ && views_->is_in_view() ? views_.get() : nullptr; }
   void undo_writes(const Savepoint& savepoint);
   // Fails if the session is interrupted or the map cannot be read at lsn.
   Result<MapState*> find_map_for_read(MapId id, Lsn lsn);
-  // These record what they read in reads, unless it is null.
-  Task<Result<RowPointer>> read_row_at(MapId map, std::string_view key, Lsn lsn, ReadSet* reads);
+  // These record what they read in reads, and use the entered view of views, unless those are null.
+  Task<Result<RowPointer>> read_row_at(MapId map, std::string_view key, Lsn lsn, ReadSet* reads,
+                                       const StatementViews* views);
   Task<Result<RowBatch>> read_range_at(MapId map, KeyRange range, Direction direction, size_t row_limit, Lsn lsn,
-                                       ReadSet* reads, ColumnsInUse columns = {});
+                                       ReadSet* reads, const StatementViews* views, ColumnsInUse columns = {});
   // The result of lock_row() for a key whose newest version, newest_row, is after the transaction's snapshot.
   Task<Result<RowPointer>> resolve_concurrent_update(MapId map, std::string_view key, RowPointer newest_row,
                                                      RowLockMode mode);

@@ -6,23 +6,25 @@
 namespace sidedb {
 
 Task<Result<RowPointer>> Session::read_row(MapId map, std::string_view key) {
-  return read_row_at(map, key, snapshot_, reads_.get());
+  return read_row_at(map, key, snapshot_, reads_.get(), find_entered_views());
 }
 
 Task<Result<RowBatch>> Session::read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) {
-  return read_range_at(map, std::move(range), direction, row_limit, snapshot_, reads_.get());
+  return read_range_at(map, std::move(range), direction, row_limit, snapshot_, reads_.get(), find_entered_views());
 }
 
 Task<Result<RowBatch>> Session::read_range_columns(MapId map, KeyRange range, Direction direction, size_t row_limit,
                                                    std::span<const ColumnId> columns) {
-  return read_range_at(map, std::move(range), direction, row_limit, snapshot_, reads_.get(), columns);
+  return read_range_at(map, std::move(range), direction, row_limit, snapshot_, reads_.get(), find_entered_views(),
+                       columns);
 }
 
 Task<Result<std::vector<RowBatch>>> Session::read_ranges(MapId map, std::span<const KeyRange> ranges,
                                                          Direction direction, size_t row_limit) {
   SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, snapshot_));
   SIDEDB_CO_ASSIGN(std::vector<RowBatch> batches,
-                   co_await loop_.ranges.read_ranges(transaction_, *state, ranges, direction, row_limit, snapshot_));
+                   co_await loop_.ranges.read_ranges(transaction_, *state, ranges, direction, row_limit, snapshot_,
+                                                     find_entered_views()));
   if (!reads_) co_return batches;
   for (size_t i = 0; i < ranges.size(); ++i)
     reads_->add_range(*state, batches[i].get_covered_range(ranges[i], direction));
@@ -31,12 +33,12 @@ Task<Result<std::vector<RowBatch>>> Session::read_ranges(MapId map, std::span<co
 }
 
 Task<Result<RowPointer>> Session::read_latest_row(MapId map, std::string_view key) {
-  return read_row_at(map, key, owner_.retain_history_from(shared_.sequencer.get_visible_lsn()), nullptr);
+  return read_row_at(map, key, owner_.retain_history_from(shared_.sequencer.get_visible_lsn()), nullptr, nullptr);
 }
 
 Task<Result<RowBatch>> Session::read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& lsn) {
   if (!lsn) lsn = owner_.retain_history_from(shared_.sequencer.get_visible_lsn());
-  return read_range_at(map, std::move(range), Direction::kForward, row_limit, lsn, nullptr);
+  return read_range_at(map, std::move(range), Direction::kForward, row_limit, lsn, nullptr, nullptr);
 }
 
 Task<Result<std::vector<RowBatch>>> Session::read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
@@ -55,15 +57,19 @@ Result<MapState*> Session::find_map_for_read(MapId id, Lsn lsn) {
   SIDEDB_TRY(owner_.check_interrupt());
   SIDEDB_ASSIGN(MapState* const map, catalog_.find_map(id));
   if (has_transaction_snapshot(isolation_level_) && lsn < map->get_first_complete_lsn()) {
-    return make_error(ErrorCode::kSerializationFailure, "could not serialize access due to concurrent {}",
-                      map->is_index() ? "CREATE INDEX" : "ALTER TABLE or TRUNCATE");
+    return add_reason(make_error(ErrorCode::kSerializationFailure, "could not serialize access due to concurrent {}",
+                                 map->is_index() ? "CREATE INDEX" : "ALTER TABLE or TRUNCATE"),
+                      kOwnRestriction);
   }
   return map;
 }
 
-Task<Result<RowPointer>> Session::read_row_at(MapId map, std::string_view key, Lsn lsn, ReadSet* reads) {
+Task<Result<RowPointer>> Session::read_row_at(MapId map, std::string_view key, Lsn lsn, ReadSet* reads,
+                                              const StatementViews* views) {
   SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, lsn));
-  if (const RecentVersion* write = transaction_.find_write(map, key)) co_return write->row;
+  if (const RecentVersion* write = transaction_.find_write(map, key)) {
+    if (const RowPointer* row = views ? views->find_visible_write(map, key, write->row) : &write->row) co_return *row;
+  }
   if (reads) {
     reads->add_key(*state, key);
     SIDEDB_CO_TRY(reserve_transaction_memory());
@@ -74,11 +80,11 @@ Task<Result<RowPointer>> Session::read_row_at(MapId map, std::string_view key, L
 }
 
 Task<Result<RowBatch>> Session::read_range_at(MapId map, KeyRange range, Direction direction, size_t row_limit, Lsn lsn,
-                                              ReadSet* reads, ColumnsInUse columns) {
+                                              ReadSet* reads, const StatementViews* views, ColumnsInUse columns) {
   SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, lsn));
   KeyRange covered = reads ? range : KeyRange{};
-  Result<RowBatch> batch =
-      co_await loop_.ranges.read_range(transaction_, *state, std::move(range), direction, row_limit, lsn, columns);
+  Result<RowBatch> batch = co_await loop_.ranges.read_range(transaction_, *state, std::move(range), direction,
+                                                            row_limit, lsn, columns, views);
   if (batch && reads) {
     reads->add_range(*state, batch->get_covered_range(std::move(covered), direction));
     SIDEDB_CO_TRY(reserve_transaction_memory());
@@ -106,7 +112,6 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
                                            RowLockMode mode) {
   SIDEDB_CO_TRY(owner_.check_interrupt());
   SIDEDB_CO_ASSIGN(MapState* const state, catalog_.find_map(map));
-  if (views_ && views_->is_written_after_view(map, key)) co_return nullptr;
   const RecentVersion* write = state->is_index() ? nullptr : transaction_.find_write(map, key);
   if (write != nullptr && mode != RowLockMode::kUpdate) co_return write->row;
   SIDEDB_CO_TRY(reserve_transaction_memory());
@@ -150,7 +155,7 @@ Task<Result<RowPointer>> Session::resolve_concurrent_update(MapId map, std::stri
 
 Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
   SIDEDB_ASSIGN(MapState* const state, catalog_.find_map(map));
-  if (views_) SIDEDB_TRY(views_->detach_views(shared_.settings.memory_bytes));
+  if (views_) SIDEDB_TRY(views_->record_write(map, key, shared_.settings.memory_bytes));
   if (!transaction_.writes) transaction_.writes = std::make_shared<WriteSet>();
   if (savepoints_) {
     if (savepoints_->undo_log.get_memory_bytes() > kMaximumLogRecordBytes) {

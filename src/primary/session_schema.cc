@@ -71,7 +71,8 @@ Task<Result<MapSizes>> Session::read_map_sizes() {
 
 bool Session::is_map_in_snapshot(MapId map) {
   const Result<MapState*> state = catalog_.find_map(map);
-  return state && (*state)->get_first_complete_lsn() <= snapshot_;
+  return state && (*state)->get_first_complete_lsn() <= snapshot_ &&
+         !(is_in_statement_view() && views_->is_created_after_view(map));
 }
 
 }  // namespace sidedb

@@ -10,6 +10,7 @@
 #include <functional>
 #include "catalog/catalog.h"
 #include "catalog/sequence_change.h"
+#include "common/error_reason.h"
 #include "runtime/task.h"
 #include "sql/lock_modes.h"
 #include "sql/row_pointer.h"
@@ -84,6 +85,16 @@ struct StatementView {
   virtual ~StatementView() = default;
 };
 
+// Who has first written a key since the creation of a view.
+enum class LaterWrite : uint8_t {
+  kNone,
+  kOwnStatement,
+  kOtherStatement,  // one of a routine, or one that has run beside a cursor
+};
+
+// For an error with one of PostgreSQL's usual codes, where PostgreSQL would succeed. WHEN OTHERS does not catch it.
+constexpr ErrorReason kOwnRestriction{"check_restriction"};
+
 // The definitions that a transaction sees and changes.
 class CatalogAccess {
  public:
@@ -102,14 +113,14 @@ class CatalogAccess {
   }
   // Whether a pending index needs no more entries. The catalog has such an index until the schema can be locked.
   virtual bool is_index_abandoned(MapId /*index*/) { return false; }
-  // False if DDL has filled map after the snapshot, which therefore cannot read it.
+  // False if DDL has filled map after the snapshot or the entered view, which therefore cannot read it.
   virtual bool is_map_in_snapshot(MapId /*map*/) { return true; }
 
  protected:
   ~CatalogAccess() = default;
 };
 
-// Reads see the snapshot and the transaction's own writes.
+// Reads see the snapshot and the transaction's own writes. In a view, they see only the writes before its creation.
 class ReadAccess {
  public:
   virtual Task<Result<RowPointer>> read_row(MapId map, std::string_view key) = 0;
@@ -128,7 +139,7 @@ class ReadAccess {
     }
     co_return batches;
   }
-  // For constraint checks: as read_row() and read_range(), but at the newest commit instead of the snapshot.
+  // For constraint checks: as read_row() and read_range(), but at the newest commit and outside any view.
   // kSerializable does not validate them, so the caller's locks must keep their results true.
   virtual Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) = 0;
   // Reads forward at lsn, after setting it to the newest commit if it is zero, so that a scan's batches agree.
@@ -157,6 +168,8 @@ class WriteAccess {
   // Whether the open transaction has a write to map, or to one of its keys.
   virtual bool has_written(MapId map) const = 0;
   virtual bool has_written_key(MapId map, std::string_view /*key*/) const { return has_written(map); }
+  // kNone unless a view is entered. A write that has been rolled back does not count.
+  virtual LaterWrite find_later_write(MapId /*map*/, std::string_view /*key*/) const { return LaterWrite::kNone; }
   // For a key that is locked for writing: the earlier rows that a failover may restore, back to the newest durable one.
   // nullopt if they are not known, or if the key may then have no row.
   virtual std::optional<std::vector<RowPointer>> list_restorable_rows(MapId /*map*/, std::string_view /*key*/) {
@@ -232,16 +245,14 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   virtual void begin_statement() = 0;
   // Optional, after a statement has succeeded. The reply then does not wait for commits that the result does not show.
   virtual void set_result_dependency(ResultDependency /*dependency*/) {}
-  // For a statement that writes nothing and continues after later ones have run. Its view stays readable while the
-  // result exists, until the transaction ends. Null if the engine cannot do that.
+  // For a statement that must not see the writes that follow. Its view stays readable while the result exists, until
+  // the transaction ends. Null if the engine cannot do that.
   virtual std::shared_ptr<StatementView> retain_statement_view() { return nullptr; }
-  // Between these two calls, reads use view, and lock_row() returns null for a row that a later statement has written.
-  virtual Status enter_statement_view(StatementView& /*view*/) { return Ok{}; }
+  // Reads use view until the matching leave_statement_view(), which returns to the earlier view and snapshot. With
+  // null they see all writes, and begin_statement() takes snapshots as it does outside a view.
+  virtual Status enter_statement_view(StatementView* /*view*/) { return Ok{}; }
   virtual void leave_statement_view() {}
-  // For a statement that calls a function, whose statements take snapshots of their own. The present one stays readable
-  // while the result exists, and restore_snapshot() returns to it. Null if the engine has only one snapshot.
-  virtual std::shared_ptr<StatementView> retain_snapshot() { return nullptr; }
-  virtual void restore_snapshot(const StatementView& /*snapshot*/) {}
+  virtual bool is_in_statement_view() const { return false; }
   // Buffers the commit record and releases the locks. The transaction has ended, whatever the result.
   virtual Task<Status> commit() = 0;
   virtual void rollback() = 0;

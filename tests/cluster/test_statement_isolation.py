@@ -266,7 +266,7 @@ def test_copies_of_the_writes_for_open_cursors_are_bounded(small_cluster):
     with contextlib.closing(small_cluster.connect_primary()) as connection:
         connection.execute("CREATE TABLE cursor_rows (body text)")
         connection.execute(f"BEGIN; INSERT INTO cursor_rows {build_rows_query(MEMORY_BYTES // 16)}")
-        step = "DECLARE c{0} CURSOR FOR SELECT * FROM cursor_rows; INSERT INTO cursor_rows VALUES ('');"
+        step = "DECLARE c{0} CURSOR FOR SELECT * FROM cursor_rows; UPDATE cursor_rows SET body = body;"
         connection.execute("".join(f"{step} CLOSE ALL;".format(index) for index in range(32)))
         with pytest.raises(psycopg.errors.OutOfMemory, match="open cursors"):
             connection.execute("".join(step.format(index) for index in range(32)))

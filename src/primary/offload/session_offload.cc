@@ -27,6 +27,7 @@ Task<Result<TransactionView>> SessionOffload::export_view(std::vector<MapId> tab
   TransactionView view{session_.snapshot_, latest_lsn, session_.catalog_.list_changes()};
   // READ COMMITTED allows a later snapshot, and the commits after the first one may have been dropped.
   if (corrector_ && !load_) view.snapshot_lsn = corrector_->get_snapshot_lsn();
+  const StatementViews* views = session_.find_entered_views();
   uint64_t write_bytes = 0;
   for (const MapId table : tables) {
     const auto [entry, is_new] = view.writes.try_emplace(table);
@@ -36,8 +37,10 @@ Task<Result<TransactionView>> SessionOffload::export_view(std::vector<MapId> tab
     if (!session_.has_written(table)) continue;
     const DetachableSection section;
     for (const auto& [key, version] : *session_.transaction_.writes->find_map_writes(table)) {
-      entry->second.push_back({key, version.row ? std::optional<std::string>(*version.row) : std::nullopt});
-      write_bytes += key.size() + (*version.row).size();
+      const RowPointer* row = views != nullptr ? views->find_visible_write(table, key, version.row) : &version.row;
+      if (row == nullptr) continue;
+      entry->second.push_back({key, *row ? std::optional<std::string>(**row) : std::nullopt});
+      write_bytes += key.size() + (**row).size();
       if (write_bytes <= kMaximumExportedWriteBytes) continue;
       co_return make_error(ErrorCode::kFeatureNotSupported,
                            "its tables have more than {} bytes of uncommitted writes; commit them first",

@@ -31,6 +31,7 @@ struct RangeAccess::PendingRange {
   Direction direction;
   size_t row_limit;
   ColumnsInUse columns;
+  const StatementViews* views = nullptr;
   KeyRange covered = range;
   std::optional<KeyRange> unknown_keys;  // the part of covered that is not known to be empty
   bool follows_empty_range = false;
@@ -149,7 +150,10 @@ std::optional<Task<Result<RangeReadResult>>> RangeAccess::begin_read(Transaction
   if (const auto* writes = transaction.writes ? transaction.writes->find_map_writes(map.get_id()) : nullptr) {
     visit_range(*writes, read.covered, read.direction, std::max(read.row_limit, visit_limit),
                 [&](const std::string& key, const RecentVersion& write) {
-                  read.versions[key] = {write.row};
+                  const RowPointer* row =
+                      read.views ? read.views->find_visible_write(map.get_id(), key, write.row) : &write.row;
+                  if (row == nullptr) return;
+                  read.versions[key] = {*row};
                   read.has_own_writes = true;
                   if (!read.first_written_key && keys && keys->contains(key)) read.first_written_key = key;
                 });
@@ -213,10 +217,10 @@ Task<> RangeAccess::read_following_keys(MapStatePointer map, KeyRange range, Lsn
 
 Task<Result<RowBatch>> RangeAccess::read_range(TransactionState& transaction, MapState& map, KeyRange range,
                                                Direction direction, size_t row_limit, Lsn snapshot,
-                                               ColumnsInUse columns) {
+                                               ColumnsInUse columns, const StatementViews* views) {
   if (range.is_empty()) co_return RowBatch{};
   if (row_limit == 0) co_return RowBatch{{}, std::move(range)};
-  PendingRange read{range, direction, row_limit, columns};
+  PendingRange read{range, direction, row_limit, columns, views};
   if (auto page_read = begin_read(transaction, map, read, snapshot)) {
     const TracedWait wait(transaction.owner->get_trace(), DelayCause::kMiss);
     SIDEDB_CO_ASSIGN(RangeReadResult stored, co_await await_interruptibly(transaction.owner, *std::move(page_read)));
@@ -227,12 +231,14 @@ Task<Result<RowBatch>> RangeAccess::read_range(TransactionState& transaction, Ma
 
 Task<Result<std::vector<RowBatch>>> RangeAccess::read_ranges(TransactionState& transaction, MapState& map,
                                                              std::span<const KeyRange> ranges, Direction direction,
-                                                             size_t row_limit, Lsn snapshot) {
+                                                             size_t row_limit, Lsn snapshot,
+                                                             const StatementViews* views) {
   std::vector<PendingRange> reads;
   std::vector<Task<Result<RangeReadResult>>> page_reads;
   std::vector<size_t> read_indexes;  // of page_reads
   for (const KeyRange& range : ranges) {
-    auto page_read = begin_read(transaction, map, reads.emplace_back(range, direction, row_limit), snapshot);
+    auto page_read =
+        begin_read(transaction, map, reads.emplace_back(range, direction, row_limit, std::nullopt, views), snapshot);
     if (!page_read) continue;
     page_reads.push_back(*std::move(page_read));
     read_indexes.push_back(reads.size() - 1);

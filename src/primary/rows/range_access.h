@@ -4,6 +4,7 @@
 
 #include "page_client/page_client.h"
 #include "primary/metrics.h"
+#include "primary/rows/statement_views.h"
 #include "primary/rows/transaction_state.h"
 
 namespace sidedb {
@@ -18,12 +19,15 @@ class RangeAccess {
       : page_client_(page_client), cache_(cache), metrics_(metrics) {}
 
   // As EngineSession::read_range(), or with columns as read_range_columns(). It advances transaction.observed_lsn.
+  // Unless views is null, it sees only the writes of the entered view.
   Task<Result<RowBatch>> read_range(TransactionState& transaction, MapState& map, KeyRange range, Direction direction,
-                                    size_t row_limit, Lsn snapshot, ColumnsInUse columns = {});
+                                    size_t row_limit, Lsn snapshot, ColumnsInUse columns = {},
+                                    const StatementViews* views = nullptr);
   // The same for several ranges, none of them empty, whose page reads run concurrently. row_limit is positive.
   Task<Result<std::vector<RowBatch>>> read_ranges(TransactionState& transaction, MapState& map,
                                                   std::span<const KeyRange> ranges, Direction direction,
-                                                  size_t row_limit, Lsn snapshot);
+                                                  size_t row_limit, Lsn snapshot,
+                                                  const StatementViews* views = nullptr);
   // For a key that a page server has not had. It may start caching the keys from there to the next rows, so that
   // inserts among them need no page server.
   void prefetch_following_keys(MapState& map, std::string_view key, Lsn snapshot);

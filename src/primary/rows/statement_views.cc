@@ -2,95 +2,125 @@
 
 #include <algorithm>
 
+#include "runtime/detachable_section.h"
+
 namespace sidedb {
 namespace {
 
-WriteSetPointer copy_writes(const WriteSet& writes) {
-  auto copy = std::make_shared<WriteSet>();
-  for (const auto& [map, versions] : writes.get_maps()) {
-    for (const auto& [key, version] : versions) SIDEDB_CHECK(copy->add_write(*map, key, version.row));
-  }
-  return copy;
+uint64_t estimate_entry_bytes(std::string_view key, const std::optional<RowPointer>& row) {
+  constexpr uint64_t kEntryOverheadBytes = 96;
+  return kEntryOverheadBytes + key.size() + (row ? row->get_memory_bytes() : 0);
 }
 
-Error make_copy_limit_error(uint64_t maximum_bytes) {
-  Error error =
-      make_error(ErrorCode::kOutOfMemory,
-                 "the copies of the transaction's writes for its open cursors exceed memory_bytes ({})", maximum_bytes);
+Error make_view_memory_error(uint64_t maximum_bytes) {
+  Error error = make_error(ErrorCode::kOutOfMemory,
+                           "the replaced rows that the transaction keeps for its open cursors and running statements "
+                           "exceed memory_bytes ({})",
+                           maximum_bytes);
   error.hint = "Close cursors before further writes.";
   return error;
 }
 
 }  // namespace
 
-std::shared_ptr<StatementView> StatementViews::create_view() {
-  auto view = std::make_shared<View>();
+// A cursor may keep its view after the transaction.
+StatementViews::~StatementViews() {
+  for (const std::shared_ptr<View>& view : views_) view->replaced_writes.clear();
+}
+
+std::shared_ptr<StatementView> StatementViews::create_view(uint32_t last_object_id) {
+  while (!views_.empty() && is_closed(views_.back())) remove_view(std::prev(views_.end()));
+  const std::shared_ptr<View>& view = views_.emplace_back(std::make_shared<View>());
   view->snapshot = snapshot_;
-  views_.push_back(view);
-  has_attached_view_ = true;
+  view->last_object_id = last_object_id;
   return view;
 }
 
-std::shared_ptr<StatementView> StatementViews::create_snapshot_view() {
-  has_open_view();  // removes the views of earlier calls
-  auto view = std::make_shared<View>();
-  view->snapshot = snapshot_;
-  view->writes.emplace();
-  views_.push_back(view);
-  return view;
+bool StatementViews::has_retained_snapshot() {
+  for (auto view = views_.begin(); view != views_.end();) view = is_closed(*view) ? remove_view(view) : std::next(view);
+  return !views_.empty() || !scopes_.empty();
 }
 
-bool StatementViews::has_open_view() {
-  std::erase_if(views_, [](const auto& view) { return view.expired(); });
-  return !views_.empty();
+StatementViews::ViewList::iterator StatementViews::remove_view(ViewList::iterator view) {
+  View* const older_view = view == views_.begin() ? nullptr : std::prev(view)->get();
+  size_t entry_count = 0;
+  for (const auto& [map, writes] : (*view)->replaced_writes) entry_count += writes.size();
+  const DetachableSection section(entry_count * estimate_entry_bytes("", std::nullopt));
+  for (const auto& [map, writes] : (*view)->replaced_writes) {
+    for (const auto& [key, write] : writes) {
+      if (older_view != nullptr && older_view->replaced_writes[map].try_emplace(key, ReplacedWrite{write.row}).second)
+        continue;
+      get_byte_counter(write) -= estimate_entry_bytes(key, write.row);
+    }
+  }
+  return views_.erase(view);
 }
 
-bool StatementViews::try_enter_view(StatementView& view) {
-  if (std::ranges::none_of(views_, [&](const auto& other) { return other.lock().get() == &view; })) return false;
-  entered_view_ = &static_cast<View&>(view);
-  swap_state(*entered_view_);
+bool StatementViews::try_enter_view(StatementView* view) {
+  auto entered = views_.end();
+  if (view != nullptr) {
+    const auto found =
+        std::find_if(views_.rbegin(), views_.rend(), [&](const auto& other) { return other.get() == view; });
+    if (found == views_.rend()) return false;
+    entered = std::prev(found.base());
+  }
+  scopes_.push_back({entered, snapshot_});
+  if (view != nullptr) snapshot_ = (*entered)->snapshot;
   return true;
 }
 
-void StatementViews::leave_view() { swap_state(*std::exchange(entered_view_, nullptr)); }
-
-void StatementViews::swap_state(View& view) {
-  std::swap(snapshot_, view.snapshot);
-  if (view.writes) writes_.swap(*view.writes);
+void StatementViews::leave_view() {
+  // The query of a cursor may have restarted at a new snapshot.
+  if (is_in_view()) (*scopes_.back().view)->snapshot = snapshot_;
+  snapshot_ = scopes_.back().outer_snapshot;
+  scopes_.pop_back();
 }
 
-Status StatementViews::detach_views(uint64_t maximum_bytes) {
-  SIDEDB_CHECK(entered_view_ == nullptr);
-  if (!has_attached_view_) return Ok{};
-  std::erase_if(copies_, [](const auto& copy) { return copy.expired(); });
-  WriteSetPointer copy;
-  for (const std::weak_ptr<View>& pointer : views_) {
-    const std::shared_ptr<View> view = pointer.lock();
-    if (!view || view->writes) continue;
-    if (writes_ && !copy) {
-      if (!copies_.empty() && get_memory_bytes() + writes_->estimate_memory_bytes() > maximum_bytes)
-        return make_copy_limit_error(maximum_bytes);
-      copies_.push_back(copy = copy_writes(*writes_));
-    }
-    view->writes = copy;
+std::pair<const StatementViews::ReplacedWrite*, const StatementViews::View*> StatementViews::find_replaced_write(
+    MapId map, std::string_view key) const {
+  for (auto view = scopes_.back().view; view != views_.end(); ++view) {
+    const auto writes = (*view)->replaced_writes.find(map);
+    if (writes == (*view)->replaced_writes.end()) continue;
+    if (const auto write = writes->second.find(key); write != writes->second.end())
+      return {&write->second, view->get()};
   }
-  has_attached_view_ = false;
+  return {};
+}
+
+// A rollback to a savepoint restores the row at its address, whereas a write has a new one even for equal bytes.
+bool StatementViews::is_latest_write(MapId map, std::string_view key, const ReplacedWrite& write) const {
+  const RecentVersion* latest = writes_ ? writes_->find_write(map, key) : nullptr;
+  if (latest == nullptr || !write.row) return latest == nullptr && !write.row;
+  return latest->row == *write.row && (*latest->row).data() == (**write.row).data();
+}
+
+const RowPointer* StatementViews::find_visible_write(MapId map, std::string_view key,
+                                                     const RowPointer& latest_write) const {
+  const ReplacedWrite* write = find_replaced_write(map, key).first;
+  if (write == nullptr) return &latest_write;
+  return write->row ? &*write->row : nullptr;
+}
+
+LaterWrite StatementViews::find_later_write(MapId map, std::string_view key) const {
+  const auto [write, view] = find_replaced_write(map, key);
+  if (write == nullptr || is_latest_write(map, key, *write)) return LaterWrite::kNone;
+  const bool is_own = view == scopes_.back().view->get() && write->is_replaced_by_own_statement;
+  return is_own ? LaterWrite::kOwnStatement : LaterWrite::kOtherStatement;
+}
+
+Status StatementViews::record_write(MapId map, std::string_view key, uint64_t maximum_bytes) {
+  while (!views_.empty() && is_closed(views_.back())) remove_view(std::prev(views_.end()));
+  if (views_.empty()) return Ok{};
+  if (views_.size() > 1 && replaced_write_bytes_ > maximum_bytes) return make_view_memory_error(maximum_bytes);
+  const auto [entry, is_new] = views_.back()->replaced_writes[map].try_emplace(key);
+  ReplacedWrite& write = entry->second;
+  if (is_new) {
+    if (const RecentVersion* latest = writes_ ? writes_->find_write(map, key) : nullptr) write.row = latest->row;
+    get_byte_counter(write) += estimate_entry_bytes(key, write.row);
+  }
+  if (is_new || is_latest_write(map, key, write))
+    write.is_replaced_by_own_statement = is_in_view() && *scopes_.back().view == views_.back();
   return Ok{};
-}
-
-bool StatementViews::is_written_after_view(MapId map, std::string_view key) const {
-  if (entered_view_ == nullptr || !entered_view_->writes || !*entered_view_->writes) return false;
-  const RecentVersion* latest_write = (*entered_view_->writes)->find_write(map, key);
-  const RecentVersion* visible_write = writes_ ? writes_->find_write(map, key) : nullptr;
-  return latest_write != nullptr && (visible_write == nullptr || visible_write->row != latest_write->row);
-}
-
-uint64_t StatementViews::get_memory_bytes() const {
-  uint64_t byte_count = 0;
-  for (const std::weak_ptr<WriteSet>& pointer : copies_) {
-    if (const WriteSetPointer copy = pointer.lock()) byte_count += copy->estimate_memory_bytes();
-  }
-  return byte_count;
 }
 
 }  // namespace sidedb

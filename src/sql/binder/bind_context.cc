@@ -134,7 +134,6 @@ void BindContext::add_named_object(const UserObjectPointer& object, const Qualif
                                    int32_t location) {
   if (std::ranges::count(plan_.user_objects, object) == 0) plan_.user_objects.push_back(object);
   if (parse_oid_qualifier(written_name.schema_name) && has_only_oid_names()) return;
-  if (!plan_.newest_user_object) plan_.newest_user_object = find_newest_user_object(catalog_);
   if (const Schema* schema = catalog_.find_schema(object->schema_name))
     plan_.add_privilege_requirement({describe_object(*schema), kUsagePrivilege});
   if (options_.observe_object_name) options_.observe_object_name(location, *object);

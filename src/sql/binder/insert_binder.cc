@@ -8,6 +8,7 @@
 #include "sql/binder/query_binder.h"
 #include "sql/executor/modification_nodes.h"
 #include "sql/executor/prefetch_node.h"
+#include "sql/executor/statement_view.h"
 #include "sql/offload/offload_nodes.h"
 #include "sql/planner/index_matching.h"
 
@@ -177,6 +178,8 @@ class InsertBinder {
 
   // If query supplies the whole primary key, the keys of consecutive rows are looked up concurrently.
   PlanNodePointer plan_query_input(BoundQuery query) const {
+    // A volatile routine sees the rows that are inserted before its call.
+    if (calls_volatile_routines(context_.get_plan())) return std::move(query.root);
     FrameLayout layout;
     for (size_t i = 0; i < query.targets.size(); ++i) layout.slots.push_back(query.first_output_slot + i);
     std::vector<TypeId> types;

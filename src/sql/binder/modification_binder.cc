@@ -9,7 +9,7 @@
 #include "sql/executor/failover_check_node.h"
 #include "sql/executor/merge_node.h"
 #include "sql/executor/modification_nodes.h"
-#include "sql/executor/original_rows.h"
+#include "sql/executor/statement_view.h"
 #include "sql/offload/offload_nodes.h"
 
 namespace sidedb {
@@ -110,8 +110,12 @@ class ModificationBinder {
     const JoinKind kind = std::ranges::all_of(actions, &MergeAction::is_matched) ? JoinKind::kInner : JoinKind::kLeft;
     const QueryBlock query{.source = make_row_source(JoinSource{kind, source.source, input_.source, condition})};
     SIDEDB_ASSIGN(PlannedRows rows, planner_.plan_query(query, {}));
-    PlanNodePointer input = make_target_offload_node(
-        make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source)), context_.get_plan(), *target_);
+    // A volatile routine sees the rows that are written before its call.
+    PlanNodePointer input =
+        calls_volatile_routines(context_.get_plan())
+            ? make_restoring_node(std::move(rows.root), make_output_layout(*query.source))
+            : make_target_offload_node(make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source)),
+                                       context_.get_plan(), *target_);
     return finish_statement(make_merge_node(std::move(input), *target_, condition, std::move(actions)), "Merge");
   }
 
@@ -185,15 +189,16 @@ class ModificationBinder {
   }
 
   // Locks all matching rows before it produces the first, so that no row that the statement writes is found again.
-  // If the predicate must instead alternate with the writes, OriginalRows hides them from the scans.
+  // If the predicate must instead alternate with the writes, the statement's view hides them from the scans.
   Result<PlanNodePointer> plan_locked_rows(RowLockMode mode) {
     QueryBlock query{.source = input_.source, .predicate = predicate_, .locks = {{target_, mode}}};
     planner_.convert_to_semi_joins(query);
     SIDEDB_ASSIGN(PlannedRows rows, planner_.plan_query(query, {}));
     if (query.source->relation_count > 1 || !context_.get_query_state().modifying_queries.empty()) {
-      rows.root = make_unmodified_row_node(std::move(rows.root), *target_);
+      rows.root = make_distinct_target_node(std::move(rows.root), *target_);
     }
-    if (rows.is_single_row || may_lock_target_for_each_row()) return std::move(rows.root);
+    if (rows.is_single_row || calls_volatile_routines(context_.get_plan()) || may_lock_target_for_each_row())
+      return std::move(rows.root);
     return make_target_offload_node(make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source)),
                                     context_.get_plan(), *target_);
   }

@@ -8,9 +8,9 @@
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/name_scope.h"
 #include "sql/constraints/foreign_key_queue.h"
-#include "sql/executor/original_rows.h"
 #include "sql/executor/plan_description.h"
 #include "sql/executor/restart_node.h"
+#include "sql/executor/statement_view.h"
 #include "sql/functions/function_records.h"
 #include "sql/offload/offload_nodes.h"
 #include "sql/system/user_object_names.h"
@@ -37,6 +37,14 @@ bool reads_written_table(const Plan& plan) {
     return written.lock_mode == TableLockMode::kRowExclusive &&
            std::ranges::any_of(plan.table_references, is_other_scan);
   });
+}
+
+PlanNodePointer add_statement_view(const Plan& plan, PlanNodePointer root) {
+  const bool calls_unnamed_routines = std::ranges::any_of(plan.table_references, [](const TableReference& reference) {
+    return reference.lock_mode == TableLockMode::kRowExclusive && may_call_routines_on_write(*reference.table);
+  });
+  if (!plan.calls_routines && !calls_unnamed_routines && !reads_written_table(plan)) return root;
+  return make_statement_view_node(std::move(root), calls_volatile_routines(plan) || calls_unnamed_routines);
 }
 
 // Returns its WITH clause.
@@ -86,6 +94,7 @@ Status fill_call_plan(BindContext& context, const PgQuery__FuncCall& call) {
   const size_t slot_count = std::max<size_t>(plan.columns.size(), 1);
   plan.first_output_slot = context.allocate_slots(slot_count);
   plan.root = make_function_node({{expression, plan.first_output_slot, slot_count}}, std::nullopt);
+  if (plan.routines.size() > 1) plan.root = add_statement_view(plan, std::move(plan.root));  // for the arguments
   return Ok{};
 }
 
@@ -99,13 +108,12 @@ Status fill_plan(BindContext& context, const ParseNode& statement) {
                                       ? bind_select(context, {}, *statement.select_stmt, false)
                                       : bind_modification(context, {}, statement));
   plan.root = add_modifying_queries(state, std::move(query.root));
-  if (reads_written_table(plan)) plan.root = make_original_rows_node(std::move(plan.root));
   plan.first_output_slot = query.first_output_slot;
   plan.read_settings.may_read_any |= plan.reads_system_relation;  // such as pg_settings
   for (size_t i = 0; i < query.targets.size(); ++i)
     plan.columns.push_back(describe_column(plan, query.targets[i].name, *query.projected_expressions[i]));
   SIDEDB_TRY(state.planner.plan_subqueries());
-  plan.root = make_query_offload_node(std::move(plan.root), plan);
+  plan.root = make_query_offload_node(add_statement_view(plan, std::move(plan.root)), plan);
   if (state.planner.needs_restart_node()) {
     FrameLayout output_layout;
     for (size_t i = 0; i < plan.columns.size(); ++i) output_layout.slots.push_back(plan.first_output_slot + i);

@@ -18,6 +18,7 @@ class VariableResolver {
   // The names and values for parts.*; empty unless parts denote a record.
   virtual Result<std::vector<std::pair<std::string, ExpressionPointer>>> bind_fields(
       std::span<const std::string_view> parts) = 0;
+  virtual bool has_bound_variables() const = 0;
 
  protected:
   ~VariableResolver() = default;

@@ -9,6 +9,7 @@
 #include "sql/binder/assignment_binder.h"
 #include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
+#include "sql/executor/statement_view.h"
 #include "sql/executor/table_writer.h"
 
 namespace sidedb {
@@ -83,13 +84,23 @@ Task<Status> change_children(ExecutionContext& context, const ForeignKeyAccess& 
   const RowLockMode mode = is_delete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;
   SIDEDB_CO_ASSIGN(const auto children, co_await access.lock_children(context, values, mode, kAllRows));
   SIDEDB_CO_TRY(co_await record_search_for_children(context, access, values));
-  if (children.empty()) co_return Ok{};
+  if (children.empty() && !has_enabled_triggers(*access.get_child().table)) co_return Ok{};
 
   RowExpressions expressions(access.get_child().table);
   RowAssignments assignments;
   if (!is_delete) {
     BindContext bind_context(*session.engine.get_catalog(), {context.get_time_zone()}, expressions.get_plan());
     SIDEDB_CO_ASSIGN(assignments, bind_action(bind_context, access, action, new_values));
+  }
+  // As in PostgreSQL, an action is a statement of its own, which sees what the enclosing one has written.
+  std::optional<LatestWritesScope> latest_writes;
+  std::optional<StatementViewScope> view;
+  const bool calls_routines =
+      expressions.get_plan().calls_routines || may_call_routines_on_write(*access.get_child().table);
+  if (calls_routines || session.engine.is_in_statement_view()) latest_writes.emplace(session.engine);
+  if (calls_routines) {
+    session.begin_statement();
+    view.emplace(session.engine);
   }
   SIDEDB_CO_ASSIGN(const auto constraints, TableConstraints::get_instance(session, access.get_child().table));
   ExecutionContext child_context = expressions.make_context(session);
@@ -190,24 +201,26 @@ Task<Status> ForeignKeyQueue::run_statement(const PlanNode& root, ExecutionConte
     is_in_statement_ = false;
     events_.clear();
     moved_child_events_.clear();
-    trigger_events_.clear();
+    triggers_.events.clear();
+    triggers_.operations.clear();
   };
   SIDEDB_CO_TRY(co_await root.produce_rows(context, kAllRows, consume_row));
   SIDEDB_CO_TRY(co_await run_events(context));
-  if (trigger_events_.empty()) co_return Ok{};
-  co_return co_await TableTriggers::fire_events(context, trigger_events_);
+  if (triggers_.events.empty()) co_return Ok{};
+  co_return co_await TableTriggers::fire_events(context, triggers_);
 }
 
 Task<Status> ForeignKeyQueue::run_nested_statement(const PlanNode& root, ExecutionContext& context,
                                                    RowConsumer consume_row) {
   std::deque<Event> outer_events;
   std::deque<Event> outer_moved_child_events;
-  std::deque<TriggerEvent> outer_trigger_events;
+  TriggerQueue outer_triggers;
   const RunningStatement* outer_statement = nullptr;
   const auto swap_statements = [&] {
     events_.swap(outer_events);
     moved_child_events_.swap(outer_moved_child_events);
-    trigger_events_.swap(outer_trigger_events);
+    triggers_.events.swap(outer_triggers.events);
+    triggers_.operations.swap(outer_triggers.operations);
     std::swap(statement_, outer_statement);
     is_in_statement_ = !is_in_statement_;
   };

@@ -32,7 +32,7 @@ class ForeignKeyQueue {
   // For the replacement of old_row by new_row, either of which may be null. Only inside run_statement().
   Status add_events(ExecutionContext& context, const TableReference& reference, const KeyedRow& old_row,
                     const KeyedRow& new_row);
-  std::deque<TriggerEvent>& get_trigger_events() { return trigger_events_; }
+  TriggerQueue& get_trigger_queue() { return triggers_; }
   // Runs root, and then its events unless an enclosing call for the same statement will.
   Task<Status> run_statement(const PlanNode& root, ExecutionContext& context, RowConsumer consume_row);
 
@@ -86,7 +86,7 @@ class ForeignKeyQueue {
   // A child that the transaction has written is checked again at a new key, because its check may still be pending.
   // These events run last, because an action of the same statement may still update the child.
   std::deque<Event> moved_child_events_;
-  std::deque<TriggerEvent> trigger_events_;
+  TriggerQueue triggers_;
   const RunningStatement* statement_ = nullptr;  // to which those three belong
   bool is_in_statement_ = false;
   bool is_checking_commit_ = false;

@@ -150,7 +150,8 @@ Task<Status> TableConstraints::check_value_is_unique(ExecutionContext& context, 
                    co_await find_row_with_value(context, indexes_[index_position], prefix, row.key));
   if (!existing.row) co_return Ok{};
   // A serializable transaction, which may have found the value free, must not be told that it is a duplicate.
-  if (context.session->transaction.isolation_level == IsolationLevel::kSerializable) {
+  if (context.session->transaction.isolation_level == IsolationLevel::kSerializable &&
+      !context.get_engine().has_written_key(get_table().id, existing.key)) {
     SIDEDB_CO_ASSIGN(const RowPointer visible_row,
                      co_await context.get_engine().read_row(get_table().id, existing.key));
     SIDEDB_CO_ASSIGN(const IndexValue visible_value, compute_index_value(indexes_[index_position], visible_row));

@@ -1,4 +1,5 @@
 // CREATE TABLE AS.
+#include "sql/binder/variable_resolver.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/materialized_views.h"
@@ -26,7 +27,7 @@ Result<Table> build_definition(const DdlContext& context, const QualifiedName& n
 }  // namespace
 
 Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery__CreateTableAsStmt& statement,
-                                              std::string_view statement_text) {
+                                              std::string_view statement_text, VariableResolver* variables) {
   constexpr std::string_view kCommand = "CREATE TABLE AS";
   const PgQuery__IntoClause& target = *statement.into;
   if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
@@ -39,7 +40,8 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*target.rel, statement.if_not_exists != 0));
   if (!name) co_return ExecutionResult{kCommand};
 
-  SIDEDB_CO_ASSIGN(const auto query, plan_source_query(context, *statement.query));
+  SIDEDB_CO_ASSIGN(const auto query, plan_source_query(context, *statement.query, variables));
+  if (variables != nullptr && variables->has_bound_variables()) statement_text = {};  // scan workers could not bind it
   SIDEDB_CO_ASSIGN(Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
   SIDEDB_CO_TRY(set_persistence(context, table, *target.rel, target.on_commit));
   SIDEDB_CO_TRY(set_storage_options(table, SIDEDB_NODE_LIST(target, options)));

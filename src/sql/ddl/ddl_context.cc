@@ -41,7 +41,7 @@ Error make_in_use_error(const Table& table) {
 
 Status check_no_statement_uses(const SessionState& session, const Table& table) {
   if (session.running_statement == nullptr || !session.running_statement->uses_table(table)) return Ok{};
-  return make_in_use_error(table);
+  return add_reason(make_in_use_error(table), kOwnRestriction);  // PostgreSQL allows some changes
 }
 
 // The present definition of the table that change replaces or drops; null if there is none. A statement

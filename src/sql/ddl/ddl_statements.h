@@ -8,13 +8,16 @@
 namespace sidedb {
 
 class DdlContext;
+class VariableResolver;
 
-// Any other statement is kFeatureNotSupported.
-Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block);
+// Any other statement is kFeatureNotSupported. variables are those of the calling routine, which only the query of
+// CREATE TABLE AS sees.
+Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block,
+                                                    VariableResolver* variables = nullptr);
 
 Task<Status> create_table(DdlContext& context, const PgQuery__CreateStmt& statement);
 Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery__CreateTableAsStmt& statement,
-                                              std::string_view statement_text);
+                                              std::string_view statement_text, VariableResolver* variables);
 Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement);
 Task<Status> create_sequence(DdlContext& context, const PgQuery__CreateSeqStmt& statement);
 Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement, std::string_view statement_text);

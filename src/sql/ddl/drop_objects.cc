@@ -79,18 +79,18 @@ Task<Status> fire_truncate_triggers(DdlContext& context, std::span<const ObjectI
   RunningStatement running(session, nullptr, &execution);
   for (const ObjectId table : tables) running.add_reached_table(table);
   const TableTriggers::ColumnSet no_columns;
-  std::deque<TriggerEvent> events;
+  TriggerQueue queue;
   for (const ObjectId id : tables) {
     const std::shared_ptr<const Table> table = context.get_table(id);
     if (!has_enabled_triggers(*table)) continue;
     const auto triggers = std::make_shared<TableTriggers>(table);
     if (!is_before) {
-      SIDEDB_CO_TRY(co_await triggers->add_events(execution, events, no_columns, kOnTruncate, {}, {}));
+      SIDEDB_CO_TRY(co_await triggers->add_events(execution, queue, no_columns, kOnTruncate, {}, {}));
       continue;
     }
-    SIDEDB_CO_TRY(co_await triggers->fire_before_statement(session, no_columns, kOnTruncate));
+    SIDEDB_CO_TRY(co_await triggers->fire_before_statement(session, queue, no_columns, kOnTruncate));
   }
-  co_return co_await TableTriggers::fire_events(execution, events);
+  co_return co_await TableTriggers::fire_events(execution, queue);
 }
 
 }  // namespace

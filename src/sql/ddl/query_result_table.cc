@@ -133,8 +133,10 @@ class ResultTableBuilder {
 
 }  // namespace
 
-Result<std::shared_ptr<const Plan>> plan_source_query(const DdlContext& context, const ParseNode& query) {
+Result<std::shared_ptr<const Plan>> plan_source_query(const DdlContext& context, const ParseNode& query,
+                                                      VariableResolver* variables) {
   BindOptions options = context.get_bind_options();
+  options.variables = variables;
   const TransactionProperties& transaction = context.get_session().transaction;
   if (has_transaction_snapshot(transaction.isolation_level))
     options.newest_usable_index = MapId(*transaction.snapshot_object_id);

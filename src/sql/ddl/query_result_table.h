@@ -5,8 +5,11 @@
 
 namespace sidedb {
 
+class VariableResolver;
+
 // Also checks the privileges. The schema is locked.
-Result<std::shared_ptr<const Plan>> plan_source_query(const DdlContext& context, const ParseNode& query);
+Result<std::shared_ptr<const Plan>> plan_source_query(const DdlContext& context, const ParseNode& query,
+                                                      VariableResolver* variables = nullptr);
 
 // Adds table to the catalog, or replaces it, with the rows of query, and returns their number. table has an unused map
 // id, and neither a key nor a constraint. Scan workers and loaders do the work if the query or its result exceeds the

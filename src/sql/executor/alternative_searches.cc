@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/original_rows.h"
+#include "sql/executor/candidate_rows.h"
 #include "sql/executor/scan_node.h"
 
 namespace sidedb {
@@ -65,8 +65,6 @@ Task<Status> AlternativeSearches::read_entries(Progress& progress, uint64_t entr
                      co_await context_.get_engine().read_ranges(map, ranges, Direction::kForward, row_limit));
     for (size_t i = 0; i < ranges.size(); ++i) {
       RowBatch& batch = batches[i];
-      if (context_.original_rows != nullptr)
-        context_.original_rows->restore_batch(map, ranges[i], Direction::kForward, batch);
       progress.entry_count += std::max<size_t>(batch.rows.size(), 1);
       if (batch.remaining) unread_ranges.push_back(*std::move(batch.remaining));
       for (const KeyedRow& entry : batch.rows) {
@@ -95,7 +93,7 @@ Task<Result<std::vector<KeyedRow>>> AlternativeSearches::convert_to_entries(std:
         batch.push_back({map, primary_keys[j]});
       context_.get_engine().prefetch_rows(batch);
     }
-    SIDEDB_CO_ASSIGN(const RowPointer row, co_await read_original_row(context_, reference_, map, primary_keys[i]));
+    SIDEDB_CO_ASSIGN(const RowPointer row, co_await read_candidate_row(context_, reference_, map, primary_keys[i]));
     if (!row) continue;
     SIDEDB_CO_TRY(context_.count_examined_rows(1));
     CellList cells;

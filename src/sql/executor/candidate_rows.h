@@ -23,4 +23,14 @@ RowPointer find_sorted_row(const std::vector<KeyedRow>& rows, std::string_view k
 RowBatch search_sorted_rows(const std::vector<KeyedRow>& rows, const KeyRange& range, Direction direction,
                             size_t row_limit);
 
+// Reads a row of reference, or an entry of one of its indexes, from its candidates if it has any.
+[[gnu::always_inline]] inline Task<Result<RowPointer>> read_candidate_row(ExecutionContext& context,
+                                                                          const TableReference& reference, MapId map,
+                                                                          std::string_view key) {
+  const auto return_row = [](RowPointer row) -> Task<Result<RowPointer>> { co_return row; };
+  if (const CandidateRows* candidates = context.node_states.empty() ? nullptr : find_candidate_rows(context, reference))
+    return return_row(find_sorted_row(candidates->at(map), key));
+  return context.get_engine().read_row(map, key);
+}
+
 }  // namespace sidedb

@@ -44,9 +44,8 @@ struct SessionState {
   // Suspends a long statement. A scan worker also pauses it here, for the bulk budget.
   std::function<Task<>()> yield_statement = yield_to_foreground;
 
-  RunningStatement* running_statement = nullptr;  // the innermost one
-  size_t call_depth = 0;                          // of routines
-  uint64_t nested_write_count = 0;                // of the rows that routines have written
+  RunningStatement* running_statement = nullptr;                                            // the innermost one
+  size_t call_depth = 0;                                                                    // of routines
   absl::flat_hash_map<ObjectId, std::shared_ptr<const CompiledRoutine>> compiled_routines;  // a cache
   // The temporary tables that each commit drops (true) or truncates.
   std::map<ObjectId, bool> commit_actions;
@@ -81,8 +80,6 @@ constexpr std::string_view kRowBudgetHint =
     "Divide the statement, or raise the budget with SET sidedb.statement_row_budget. The scan endpoint has no budget "
     "for queries that only read.";
 
-class OriginalRows;
-
 // The current row of a plan, with the values of all its relations and subqueries.
 struct RowFrame {
   absl::InlinedVector<Value, 8> slots;
@@ -98,7 +95,8 @@ struct ExecutionContext {
   MemoryCharge buffered_memory;
   TextOptions sessionless_text_options;  // used if session is null
   uint64_t memory_row_count = 0;
-  OriginalRows* original_rows = nullptr;  // null unless the statement reads a table that it writes
+  // Such a routine sees the rows that are written before its call, so no node may compute rows ahead.
+  bool calls_volatile_routines = false;
   // The statement might have failed without a commit that is not durable, so Plan::result_dependency does not apply.
   bool depends_on_undurable_row = false;
   // Set by a restart node. Whatever has an effect that the engine's savepoints do not undo, and that must not occur

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "sql/executor/candidate_rows.h"
-#include "sql/executor/original_rows.h"
 #include "sql/executor/restart_node.h"
 #include "sql/executor/row_buffer.h"
+#include "sql/executor/statement_view.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -60,9 +60,6 @@ class RowLocker {
     KeyedRow& current = context_.frame.rows[reference.row_index];
     const MapId map = reference.table->id;
     EngineSession& engine = context_.get_engine();
-    // As in PostgreSQL, a row that the statement itself has written is skipped.
-    if (context_.original_rows != nullptr && context_.original_rows->find_row(map, current.key) != nullptr)
-      co_return Flow::kContinue;
     const size_t initial_lock_count = engine.get_row_lock_count();
     std::string_view key = current.key;
     RowRelocation last_relocation;
@@ -71,6 +68,14 @@ class RowLocker {
     bool keeps_snapshot_row = lock.mode == RowLockMode::kKeyShare;
     // Follows the row until it is still at a key whose lock has been acquired.
     for (bool is_locked = false;;) {
+      // As in PostgreSQL, a row that has been written since the statement's start is skipped, unless that would lose a
+      // change.
+      if (const LaterWrite write = is_locked ? LaterWrite::kNone : engine.find_later_write(map, key);
+          write != LaterWrite::kNone) {
+        if (write == LaterWrite::kOtherStatement && reference.lock_mode == TableLockMode::kRowExclusive)
+          co_return make_triggered_change_error();
+        co_return Flow::kContinue;
+      }
       SIDEDB_CO_ASSIGN(auto relocation, engine.find_relocation(map, key, last_relocation.commit_lsn));
       if (relocation) {
         engine.release_row_locks_after(initial_lock_count);  // a lock on the old key would block its insertion

@@ -5,8 +5,8 @@
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/table_constraints.h"
 #include "sql/executor/lock_node.h"
-#include "sql/executor/original_rows.h"
 #include "sql/executor/source_nodes.h"
+#include "sql/executor/statement_view.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -82,8 +82,9 @@ class MergeNode : public PlanNode {
     const KeyedRow joined_row = context.frame.rows[target_.row_index];
     SIDEDB_CO_ASSIGN(const MergeAction* action, co_await choose_action(context, /*is_matched=*/true));
     if (action == nullptr) co_return true;
-    if (execution.changed_keys.contains(joined_row.key) ||
-        (context.original_rows != nullptr && context.original_rows->find_row(target_.table->id, joined_row.key))) {
+    const LaterWrite later_write = context.get_engine().find_later_write(target_.table->id, joined_row.key);
+    if (later_write == LaterWrite::kOtherStatement) co_return make_triggered_change_error();
+    if (later_write == LaterWrite::kOwnStatement || execution.changed_keys.contains(joined_row.key)) {
       co_return Error{ErrorCode::kCardinalityViolation, "MERGE command cannot affect row a second time", "",
                       "Ensure that not more than one source row matches any one target row."};
     }
@@ -140,9 +141,6 @@ class MergeNode : public PlanNode {
     ExecutionContext& context = execution.context;
     if (const TableConstraints* constraints = execution.writer.get_constraints())
       SIDEDB_CO_TRY(co_await constraints->prepare_write(context, old_row, new_row));
-
-    if (context.original_rows != nullptr)
-      SIDEDB_CO_TRY(co_await context.original_rows->record_write(target_, new_row.key, context));
     SIDEDB_CO_TRY(execution.writer.replace_row(old_row, new_row));
     if (execution.writer.has_triggers())
       SIDEDB_CO_TRY(co_await execution.writer.add_row_events(old_row.row, new_row.row));

@@ -4,7 +4,6 @@
 
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/unique_check_batch.h"
-#include "sql/executor/original_rows.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -44,8 +43,6 @@ class RowInserter {
       if (existing.row) co_return co_await resolve_conflict(std::move(proposed), std::move(existing));
     }
     if (writer_.get_constraints() != nullptr) SIDEDB_CO_TRY(co_await check_constraints(proposed));
-    if (context_.original_rows != nullptr)
-      SIDEDB_CO_TRY(co_await context_.original_rows->record_write(target_, proposed.key, context_));
     SIDEDB_CO_TRY(writer_.replace_row(kNoRow, proposed));
     if (writer_.has_triggers()) SIDEDB_CO_TRY(co_await writer_.add_row_events(kNoRow.row, proposed.row));
     if (conflict_clause_.action == ConflictAction::kUpdate) written_keys_.insert(proposed.key);
@@ -59,7 +56,7 @@ class RowInserter {
  private:
   Task<Status> check_constraints(const KeyedRow& row) {
     const TableConstraints& constraints = *writer_.get_constraints();
-    if (conflict_clause_.action == ConflictAction::kFail && !writer_.has_triggers() &&
+    if (conflict_clause_.action == ConflictAction::kFail && !context_.calls_volatile_routines &&
         checked_row_count_++ == kUnbatchedRowCount) {
       unique_checks_ = std::make_unique<UniqueCheckBatch>(constraints, context_);
     }
@@ -126,11 +123,10 @@ class RowInserter {
       release_new_locks();
       co_return KeyedRow{};
     }
-    const OriginalRows* original_rows = context_.original_rows;
+    const LaterWrite later_write = context_.get_engine().find_later_write(target_.table->id, existing.key);
     const bool is_written_here = written_keys_.contains(existing.key);
-    if (is_written_here ||
-        (original_rows != nullptr && original_rows->find_row(target_.table->id, existing.key) != nullptr)) {
-      if (!is_written_here && conflict_clause_.has_subquery) {
+    if (is_written_here || later_write != LaterWrite::kNone) {
+      if (!is_written_here && later_write == LaterWrite::kOwnStatement && conflict_clause_.has_subquery) {
         // PostgreSQL may not have run the other write yet, if only this clause reads its WITH query.
         co_return Error{
             ErrorCode::kFeatureNotSupported,

@@ -1,6 +1,6 @@
 // The plan nodes of INSERT, UPDATE and DELETE. Each produces the affected rows, for RETURNING as the current row of
 // target. Their input must not read the target table after its first row, because reads see the transaction's own
-// writes, unless the plan keeps its OriginalRows.
+// writes, unless the plan runs in a view.
 #pragma once
 
 #include "sql/executor/plan_node.h"

@@ -58,7 +58,7 @@ struct Plan {
   bool returns_rows = false;
   ResultDependency result_dependency = ResultDependency::kAnyRow;  // applies unless returns_rows or no row is written
   bool must_run_to_completion = false;  // it writes rows, so a portal cannot leave a part of it for later
-  bool calls_routines = false;          // their statements cannot run in a suspended query
+  bool calls_routines = false;
   bool reads_system_relation = false;
   ReadSettings read_settings;
   std::vector<ResultColumn> columns;

@@ -30,6 +30,8 @@ class PrefetchNode : public PlanNode {
   // A batch ends with the current row of input, so input finds the frame as it left it.
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
+    if (context.calls_volatile_routines)
+      co_return co_await input_->produce_rows(context, expected_row_count, consume_row);
     RowBuffer batch(layout_, context);
     std::vector<PendingReads> reads(readers_.size());
     uint64_t batch_size = std::clamp<uint64_t>(expected_row_count, 1, kMaximumBatchRows);

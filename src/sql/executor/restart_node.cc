@@ -6,7 +6,7 @@
 namespace sidedb {
 namespace {
 
-constexpr ErrorReason kRestartNeeded{"recheck_locked_row"};
+constexpr char kRepeatableStateOwner = 0;
 constexpr uint64_t kBufferMemoryDivisor = 4;  // of memory_bytes
 
 class RestartNode : public PlanNode {
@@ -21,7 +21,7 @@ class RestartNode : public PlanNode {
                             RowConsumer consume_row) const override {
     if (has_transaction_snapshot(context.session->transaction.isolation_level))
       co_return co_await input_->produce_rows(context, expected_row_count, consume_row);
-    if (is_repeatable_) context.get_node_state<bool>(&kRestartNeeded) = true;
+    if (is_repeatable_) context.get_node_state<bool>(&kRepeatableStateOwner) = true;
     const auto initial_node_states = context.node_states;
     const uint64_t initial_buffered_bytes = context.buffered_memory.get_size_bytes();
     context.can_restart = true;
@@ -102,6 +102,8 @@ PlanNodePointer make_restart_node(PlanNodePointer input, FrameLayout output_layo
   return std::make_unique<RestartNode>(std::move(input), std::move(output_layout), writes_rows, is_repeatable);
 }
 
-bool is_statement_repeatable(const ExecutionContext& context) { return context.node_states.contains(&kRestartNeeded); }
+bool is_statement_repeatable(const ExecutionContext& context) {
+  return context.node_states.contains(&kRepeatableStateOwner);
+}
 
 }  // namespace sidedb

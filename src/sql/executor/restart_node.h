@@ -5,6 +5,9 @@
 
 namespace sidedb {
 
+// Of make_restart_error().
+constexpr ErrorReason kRestartNeeded{"recheck_locked_row"};
+
 // Requests the restart. It reaches the client, as kSerializationFailure, unless ExecutionContext::can_restart.
 Error make_restart_error();
 

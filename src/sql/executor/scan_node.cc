@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "sql/executor/candidate_rows.h"
-#include "sql/executor/original_rows.h"
 #include "sql/executor/row_buffer.h"
 
 namespace sidedb {
@@ -51,7 +50,7 @@ class KeyScanNode : public PrefetchableScan {
       }
       if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
       SIDEDB_CO_TRY(context.count_examined_rows(1));
-      SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, reference_, map_, keys[i]));
+      SIDEDB_CO_ASSIGN(RowPointer row, co_await read_candidate_row(context, reference_, map_, keys[i]));
       if (!row) continue;
       SIDEDB_CO_TRY(reference_.load_row(context.frame, {std::move(keys[i]), std::move(row)}));
       SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
@@ -228,20 +227,14 @@ class RangeScanNode : public PrefetchableScan {
                                                                columns);
   }
 
-  // Uses the candidate rows, the prefetched batches and the original rows.
+  // Uses the candidate rows and the prefetched batches.
   Task<Result<RowBatch>> read_batch_with_state(ExecutionContext& context, KeyRange range, uint64_t row_limit) const {
     if (const CandidateRows* candidates = find_candidate_rows(context, reference_))
       co_return search_sorted_rows(candidates->at(map_), range, search_.direction, row_limit);
     const auto& prefetched_batches = context.get_node_state<PrefetchedBatches>(this);
     const auto prefetched = std::ranges::find(prefetched_batches, range, &PrefetchedBatch::first);
-    RowBatch batch;
-    if (prefetched != prefetched_batches.end()) {
-      batch = prefetched->second;
-    } else {
-      SIDEDB_CO_ASSIGN(batch, co_await read_engine_batch(context, range, row_limit));
-    }
-    if (context.original_rows != nullptr) context.original_rows->restore_batch(map_, range, search_.direction, batch);
-    co_return batch;
+    if (prefetched != prefetched_batches.end()) co_return prefetched->second;
+    co_return co_await read_engine_batch(context, std::move(range), row_limit);
   }
 
   // With has_candidates, batch is a part of the result of AlternativeSearches::find_candidates().
@@ -258,7 +251,7 @@ class RangeScanNode : public PrefetchableScan {
         SIDEDB_CO_ASSIGN(item, co_await read_indexed_row(context, item.key));
         if (!item.row) continue;  // a load has left the entry, so it does not count against the row budget
       } else if (has_candidates) {
-        SIDEDB_CO_ASSIGN(item.row, co_await read_original_row(context, reference_, table_.id, item.key));
+        SIDEDB_CO_ASSIGN(item.row, co_await read_candidate_row(context, reference_, table_.id, item.key));
         if (!item.row) continue;
       }
       if (!search_.index_position || !has_candidates) SIDEDB_CO_TRY(context.count_examined_rows(1));
@@ -282,7 +275,7 @@ class RangeScanNode : public PrefetchableScan {
   // The row is null if the entry is stale.
   Task<Result<KeyedRow>> read_indexed_row(ExecutionContext& context, std::string_view entry_key) const {
     SIDEDB_CO_ASSIGN(const auto key, reference_.codec.extract_primary_key(*search_.index_position, entry_key));
-    SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, reference_, table_.id, key));
+    SIDEDB_CO_ASSIGN(RowPointer row, co_await read_candidate_row(context, reference_, table_.id, key));
     if (!row) co_return KeyedRow{};
     SIDEDB_CO_ASSIGN(const bool is_current, is_entry_current(entry_key, key, *row));
     co_return is_current ? KeyedRow{std::string(key), std::move(row)} : KeyedRow{};

@@ -4,8 +4,8 @@
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/table_constraints.h"
 #include "sql/constraints/violation_errors.h"
-#include "sql/executor/original_rows.h"
 #include "sql/executor/row_rewriter.h"
+#include "sql/executor/statement_view.h"
 #include "sql/expression/evaluator.h"
 #include "sql/routines/table_triggers.h"
 
@@ -32,30 +32,24 @@ TableWriter::TableWriter(const TableReference& reference, ExecutionContext& cont
       triggers_(constraints_ ? constraints_->get_triggers() : nullptr) {}
 
 Task<Status> TableWriter::begin_operation(TriggerFlag operation) {
-  return triggers_->fire_before_statement(*context_.session, reference_.updated_columns, operation);
+  return triggers_->fire_before_statement(*context_.session,
+                                          get_foreign_key_queue(*context_.session).get_trigger_queue(),
+                                          reference_.updated_columns, operation);
 }
 
 Task<Status> TableWriter::end_operation(TriggerFlag operation) {
-  return triggers_->add_events(context_, get_foreign_key_queue(*context_.session).get_trigger_events(),
+  return triggers_->add_events(context_, get_foreign_key_queue(*context_.session).get_trigger_queue(),
                                reference_.updated_columns, operation, {}, {});
 }
 
 Task<Status> TableWriter::add_row_events(const RowPointer& old_row, const RowPointer& new_row) {
-  return triggers_->add_events(context_, get_foreign_key_queue(*context_.session).get_trigger_events(),
+  return triggers_->add_events(context_, get_foreign_key_queue(*context_.session).get_trigger_queue(),
                                reference_.updated_columns, get_row_operation(old_row, new_row), old_row, new_row);
 }
 
-Task<Status> TableWriter::check_row_is_unchanged(const KeyedRow& old_row) {
-  SIDEDB_CO_ASSIGN(const RowPointer row, co_await context_.get_engine().read_latest_row(table_.id, old_row.key));
-  if (row && *row == *old_row.row) co_return Ok{};
-  co_return Error{ErrorCode::kTriggeredDataChangeViolation,
-                  "tuple to be changed was already modified by an operation triggered by the current command", "",
-                  "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows."};
-}
-
-Status TableWriter::hide_from_enclosing_statements(std::string_view key, const RowPointer& old_row) const {
-  const RunningStatement* statement = context_.session->running_statement;
-  return statement != nullptr && statement->is_nested() ? statement->hide_write(reference_, key, old_row) : Ok{};
+Status TableWriter::check_row_is_unchanged(const KeyedRow& old_row) const {
+  if (context_.get_engine().find_later_write(table_.id, old_row.key) != LaterWrite::kOtherStatement) return Ok{};
+  return make_triggered_change_error();
 }
 
 Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_values, const RowPointer* old_row) {
@@ -66,6 +60,10 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
   Value computed_value;
   for (size_t i = 0; i < column_values.size(); ++i) {
     const Column& column = table_.columns[i];
+    if (triggers_ != nullptr && column.is_generated()) {  // NULL until the triggers have run
+      writer.add_new_cell(column.id, convert_value_to_cell(column.type, Value(), arena_));
+      continue;
+    }
     if (!column_values[i]) {
       const DetachableSection section(old_row->get_memory_bytes());
       writer.add_old_cell(column);
@@ -147,7 +145,14 @@ Task<Result<RowPointer>> TableWriter::lock_new_key(std::string_view key) {
   return [](TableWriter& writer, std::string_view new_key) -> Task<Result<RowPointer>> {
     Result<RowPointer> newest_row = co_await writer.lock_key(new_key, true);
     if (!newest_row) co_return newest_row;
-    if (!*newest_row) co_return co_await writer.lock_key(new_key, false);
+    if (!*newest_row) {
+      const Result<RowPointer> snapshot_row = co_await writer.lock_key(new_key, false);
+      // PostgreSQL shows both rows.
+      co_return snapshot_row.has_error(ErrorCode::kSerializationFailure)
+          ? add_reason(snapshot_row.get_error(), kOwnRestriction)
+          : snapshot_row;
+    }
+    if (writer.context_.get_engine().has_written_key(writer.table_.id, new_key)) co_return newest_row;
     // After a rollback to the savepoint, the transaction still knows of the duplicate. This read makes its commit
     // validate that.
     const auto& queue = writer.context_.session->transaction.foreign_key_queue;
@@ -170,9 +175,8 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
   KeyedRow new_row{old_row.key};
   SIDEDB_CO_ASSIGN(new_row.row, co_await build_row(assignments.column_values, &old_row.row));
   if (!new_row.row) co_return new_row;
-  if (has_nested_writes()) SIDEDB_CO_TRY(co_await check_row_is_unchanged(old_row));
-  if (!assignments.changes_keys && context_.original_rows == nullptr && triggers_ == nullptr) {
-    SIDEDB_CO_TRY(hide_from_enclosing_statements(old_row.key, old_row.row));
+  SIDEDB_CO_TRY(check_row_is_unchanged(old_row));
+  if (!assignments.changes_keys && triggers_ == nullptr) {
     SIDEDB_CO_TRY(context_.get_engine().write_row(table_.id, new_row.key, new_row.row));
     co_return new_row;
   }
@@ -193,10 +197,6 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
     if (!status) rejected_row_ = new_row.row;
     SIDEDB_CO_TRY(status);
   }
-  if (context_.original_rows != nullptr) {
-    SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, old_row.key, context_));
-    SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, new_row.key, context_));
-  }
   SIDEDB_CO_TRY(replace_row(old_row, new_row));
   if (triggers_ != nullptr) SIDEDB_CO_TRY(co_await add_row_events(old_row.row, new_row.row));
   co_return new_row;
@@ -210,10 +210,8 @@ Task<Result<bool>> TableWriter::delete_row(const KeyedRow& old_row) {
         co_await triggers_->fire_before_row(*context_.session, reference_.updated_columns, old_row.row, no_row.row));
     if (!fired_row) co_return false;
   }
-  if (has_nested_writes()) SIDEDB_CO_TRY(co_await check_row_is_unchanged(old_row));
+  SIDEDB_CO_TRY(check_row_is_unchanged(old_row));
   if (constraints_) SIDEDB_CO_TRY(co_await constraints_->prepare_write(context_, old_row, no_row));
-  if (context_.original_rows != nullptr)
-    SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, old_row.key, context_));
   SIDEDB_CO_TRY(replace_row(old_row, no_row));
   if (triggers_ != nullptr) SIDEDB_CO_TRY(co_await add_row_events(old_row.row, no_row.row));
   co_return true;
@@ -245,8 +243,6 @@ Task<Result<bool>> TableWriter::frees_rejected_value(const KeyedRow& old_row, co
 }
 
 Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row) {
-  if (old_row.row) SIDEDB_TRY(hide_from_enclosing_statements(old_row.key, old_row.row));
-  if (new_row.row && new_row.key != old_row.key) SIDEDB_TRY(hide_from_enclosing_statements(new_row.key, {}));
   EngineSession& engine = context_.get_engine();
   if (old_row.row && old_row.key != new_row.key) {
     SIDEDB_TRY(engine.write_row(table_.id, old_row.key, nullptr));

@@ -36,7 +36,7 @@ class TableWriter {
   Error make_duplicate_key_error(std::string_view row);
 
   // Either row may be null; their keys are locked. If the table has constraints, TableConstraints::prepare_write()
-  // comes first, and so does OriginalRows::record_write() if the context has original rows.
+  // comes first.
   Status replace_row(const KeyedRow& old_row, const KeyedRow& new_row);
   // old_row is the current row of the reference. Returns the new one, whose row is null if a trigger has skipped it.
   Task<Result<KeyedRow>> update_row(const KeyedRow& old_row, const RowAssignments& assignments);
@@ -54,10 +54,7 @@ class TableWriter {
 
  private:
   // Fails if a routine has changed old_row since the statement locked it.
-  Task<Status> check_row_is_unchanged(const KeyedRow& old_row);
-  bool has_nested_writes() const { return context_.session->nested_write_count != initial_nested_write_count_; }
-  // Precedes each write of key.
-  Status hide_from_enclosing_statements(std::string_view key, const RowPointer& old_row) const;
+  Status check_row_is_unchanged(const KeyedRow& old_row) const;
   // The encoded primary key and unique index values of row.
   Result<std::vector<std::string>> list_unique_values(const RowPointer& row);
   // Computes the generated columns of row, and checks NOT NULL.
@@ -72,8 +69,7 @@ class TableWriter {
   ExecutionContext& context_;
   std::shared_ptr<const TableConstraints> constraints_;
   const TableTriggers* triggers_;  // of constraints_; null unless one is enabled
-  const uint64_t initial_nested_write_count_ = context_.session->nested_write_count;
-  RowPointer rejected_row_;  // the latest new row of update_row() that was a duplicate
+  RowPointer rejected_row_;        // the latest new row of update_row() that was a duplicate
   CellList cells_;
   CellArena arena_;
 };

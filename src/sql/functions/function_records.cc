@@ -77,7 +77,7 @@ std::vector<ResultColumn> list_row_type_columns(const Catalog& catalog, SqlType 
   const CatalogRelation relation = find_relation(catalog, ObjectId((-type.modifier - kFirstUserOid) / kOidsPerObject));
   if (!relation.table && !relation.view) return columns;
   for (const Column& column : relation.view ? relation.view->columns : relation.table->columns)
-    columns.push_back({column.name, column.get_collated_type()});
+    columns.push_back({column.name, column.get_collated_type(), 0, static_cast<uint16_t>(column.id.value)});
   return columns;
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/executor/restart_node.h"
+
 namespace sidedb {
 namespace {
 
@@ -30,6 +32,15 @@ Result<std::vector<ErrorCode>> resolve_error_condition(std::string_view text) {
 
 bool matches_error_condition(ErrorCode code, ErrorCode condition) {
   return code == condition || format_sqlstate(code).substr(0, 2) + "000" == format_sqlstate(condition);
+}
+
+bool matches_others(const Error& error) {
+  // Refusals, limits, and failures of nodes.
+  constexpr std::string_view kOwnClasses[] = {"08", "0A", "53", "54", "57", "58", "72", "SD", "XX"};
+  if (error.code == ErrorCode::kQueryCanceled || error.code == ErrorCode::kAssertFailure) return false;
+  if (has_reason(error, kRaisedByRoutine)) return true;
+  return std::ranges::count(kOwnClasses, format_sqlstate(error.code).substr(0, 2)) == 0 &&
+         !has_reason(error, kOwnRestriction) && !has_reason(error, kRestartNeeded);
 }
 
 }  // namespace sidedb

@@ -1,7 +1,7 @@
 // The names by which PL/pgSQL raises and catches errors.
 #pragma once
 
-#include "common/result.h"
+#include "common/error_reason.h"
 
 namespace sidedb {
 
@@ -9,5 +9,11 @@ namespace sidedb {
 Result<std::vector<ErrorCode>> resolve_error_condition(std::string_view text);
 // A condition whose SQLSTATE ends in 000 matches its whole class.
 bool matches_error_condition(ErrorCode code, ErrorCode condition);
+
+// Of the errors of RAISE and ASSERT.
+constexpr ErrorReason kRaisedByRoutine{"exec_stmt_raise"};
+// Whether WHEN OTHERS catches error. It does not catch one that PostgreSQL might not have raised, because the handler
+// would turn a refusal into a wrong result.
+bool matches_others(const Error& error);
 
 }  // namespace sidedb

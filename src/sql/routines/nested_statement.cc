@@ -1,8 +1,10 @@
 #include "sql/routines/nested_statement.h"
 
+#include "catalog/user_object_lookup.h"
 #include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/executor/statement_view.h"
 #include "sql/expression/constant_folding.h"
 #include "sql/parser/database_qualifiers.h"
 #include "sql/routines/routine_execution.h"
@@ -10,6 +12,7 @@
 #include "sql/session/notification_statements.h"
 #include "sql/session/plan_execution.h"
 #include "sql/session/statement_size.h"
+#include "sql/stack_limit.h"
 
 namespace sidedb {
 namespace {
@@ -17,8 +20,48 @@ namespace {
 Status check_routine_may_write(const CallFrame& frame, std::string_view command) {
   if (!frame.is_volatile)
     return make_error(ErrorCode::kFeatureNotSupported, "{} is not allowed in a non-volatile function", command);
-  if (frame.session.running_statement->get_context() != nullptr) return Ok{};
+  if (frame.session.running_statement->may_write()) return Ok{};
   return make_unsupported_error(fmt::format("{} in a function that DDL calls", command));
+}
+
+// A routine that is not volatile locks its tables after the snapshot, at which one that DDL has rewritten has no rows.
+Status check_tables_are_in_snapshot(EngineSession& engine, const Plan& plan) {
+  for (const TableReference& reference : plan.table_references) {
+    const Table& table = *reference.table;
+    if (table.get_object_id().value == table.id.value || engine.is_map_in_snapshot(table.id)) continue;
+    Error error = make_error(
+        ErrorCode::kSerializationFailure,
+        "could not serialize access because \"{}\" was rewritten after the calling statement began", table.name);
+    error.hint = "Retry the transaction.";
+    return add_reason(std::move(error), kOwnRestriction);
+  }
+  return Ok{};
+}
+
+// Null if the parameter has its default.
+const ParseNode* find_argument(ParseNodeList arguments, size_t parameter_index, std::string_view parameter_name) {
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    const bool is_named = arguments[i]->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
+    if (is_named && arguments[i]->named_arg_expr->name == parameter_name) return arguments[i]->named_arg_expr->arg;
+    if (!is_named && i == parameter_index) return arguments[i];
+  }
+  return nullptr;
+}
+
+// nullopt unless expression is only the name of a variable or of one of its fields.
+std::optional<VariablePath> find_named_variable(std::span<const VariableName> names, VariableScope scope,
+                                                const ParseNode& expression) {
+  if (expression.node_case == PG_QUERY__NODE__NODE_PARAM_REF) {
+    const std::string name = fmt::format("${}", expression.param_ref->number);
+    return find_variable(names, scope, std::array{std::string_view(name)});
+  }
+  if (expression.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return std::nullopt;
+  std::vector<std::string_view> parts;
+  for (const ParseNode* field : SIDEDB_NODE_LIST(*expression.column_ref, fields)) {
+    if (field->node_case != PG_QUERY__NODE__NODE_STRING) return std::nullopt;
+    parts.push_back(get_string(*field));
+  }
+  return find_variable(names, scope, parts);
 }
 
 Result<std::shared_ptr<const ParseTree>> parse_nested_text(std::string_view text) {
@@ -28,6 +71,14 @@ Result<std::shared_ptr<const ParseTree>> parse_nested_text(std::string_view text
 }
 
 }  // namespace
+
+Status CallFrame::update_row_types() {
+  const CatalogPointer& catalog = session.engine.get_catalog();
+  if (catalog == row_type_catalog) return Ok{};
+  for (Variable& variable : variables) SIDEDB_TRY(update_row_type(*catalog, variable));
+  row_type_catalog = catalog;
+  return Ok{};
+}
 
 Result<NestedStatement> NestedStatement::parse_statement(std::string_view text, VariableScope scope) {
   NestedStatement statement;
@@ -50,7 +101,7 @@ Result<std::vector<NestedStatement>> parse_nested_statements(std::string_view te
 Result<NestedStatement::Execution> NestedStatement::bind_plan(const CallFrame& frame, MapId newest_usable_index) const {
   SessionState& session = frame.session;
   const SessionSettings& settings = session.connection.get_settings();
-  VariableBindings bindings(frame.names, scope_, frame.variables, frame.prefers_columns);
+  VariableBindings bindings(frame.names, scope_, frame.variables, frame.prefers_columns, frame.collation);
   const BindOptions options{
       .time_zone = settings.get_time_zone(),
       .newest_usable_index = newest_usable_index,
@@ -61,7 +112,7 @@ Result<NestedStatement::Execution> NestedStatement::bind_plan(const CallFrame& f
   SIDEDB_TRY(check_database_qualifiers(*tree_, session.connection.get_startup_request().database));
   SIDEDB_ASSIGN(auto plan, plan_statement(get_node(), *session.engine.get_catalog(), options));
   auto bound = std::make_shared<const BoundPlan>(std::move(plan), bindings.take_parameters(),
-                                                 settings.get_search_path_hash(), options.time_zone);
+                                                 settings.get_search_path_hash(), options.time_zone, frame.collation);
   SIDEDB_ASSIGN(auto parameters, read_parameters(bound->parameters, frame.variables));
   return Execution{std::move(bound), *std::move(parameters)};
 }
@@ -74,7 +125,7 @@ Result<std::vector<ResultColumn>> NestedStatement::describe_statement(const Call
 Result<NestedStatement::Execution> NestedStatement::find_or_bind_plan(const CallFrame& frame) const {
   const SessionSettings& settings = frame.session.connection.get_settings();
   if (bound_ && bound_->search_path_hash == settings.get_search_path_hash() &&
-      bound_->time_zone == settings.get_time_zone() &&
+      bound_->time_zone == settings.get_time_zone() && bound_->collation == frame.collation &&
       bound_->plan->is_valid_for(*frame.session.engine.get_catalog())) {
     SIDEDB_ASSIGN(auto parameters, read_parameters(bound_->parameters, frame.variables));
     if (parameters) return Execution{bound_, *std::move(parameters)};
@@ -84,11 +135,12 @@ Result<NestedStatement::Execution> NestedStatement::find_or_bind_plan(const Call
   return execution;
 }
 
-Task<Result<NestedStatement::Execution>> NestedStatement::begin_execution(const CallFrame& frame) const {
+Task<Result<NestedStatement::Execution>> NestedStatement::begin_execution(CallFrame& frame) const {
   SessionState& session = frame.session;
   get_authorization(session);  // for "$user" in the search path
   Execution execution;
   do {
+    SIDEDB_CO_TRY(frame.update_row_types());
     SIDEDB_CO_ASSIGN(execution, find_or_bind_plan(frame));
     if (execution.bound->plan->locks.empty()) break;
     const LockTimeoutScope timeout(session);
@@ -101,40 +153,80 @@ Task<Result<NestedStatement::Execution>> NestedStatement::begin_execution(const 
     SIDEDB_CO_TRY(session.check_writable(plan.writing_command));
   }
   if (frame.is_volatile && (!plan.locks.empty() || plan.calls_routines)) session.begin_statement();
+  if (!frame.is_volatile) SIDEDB_CO_TRY(check_tables_are_in_snapshot(session.engine, plan));
   const MapId newest_index = get_newest_usable_index(session, plan, !frame.is_volatile);
   if (plan.newest_scanned_index > newest_index) co_return bind_plan(frame, newest_index);
   co_return execution;
 }
 
-Task<Result<NestedResult>> NestedStatement::run_statement(CallFrame& frame, uint64_t row_limit) const {
+Task<Result<NestedResult>> NestedStatement::run_statement(CallFrame& frame, uint64_t row_limit,
+                                                          const RowHandler* handle_row) const {
   if (!is_plannable_statement(get_node())) co_return co_await run_utility_statement(frame);
   SIDEDB_CO_ASSIGN(const Execution execution, co_await begin_execution(frame));
   const Plan& plan = *execution.bound->plan;
   ExecutionContext context{.session = &frame.session, .parameters = execution.parameters};
-  // A routine that is not volatile does not see the writes of the calling statement.
-  if (const ExecutionContext* caller = frame.session.running_statement->get_context();
-      caller != nullptr && !frame.is_volatile)
-    context.original_rows = caller->original_rows;
-  const RunningStatement running(frame.session, &plan,
-                                 frame.session.running_statement->get_context() != nullptr ? &context : nullptr);
+  const RunningStatement running(frame.session, &plan, &context);
   for (const ExpressionPointer& expression : plan.constant_checks) {
     const Computation computation(frame.session.control);
     SIDEDB_CO_TRY(check_constant_subexpressions(*expression, context));
   }
   context.frame.slots.resize(plan.slot_count);
   context.frame.rows.resize(plan.table_references.size());
-  NestedResult result{.columns = plan.columns, .is_query = true, .returns_rows = plan.returns_rows};
+  NestedResult result{.columns = plan.columns,
+                      .is_query = get_node().node_case != PG_QUERY__NODE__NODE_CALL_STMT,
+                      .returns_rows = plan.returns_rows};
+  const auto get_output_values = [&] {
+    return std::span(context.frame.slots).subspan(plan.first_output_slot, plan.columns.size());
+  };
+  if (handle_row != nullptr && plan.returns_rows && !plan.must_run_to_completion && calls_volatile_routines(plan)) {
+    const auto pass_row = [&]() -> Task<Result<Flow>> {
+      SIDEDB_CO_TRY(check_stack_depth());
+      std::optional<LatestWritesScope> latest_writes;
+      if (frame.is_volatile) latest_writes.emplace(frame.session.engine);
+      co_return co_await (*handle_row)(plan.columns, get_output_values());
+    };
+    SIDEDB_CO_TRY(co_await plan.root->produce_rows(context, 1, pass_row));
+    co_return result;
+  }
   const auto add_row = [&]() -> Task<Result<Flow>> {
     if (++result.row_count > row_limit || !plan.returns_rows) co_return Flow::kContinue;
-    const auto values = std::span(context.frame.slots).subspan(plan.first_output_slot, plan.columns.size());
+    const auto values = get_output_values();
     uint64_t byte_count = sizeof(std::vector<Value>);
     for (const Value& value : values) byte_count += value.get_memory_bytes();
     SIDEDB_CO_TRY(result.memory.add_bytes(frame.session.control.get_memory(), byte_count));
     result.rows.emplace_back(values.begin(), values.end());
-    co_return result.row_count == row_limit && !plan.must_run_to_completion ? Flow::kStop : Flow::kContinue;
+    co_return result.row_count == row_limit && !plan.must_run_to_completion && !frame.runs_queries_to_end
+        ? Flow::kStop
+        : Flow::kContinue;
   };
-  SIDEDB_CO_TRY(co_await plan.root->produce_rows(context, row_limit == 0 ? kAllRows : row_limit, add_row));
+  SIDEDB_CO_TRY(co_await plan.root->produce_rows(
+      context, row_limit == 0 || frame.runs_queries_to_end ? kAllRows : row_limit, add_row));
   co_return result;
+}
+
+Result<std::vector<VariablePath>> NestedStatement::list_output_variables(const CallFrame& frame) const {
+  std::vector<VariablePath> variables;
+  if (get_node().node_case != PG_QUERY__NODE__NODE_CALL_STMT) return variables;
+  SIDEDB_ASSIGN(const Execution execution, find_or_bind_plan(frame));
+  const Plan& plan = *execution.bound->plan;
+  // The procedure is bound after its arguments.
+  const UserObjectPointer procedure =
+      find_user_routine(*frame.session.engine.get_catalog(), compute_oid(plan.routines.back()->routine));
+  if (!procedure) return Error{ErrorCode::kUndefinedFunction, "the procedure does not exist"};
+  const ParseNodeList arguments = SIDEDB_NODE_LIST(*get_node().call_stmt->funccall, args);
+  const std::vector<RoutineParameter>& parameters = procedure->get_routine()->parameters;
+  for (size_t i = 0; i < parameters.size(); ++i) {
+    if (!parameters[i].is_output()) continue;
+    const ParseNode* argument = find_argument(arguments, i, parameters[i].name);
+    const auto path = argument != nullptr ? find_named_variable(frame.names, scope_, *argument) : std::nullopt;
+    if (!path) {
+      return make_error(ErrorCode::kSyntaxError,
+                        "procedure parameter {} is an output parameter but corresponding argument is not writable",
+                        i + 1);
+    }
+    variables.push_back(*path);
+  }
+  return variables;
 }
 
 Task<Result<NestedResult>> NestedStatement::run_utility_statement(CallFrame& frame) const {
@@ -165,7 +257,10 @@ Task<Result<NestedResult>> NestedStatement::run_utility_statement(CallFrame& fra
       if (is_session_statement(node) || node.node_case == PG_QUERY__NODE__NODE_COPY_STMT)
         co_return make_unsupported_error(fmt::format("{:.40} in a function", tree_->get_statement_text(0)));
       SIDEDB_CO_TRY(check_database_qualifiers(*tree_, session.connection.get_startup_request().database));
-      SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await execute_ddl_statement(session, *tree_, true));
+      SIDEDB_CO_TRY(frame.update_row_types());
+      VariableBindings variables(frame.names, scope_, frame.variables, frame.prefers_columns, frame.collation);
+      variables.bind_values_as_constants();
+      SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await execute_ddl_statement(session, *tree_, true, &variables));
       co_return NestedResult{.row_count = result.row_count.value_or(0)};
     }
   }

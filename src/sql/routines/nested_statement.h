@@ -16,7 +16,13 @@ struct CallFrame {
   bool prefers_columns = false;  // as VariableResolver
   // The statements of a STABLE or IMMUTABLE routine use the snapshot of the calling one, and cannot write.
   bool is_volatile = true;
-  bool is_stored_definition = false;  // the text is a result of qualify_names_with_oids()
+  CatalogPointer row_type_catalog;            // that of the last update_row_types()
+  bool runs_queries_to_end = false;           // whatever their row limit, as EXECUTE does
+  Collation collation = Collation::kDefault;  // of the arguments, which all variables of a string type take
+  bool is_stored_definition = false;          // the text is a result of qualify_names_with_oids()
+
+  // DDL may change the row type of a variable whenever a statement waits for a lock or runs a routine.
+  Status update_row_types();
 };
 
 struct NestedResult {
@@ -28,6 +34,8 @@ struct NestedResult {
   MemoryCharge memory;
 };
 
+using RowHandler = absl::FunctionRef<Task<Result<Flow>>(std::span<const ResultColumn>, std::span<const Value>)>;
+
 // It keeps its plan between executions, and belongs to one session.
 class NestedStatement {
  public:
@@ -35,8 +43,12 @@ class NestedStatement {
   static Result<NestedStatement> parse_statement(std::string_view text, VariableScope scope);
 
   const ParseNode& get_node() const { return tree_->get_statement(0); }
-  // It keeps at most row_limit rows, and ends a query without side effects after them.
-  Task<Result<NestedResult>> run_statement(CallFrame& frame, uint64_t row_limit = kAllRows) const;
+  // It keeps at most row_limit rows, and ends a query without side effects after them. If a query calls a volatile
+  // routine, handle_row gets each row before the next is computed, and the result has none.
+  Task<Result<NestedResult>> run_statement(CallFrame& frame, uint64_t row_limit = kAllRows,
+                                           const RowHandler* handle_row = nullptr) const;
+  // The variables that a CALL passes for the output parameters. Empty for another statement.
+  Result<std::vector<VariablePath>> list_output_variables(const CallFrame& frame) const;
   // Binds it without running it, and returns the result columns.
   Result<std::vector<ResultColumn>> describe_statement(const CallFrame& frame) const;
 
@@ -46,6 +58,7 @@ class NestedStatement {
     std::vector<VariableBindings::Parameter> parameters;
     uint64_t search_path_hash = 0;
     TimeZone time_zone;
+    Collation collation = Collation::kDefault;
   };
   struct Execution {
     std::shared_ptr<const BoundPlan> bound;
@@ -54,7 +67,7 @@ class NestedStatement {
 
   Result<Execution> bind_plan(const CallFrame& frame, MapId newest_usable_index = MapId::get_maximum()) const;
   Result<Execution> find_or_bind_plan(const CallFrame& frame) const;
-  Task<Result<Execution>> begin_execution(const CallFrame& frame) const;
+  Task<Result<Execution>> begin_execution(CallFrame& frame) const;
   Task<Result<NestedResult>> run_utility_statement(CallFrame& frame) const;
 
   std::shared_ptr<const ParseTree> tree_;

@@ -55,8 +55,7 @@ std::string read_diagnostic_item(const Error& error, std::string_view item) {
 }
 
 bool is_handled_by(const PlHandler& handler, const Error& error) {
-  if (handler.conditions.empty())
-    return error.code != ErrorCode::kQueryCanceled && error.code != ErrorCode::kAssertFailure;
+  if (handler.has_others && matches_others(error)) return true;
   return std::ranges::any_of(handler.conditions,
                              [&](ErrorCode condition) { return matches_error_condition(error.code, condition); });
 }
@@ -134,6 +133,7 @@ class PlInterpreter {
   }
 
   Status assign_target(const VariablePath& target, Value value, SqlType type) {
+    SIDEDB_TRY(frame_.update_row_types());
     Variable& variable = frame_.variables[target.variable_index];
     if (target.field.empty()) return assign_variable(session_, variable, std::move(value), type);
     SIDEDB_ASSIGN(const size_t index, find_field_index(variable, target.field));
@@ -145,6 +145,7 @@ class PlInterpreter {
 
   Status assign_targets(std::span<const VariablePath> targets, std::span<const ResultColumn> columns,
                         std::span<const Value> values) {
+    SIDEDB_TRY(frame_.update_row_types());
     if (Variable& first = frame_.variables[targets[0].variable_index];
         targets.size() == 1 && targets[0].field.empty() && first.is_record())
       return assign_row(session_, first, columns, values);
@@ -156,12 +157,13 @@ class PlInterpreter {
 
   void set_found(bool is_found) { frame_.variables[program_.found_index].value = Value::make_boolean(is_found); }
 
-  Task<Result<NestedResult>> run_query(const PlQuery& query, uint64_t row_limit) {
-    if (!query.is_dynamic) co_return co_await query.statement.run_statement(frame_, row_limit);
+  Task<Result<NestedResult>> run_query(const PlQuery& query, uint64_t row_limit,
+                                       const RowHandler* handle_row = nullptr) {
+    if (!query.is_dynamic) co_return co_await query.statement.run_statement(frame_, row_limit, handle_row);
     SIDEDB_CO_ASSIGN(const std::optional<std::string> text, co_await evaluate_text(query.statement));
     if (!text) co_return Error{ErrorCode::kNullValueNotAllowed, "query string argument of EXECUTE is null"};
     std::vector<VariableName> names;
-    CallFrame frame{.session = session_, .is_volatile = frame_.is_volatile};
+    CallFrame frame{.session = session_, .is_volatile = frame_.is_volatile, .runs_queries_to_end = true};
     VariableScope scope;
     for (const NestedStatement& argument : query.arguments) {
       SIDEDB_CO_ASSIGN(TypedValue result, co_await evaluate_select(argument));
@@ -173,7 +175,8 @@ class PlInterpreter {
     SIDEDB_CO_ASSIGN(const std::vector<NestedStatement> statements, parse_nested_statements(*text, scope));
     Result<NestedResult> result = NestedResult();
     for (size_t i = 0; i < statements.size() && result; ++i)
-      result = co_await statements[i].run_statement(frame, row_limit);
+      result =
+          co_await statements[i].run_statement(frame, row_limit, i + 1 == statements.size() ? handle_row : nullptr);
     co_return result;
   }
 
@@ -213,7 +216,7 @@ class PlInterpreter {
       variable.is_not_null = declaration.is_not_null;
       if (!declaration.initial_value) continue;
       SIDEDB_CO_ASSIGN(TypedValue result, co_await evaluate_select(*declaration.initial_value));
-      SIDEDB_CO_TRY(assign_variable(session_, variable, std::move(result.value), result.type));
+      SIDEDB_CO_TRY(assign_target({declaration.variable_index}, std::move(result.value), result.type));
     }
     if (block.handlers.empty()) co_return co_await run_statements(block.body);
     std::optional<Subtransaction> subtransaction(std::in_place, session_);
@@ -279,8 +282,19 @@ class PlInterpreter {
     co_return Outcome();
   }
 
+  Task<Result<Outcome>> call_procedure(const NestedStatement& call) {
+    SIDEDB_CO_ASSIGN(const std::vector<VariablePath> targets, call.list_output_variables(frame_));
+    SIDEDB_CO_ASSIGN(const NestedResult result, co_await call.run_statement(frame_));
+    for (size_t i = 0; i < std::min(targets.size(), result.columns.size()); ++i)
+      SIDEDB_CO_TRY(assign_target(targets[i], result.rows[0][i], result.columns[i].type));
+    co_return Outcome();
+  }
+
   Task<Result<Outcome>> run_action(const PlExecution& execution, std::string_view /*label*/) {
     const bool has_targets = !execution.targets.empty();
+    if (!has_targets && !execution.query.is_dynamic &&
+        execution.query.statement.get_node().node_case == PG_QUERY__NODE__NODE_CALL_STMT)
+      co_return co_await call_procedure(execution.query.statement);
     const uint64_t row_limit = !has_targets ? 0 : execution.is_strict ? 2 : 1;
     SIDEDB_CO_ASSIGN(const NestedResult result, co_await run_query(execution.query, row_limit));
     row_count_ = result.row_count;
@@ -303,6 +317,19 @@ class PlInterpreter {
     co_return Outcome();
   }
 
+  // The loop continues if the result is kNext.
+  Task<Result<Outcome>> run_iteration(const PlLoop& loop, std::string_view label) {
+    SIDEDB_CO_ASSIGN(const Outcome outcome, co_await run_statements(loop.body));
+    const bool continues =
+        outcome.kind == Outcome::Kind::kContinue && (outcome.label.empty() || outcome.label == label);
+    co_return continues ? Outcome() : outcome;
+  }
+
+  Outcome finish_loop(const PlLoop& loop, size_t iteration_count, Outcome last_outcome) {
+    if (loop.kind != PlLoop::Kind::kWhile) set_found(iteration_count > 0);
+    return last_outcome.kind == Outcome::Kind::kExit && last_outcome.label.empty() ? Outcome() : last_outcome;
+  }
+
   // begin_iteration gets the number of earlier iterations, and returns false at the end of the loop.
   Task<Result<Outcome>> repeat_body(const PlLoop& loop, std::string_view label,
                                     absl::FunctionRef<Task<Result<bool>>(size_t)> begin_iteration) {
@@ -312,11 +339,29 @@ class PlInterpreter {
       SIDEDB_CO_ASSIGN(const bool has_iteration, co_await begin_iteration(count));
       if (!has_iteration) break;
       ++count;
-      SIDEDB_CO_ASSIGN(outcome, co_await run_statements(loop.body));
-      if (outcome.kind == Outcome::Kind::kContinue && (outcome.label.empty() || outcome.label == label)) outcome = {};
+      SIDEDB_CO_ASSIGN(outcome, co_await run_iteration(loop, label));
     }
-    if (loop.kind != PlLoop::Kind::kWhile) set_found(count > 0);
-    co_return outcome.kind == Outcome::Kind::kExit&& outcome.label.empty() ? Outcome() : outcome;
+    co_return finish_loop(loop, count, outcome);
+  }
+
+  Task<Result<Outcome>> run_row_loop(const PlLoop& loop, std::string_view label) {
+    Outcome outcome;
+    size_t count = 0;
+    const auto run_body = [&](std::span<const ResultColumn> columns,
+                              std::span<const Value> values) -> Task<Result<Flow>> {
+      ++count;
+      SIDEDB_CO_TRY(assign_targets(loop.targets, columns, values));
+      SIDEDB_CO_ASSIGN(outcome, co_await run_iteration(loop, label));
+      co_return outcome.kind == Outcome::Kind::kNext ? Flow::kContinue : Flow::kStop;
+    };
+    const RowHandler handle_row = run_body;
+    SIDEDB_CO_ASSIGN(const NestedResult result, co_await run_query(*loop.query, kAllRows, &handle_row));
+    if (!result.returns_rows)
+      co_return Error{ErrorCode::kInvalidCursorDefinition, "the statement of a FOR loop returns no rows"};
+    for (size_t i = 0; i < result.rows.size() && outcome.kind == Outcome::Kind::kNext; ++i)
+      SIDEDB_CO_TRY(co_await run_body(result.columns, result.rows[i]));
+    if (count == 0) SIDEDB_CO_TRY(assign_targets(loop.targets, result.columns, {}));
+    co_return finish_loop(loop, count, outcome);
   }
 
   Task<Result<Outcome>> run_integer_loop(const PlLoop& loop, std::string_view label) {
@@ -356,21 +401,11 @@ class PlInterpreter {
   Task<Result<Outcome>> run_action(const PlLoop& loop, std::string_view label) {
     if (loop.kind == PlLoop::Kind::kIntegers) co_return co_await run_integer_loop(loop, label);
     if (loop.kind == PlLoop::Kind::kElements) co_return co_await run_element_loop(loop, label);
-    if (loop.kind == PlLoop::Kind::kWhile) {
-      const auto test_again = [&](size_t /*count*/) {
-        return test_condition(loop.operands.empty() ? nullptr : loop.operands.data());
-      };
-      co_return co_await repeat_body(loop, label, test_again);
-    }
-    SIDEDB_CO_ASSIGN(const NestedResult result, co_await run_query(*loop.query, kAllRows));
-    if (!result.returns_rows)
-      co_return Error{ErrorCode::kInvalidCursorDefinition, "the statement of a FOR loop returns no rows"};
-    if (result.rows.empty()) SIDEDB_CO_TRY(assign_targets(loop.targets, result.columns, {}));
-    const auto set_row = [&](size_t count) -> Task<Result<bool>> {
-      if (count < result.rows.size()) SIDEDB_CO_TRY(assign_targets(loop.targets, result.columns, result.rows[count]));
-      co_return count < result.rows.size();
+    if (loop.kind == PlLoop::Kind::kRows) co_return co_await run_row_loop(loop, label);
+    const auto test_again = [&](size_t /*count*/) {
+      return test_condition(loop.operands.empty() ? nullptr : loop.operands.data());
     };
-    co_return co_await repeat_body(loop, label, set_row);
+    co_return co_await repeat_body(loop, label, test_again);
   }
 
   Task<Result<Outcome>> run_action(const PlJump& jump, std::string_view /*label*/) {
@@ -386,6 +421,7 @@ class PlInterpreter {
       row_count_ = result.row_count;
       set_found(row_count_ > 0);
     } else if (statement.variable_index) {
+      SIDEDB_CO_TRY(frame_.update_row_types());
       const Variable& variable = frame_.variables[*statement.variable_index];
       const bool is_row = variable.is_record() && !variable.is_null_record;
       SIDEDB_CO_TRY(is_row ? sink_.add_row(variable.columns, variable.fields)
@@ -458,7 +494,7 @@ class PlInterpreter {
     }
     Error error;
     SIDEDB_CO_TRY(co_await build_raised_error(raise, error));
-    if (raise.level == "exception") co_return error;
+    if (raise.level == "exception") co_return add_reason(std::move(error), kRaisedByRoutine);
     if (raise.level == "debug" || raise.level == "log") co_return Outcome();
     // Nothing is sent before the statement's reply, so a loop must not fill the memory with notices.
     SIDEDB_CO_TRY(session_.running_statement->count_notice_bytes(kBytesPerNotice + error.message.size() +

@@ -158,16 +158,14 @@ class PlParser {
 
   Result<PlHandler> read_handler() {
     PlHandler handler;
-    bool has_others = false;
     do {
       SIDEDB_ASSIGN(const std::string name,
                     tokens_.consume_word("sqlstate") ? tokens_.read_string() : tokens_.read_name());
-      has_others |= name == "others";
+      handler.has_others |= name == "others";
       if (name == "others") continue;
       SIDEDB_ASSIGN(const std::vector<ErrorCode> codes, resolve_error_condition(name));
       std::ranges::copy(codes, std::back_inserter(handler.conditions));
     } while (tokens_.consume_word("or"));
-    if (has_others) handler.conditions.clear();
     SIDEDB_TRY(tokens_.expect_word("then"));
     SIDEDB_ASSIGN(handler.body, read_statements());
     return handler;

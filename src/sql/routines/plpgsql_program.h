@@ -22,7 +22,8 @@ struct PlDeclaration {
 };
 
 struct PlHandler {
-  std::vector<ErrorCode> conditions;  // empty for OTHERS
+  std::vector<ErrorCode> conditions;
+  bool has_others = false;
   PlStatements body;
 };
 

@@ -4,6 +4,7 @@
 
 #include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/executor/statement_view.h"
 #include "sql/functions/function.h"
 #include "sql/functions/function_records.h"
 #include "sql/routines/plpgsql_interpreter.h"
@@ -127,10 +128,11 @@ class ResultCollector final : public ReturnSink {
     const auto is_assignable = [](const ResultColumn& source, const ResultColumn& target) {
       return is_cast_allowed(source.type.id, target.type.id, CastContext::kAssignment);
     };
+    const std::vector<ResultColumn> current_columns = list_changed_columns();
     const bool is_any_row = type_.id == TypeId::kRecord &&
                             (!is_composite_ || (columns.size() == 1 && columns[0].type.id == TypeId::kRecord));
     if (type_.id == TypeId::kVoid || (is_any_row && !columns.empty()) ||
-        std::ranges::equal(columns, result_.columns, is_assignable))
+        std::ranges::equal(columns, current_columns.empty() ? result_.columns : current_columns, is_assignable))
       return Ok{};
     return make_error(ErrorCode::kInvalidFunctionDefinition, "return type mismatch in function declared to return {}",
                       format_type_name(type_.id));
@@ -140,16 +142,26 @@ class ResultCollector final : public ReturnSink {
   NestedResult take_result() { return std::move(result_); }
 
  private:
+  // The columns that a composite result type has now. Empty if the catalog is that of the call's start.
+  std::vector<ResultColumn> list_changed_columns() const {
+    const CatalogPointer& catalog = frame_.session.engine.get_catalog();
+    return catalog == initial_catalog_ ? std::vector<ResultColumn>() : list_row_type_columns(*catalog, type_);
+  }
+
   Status add_converted_row(std::span<const ResultColumn> columns, std::span<const Value> values) {
-    if (columns.size() != result_.columns.size()) {
+    const std::vector<ResultColumn> current_columns = list_changed_columns();
+    const std::vector<ResultColumn>& target_columns = current_columns.empty() ? result_.columns : current_columns;
+    if (columns.size() != target_columns.size()) {
       return Error{ErrorCode::kDatatypeMismatch, "structure of the returned row does not match function result type",
                    fmt::format("Number of returned columns ({}) does not match expected column count ({}).",
-                               columns.size(), result_.columns.size())};
+                               columns.size(), target_columns.size())};
     }
     std::vector<Value> row(values.size());
     for (size_t i = 0; i < row.size(); ++i) {
-      SIDEDB_ASSIGN(row[i],
-                    convert_assigned_value(frame_.session, values[i], columns[i].type, result_.columns[i].type));
+      SIDEDB_ASSIGN(row[i], convert_assigned_value(frame_.session, values[i], columns[i].type, target_columns[i].type));
+    }
+    if (!current_columns.empty()) {
+      SIDEDB_ASSIGN(row, map_row_values(current_columns, std::move(row), result_.columns));
     }
     return add_result_row(std::move(row));
   }
@@ -164,6 +176,7 @@ class ResultCollector final : public ReturnSink {
   CallFrame& frame_;
   const UserRoutine& routine_;
   const SqlType type_;
+  const CatalogPointer initial_catalog_ = frame_.session.engine.get_catalog();
   bool is_composite_ = false;
   NestedResult result_;
 };
@@ -181,9 +194,12 @@ class CallScope {
   CallScope& operator=(const CallScope&) = delete;
 
   ~CallScope() {
-    for (const auto& [name, value] : std::views::reverse(caller_settings_))
-      std::ignore = settings_.set_value(name, value, SettingScope::kTransaction);
-    if (snapshot_) session_.engine.restore_snapshot(*snapshot_);
+    for (const auto& [name, value, session_value] : std::views::reverse(caller_settings_)) {
+      // A SET without LOCAL in the routine outlives it.
+      const std::string new_value = settings_.get_session_value(name);
+      std::ignore =
+          settings_.set_value(name, new_value == session_value ? value : new_value, SettingScope::kTransaction);
+    }
     session_.row_buffer = std::move(row_buffer_);
     --session_.call_depth;
   }
@@ -197,23 +213,35 @@ class CallScope {
       caller->depends_on_undurable_row = true;
     }
     const UserRoutine& routine = *object.get_routine();
-    if (routine.volatility == 'v') snapshot_ = session_.engine.retain_snapshot();
+    if (routine.volatility == 'v') {
+      latest_writes_.emplace(session_.engine);
+    } else {
+      view_.emplace(session_.engine);
+    }
     if (routine.is_security_definer) definer_.emplace(session_, get_function_definer(session_, object));
     for (const auto& [name, value] : routine.settings) {
       const Result<SessionSettings::Setting> previous = settings_.get_setting(name);
-      caller_settings_.emplace_back(name, previous ? previous->value : "");
+      std::string previous_value(previous ? previous->value : "");
       SIDEDB_TRY(settings_.set_value(name, value, SettingScope::kTransaction));
+      caller_settings_.push_back({name, std::move(previous_value), settings_.get_session_value(name)});
     }
     return Ok{};
   }
 
  private:
+  struct CallerSetting {
+    std::string name;
+    std::string value;
+    std::string session_value;
+  };
+
   SessionState& session_;
   SessionSettings& settings_;
   std::string row_buffer_;
-  std::shared_ptr<StatementView> snapshot_;
+  std::optional<LatestWritesScope> latest_writes_;
+  std::optional<StatementViewScope> view_;
   std::optional<DefinerScope> definer_;
-  std::vector<std::pair<std::string, std::string>> caller_settings_;
+  std::vector<CallerSetting> caller_settings_;
 };
 
 Task<Status> run_sql_body(const CompiledRoutine& compiled, CallFrame& frame, ResultCollector& collector,
@@ -262,12 +290,17 @@ Task<Result<NestedResult>> run_routine(const CompiledRoutine& compiled, CallFram
 Result<CallFrame> make_call_frame(SessionState& session, const RoutineCall& call) {
   const CatalogPointer catalog = session.engine.get_catalog();
   const UserRoutine& routine = *call.object->get_routine();
-  CallFrame frame{session};
+  CallFrame frame{.session = session, .row_type_catalog = catalog};
+  for (const SqlType type : call.argument_types) frame.collation = std::max(frame.collation, type.collation);
+  // Within the routine, it does not prevail over a COLLATE clause.
+  if (frame.collation == Collation::kExplicitDefault) frame.collation = Collation::kDefault;
+  if (frame.collation == Collation::kExplicitC) frame.collation = Collation::kC;
   size_t argument_index = 0;
   for (const RoutineParameter& parameter : routine.parameters) {
     const bool has_argument = (parameter.is_input() || routine.is_procedure) && argument_index < call.arguments.size();
     SqlType type = parameter.type;
-    if (is_polymorphic_type(type.id)) type = has_argument ? call.argument_types[argument_index] : call.result_type;
+    if (is_polymorphic_type(type.id))
+      type = {has_argument ? call.argument_types[argument_index].id : call.result_type.id};
     Variable& variable = frame.variables.emplace_back(make_variable(*catalog, type));
     if (has_argument && parameter.is_input())
       SIDEDB_TRY(
@@ -291,7 +324,8 @@ Task<Result<NestedResult>> call_trigger_function(SessionState& session, UserObje
                                                  std::vector<Variable> variables) {
   SIDEDB_CO_ASSIGN(const auto compiled, find_or_compile_routine(session, function));
   const SqlType row_type = variables.front().type;
-  CallFrame frame{.session = session, .variables = std::move(variables)};
+  CallFrame frame{
+      .session = session, .variables = std::move(variables), .row_type_catalog = session.engine.get_catalog()};
   co_return co_await run_routine(*compiled, frame, row_type);
 }
 

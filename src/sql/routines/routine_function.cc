@@ -29,10 +29,13 @@ Task<Result<NestedResult>> run_routine_call(const FunctionCall& call) {
   for (const ExpressionPointer& argument : call.expression.arguments)
     routine_call.argument_types.push_back(argument->type);
   SIDEDB_CO_ASSIGN(NestedResult result, co_await call_routine(*call.context.session, std::move(routine_call)));
-  if (!function.columns.empty() &&
-      !std::ranges::equal(result.columns, function.columns, {}, &ResultColumn::type, &ResultColumn::type))
-    co_return make_error(ErrorCode::kDatatypeMismatch, "the row type that function {} returns has changed",
-                         function.object->name);
+  if (function.columns.empty() || have_same_columns(result.columns, function.columns)) co_return result;
+  // DDL has changed the row type since the call was bound.
+  for (std::vector<Value>& row : result.rows) {
+    if (row.empty()) continue;
+    SIDEDB_CO_ASSIGN(row, map_row_values(result.columns, std::move(row), function.columns));
+  }
+  result.columns = function.columns;
   co_return result;
 }
 

@@ -1,8 +1,24 @@
 #include "sql/routines/running_statement.h"
 
-#include "sql/executor/original_rows.h"
+#include <algorithm>
 
 namespace sidedb {
+
+RunningStatement::RunningStatement(SessionState& session, const Plan* plan, ExecutionContext* context)
+    : session_(session),
+      plan_(plan),
+      context_(context),
+      enclosing_(std::exchange(session.running_statement, this)),
+      may_write_(context != nullptr && (plan == nullptr || enclosing_ == nullptr || enclosing_->may_write_)) {
+  if (enclosing_ != nullptr) get_examined_row_count() = enclosing_->get_examined_row_count();
+}
+
+RunningStatement::~RunningStatement() {
+  session_.running_statement = enclosing_;
+  // A statement that restarts resets its count.
+  if (enclosing_ != nullptr)
+    enclosing_->get_examined_row_count() = std::max(enclosing_->get_examined_row_count(), get_examined_row_count());
+}
 
 void RunningStatement::add_reached_table(ObjectId table) {
   if (std::ranges::count(reached_tables_, table) == 0) reached_tables_.push_back(table);
@@ -12,23 +28,6 @@ bool RunningStatement::uses_table(const Table& table) const {
   return (plan_ != nullptr && plan_->reads_table(table.id)) ||
          std::ranges::count(reached_tables_, table.get_object_id()) > 0 ||
          (enclosing_ != nullptr && enclosing_->uses_table(table));
-}
-
-Status RunningStatement::hide_write(const TableReference& reference, std::string_view key,
-                                    const RowPointer& old_row) const {
-  static const char state_owner = 0;
-  ++session_.nested_write_count;
-  const auto scans_table = [&](const TableReference& other) {
-    return other.is_scanned && other.table->id == reference.table->id;
-  };
-  for (const RunningStatement* outer = enclosing_; outer != nullptr; outer = outer->enclosing_) {
-    if (outer->plan_ == nullptr || std::ranges::none_of(outer->plan_->table_references, scans_table)) continue;
-    ExecutionContext& context = *outer->context_;
-    if (context.original_rows == nullptr) context.original_rows = &context.get_node_state<OriginalRows>(&state_owner);
-    if (context.original_rows->find_row(reference.table->id, key) == nullptr)
-      SIDEDB_TRY(context.original_rows->add_row(reference, key, old_row, context));
-  }
-  return Ok{};
 }
 
 Status RunningStatement::count_notice_bytes(size_t byte_count) {

@@ -5,33 +5,36 @@
 
 namespace sidedb {
 
-// It is the session's innermost statement while it exists.
+// It is the session's innermost statement while it exists. It continues the enclosing statement's count of examined
+// rows, so that they share one row budget.
 class RunningStatement {
  public:
-  // plan is null for DO and CALL. Both are null for DDL, in which a function may not write.
-  RunningStatement(SessionState& session, const Plan* plan, ExecutionContext* context)
-      : session_(session), plan_(plan), context_(context), enclosing_(std::exchange(session.running_statement, this)) {}
+  // plan is null for DO and TRUNCATE. Both are null for other DDL, in which a function may not write.
+  RunningStatement(SessionState& session, const Plan* plan, ExecutionContext* context);
   RunningStatement(const RunningStatement&) = delete;
   RunningStatement& operator=(const RunningStatement&) = delete;
-  ~RunningStatement() { session_.running_statement = enclosing_; }
+  ~RunningStatement();
 
   ExecutionContext* get_context() const { return context_; }
-  bool is_nested() const { return enclosing_ != nullptr; }
+  bool may_write() const { return may_write_; }
   // For a table outside the plan whose definition the statement relies on until its end, as that of a foreign key.
   void add_reached_table(ObjectId table);
   // Of this statement and of the enclosing ones.
   bool uses_table(const Table& table) const;
-  // Precedes a write of this statement, which the scans of the enclosing ones must not see. old_row is null for an
-  // insert.
-  Status hide_write(const TableReference& reference, std::string_view key, const RowPointer& old_row) const;
   // Counts them as memory of the outermost statement.
   Status count_notice_bytes(size_t byte_count);
 
  private:
+  uint64_t& get_examined_row_count() {
+    return context_ != nullptr ? context_->examined_row_count : examined_row_count_;
+  }
+
   SessionState& session_;
   const Plan* plan_;
   ExecutionContext* context_;
   RunningStatement* enclosing_;
+  bool may_write_;
+  uint64_t examined_row_count_ = 0;  // without a context
   absl::InlinedVector<ObjectId, 8> reached_tables_;
   MemoryCharge notice_memory_;
 };

@@ -11,6 +11,18 @@ Variable make_text_variable(std::string_view text, TypeId type = TypeId::kText) 
   return {{type}, Value::make_string(std::string(text))};
 }
 
+// As in PostgreSQL, a generated column is updated with its inputs, and always if a BEFORE trigger could assign those.
+bool is_column_updated(const Table& table, const TableTriggers::ColumnSet& assigned_columns, ColumnId id) {
+  const auto is_assigned = [&](ColumnId column) { return assigned_columns.contains(table.get_column_index(column)); };
+  const auto may_assign_columns = [](const Trigger& trigger) {
+    constexpr uint8_t kFlags = kBefore | kForEachRow | kOnUpdate;
+    return (trigger.flags & kFlags) == kFlags;
+  };
+  const Column& column = table.get_column(id);
+  return is_assigned(id) || std::ranges::any_of(column.generation_columns, is_assigned) ||
+         (column.is_generated() && std::ranges::any_of(table.triggers, may_assign_columns));
+}
+
 }  // namespace
 
 bool has_enabled_triggers(const Table& table) { return std::ranges::any_of(table.triggers, &Trigger::is_enabled); }
@@ -23,7 +35,8 @@ std::span<const VariableName> get_condition_names() {
 Variable make_null_row(const Table& table) {
   Variable row{.type = make_row_type(compute_oid(table.get_object_id(), OidKind::kRowType)),
                .fields = std::vector<Value>(table.columns.size())};
-  for (const Column& column : table.columns) row.columns.push_back({column.name, column.get_collated_type()});
+  for (const Column& column : table.columns)
+    row.columns.push_back({column.name, column.get_collated_type(), 0, static_cast<uint16_t>(column.id.value)});
   return row;
 }
 
@@ -46,9 +59,9 @@ Task<Result<bool>> TableTriggers::should_fire(SessionState& session, size_t trig
                                               const RowPointer& new_row) const {
   constexpr uint8_t kKindFlags = kBefore | kForEachRow;
   const Trigger& trigger = table_->triggers[trigger_index];
-  const auto is_assigned = [&](ColumnId column) { return assigned_columns.contains(table_->get_column_index(column)); };
+  const auto is_updated = [&](ColumnId column) { return is_column_updated(*table_, assigned_columns, column); };
   if (!trigger.is_enabled || (trigger.flags & (flags | kKindFlags)) != flags ||
-      ((flags & kOnUpdate) != 0 && !trigger.columns.empty() && std::ranges::none_of(trigger.columns, is_assigned)))
+      ((flags & kOnUpdate) != 0 && !trigger.columns.empty() && std::ranges::none_of(trigger.columns, is_updated)))
     co_return false;
   if (trigger.condition.empty()) co_return true;
   if (!conditions_.contains(trigger_index)) {
@@ -117,8 +130,9 @@ Task<Result<RowPointer>> TableTriggers::fire_before_row(SessionState& session, c
   co_return new_row ? new_row : old_row;
 }
 
-Task<Status> TableTriggers::fire_before_statement(SessionState& session, const ColumnSet& assigned_columns,
-                                                  TriggerFlag operation) const {
+Task<Status> TableTriggers::fire_before_statement(SessionState& session, TriggerQueue& queue,
+                                                  const ColumnSet& assigned_columns, TriggerFlag operation) const {
+  if (!queue.operations.try_emplace({table_->id, operation}).second) co_return Ok{};
   const RowPointer no_row;
   for (size_t i = 0; i < table_->triggers.size(); ++i) {
     SIDEDB_CO_ASSIGN(const bool fires,
@@ -128,23 +142,30 @@ Task<Status> TableTriggers::fire_before_statement(SessionState& session, const C
   co_return Ok{};
 }
 
-Task<Status> TableTriggers::add_events(ExecutionContext& context, std::deque<TriggerEvent>& events,
+Task<Status> TableTriggers::add_events(ExecutionContext& context, TriggerQueue& queue,
                                        const ColumnSet& assigned_columns, TriggerFlag operation, RowPointer old_row,
                                        RowPointer new_row) const {
-  const uint8_t flags = operation | (old_row || new_row ? kForEachRow : 0);
+  const bool is_row = old_row || new_row;
+  const uint8_t flags = operation | (is_row ? kForEachRow : 0);
+  if (!is_row) {
+    for (const size_t index : std::exchange(queue.operations[{table_->id, operation}], {})) queue.events[index] = {};
+  }
   for (size_t i = 0; i < table_->triggers.size(); ++i) {
     SIDEDB_CO_ASSIGN(const bool fires,
                      co_await should_fire(*context.session, i, flags, assigned_columns, old_row, new_row));
     if (!fires) continue;
-    events.push_back({shared_from_this(), i, operation, old_row, new_row});
+    if (!is_row) queue.operations[{table_->id, operation}].push_back(queue.events.size());
+    queue.events.push_back({shared_from_this(), i, operation, old_row, new_row});
     SIDEDB_CO_TRY(context.count_buffered_bytes(sizeof(TriggerEvent) + (old_row ? old_row.get_memory_bytes() : 0)));
   }
   co_return Ok{};
 }
 
-Task<Status> TableTriggers::fire_events(ExecutionContext& context, std::deque<TriggerEvent>& events) {
-  const std::deque<TriggerEvent> fired_events = std::exchange(events, {});
+Task<Status> TableTriggers::fire_events(ExecutionContext& context, TriggerQueue& queue) {
+  const std::deque<TriggerEvent> fired_events = std::exchange(queue.events, {});
+  queue.operations.clear();
   for (const auto& [triggers, trigger_index, operation, old_row, new_row] : fired_events) {
+    if (!triggers) continue;
     if (is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     SIDEDB_CO_TRY(co_await triggers->call_function(*context.session, triggers->table_->triggers[trigger_index],
                                                    operation, old_row, new_row));

@@ -18,6 +18,13 @@ struct TriggerEvent {
   RowPointer new_row;
 };
 
+// The state of one statement's triggers, including those of its WITH queries and its foreign keys' actions.
+struct TriggerQueue {
+  std::deque<TriggerEvent> events;  // one without triggers has been canceled
+  // For each table and operation that has begun: the indexes in events of its AFTER STATEMENT triggers.
+  std::map<std::pair<MapId, TriggerFlag>, std::vector<size_t>> operations;
+};
+
 bool has_enabled_triggers(const Table& table);
 
 // It belongs to one session. assigned_columns are the indexes of the columns that an UPDATE names.
@@ -30,14 +37,14 @@ class TableTriggers : public std::enable_shared_from_this<TableTriggers> {
   // Either row is null for an insert or a delete. Returns the row to write, or to delete; null to skip it.
   Task<Result<RowPointer>> fire_before_row(SessionState& session, const ColumnSet& assigned_columns, RowPointer old_row,
                                            RowPointer new_row) const;
-  Task<Status> fire_before_statement(SessionState& session, const ColumnSet& assigned_columns,
+  // It fires them once for each operation of queue.
+  Task<Status> fire_before_statement(SessionState& session, TriggerQueue& queue, const ColumnSet& assigned_columns,
                                      TriggerFlag operation) const;
-  // Queues the AFTER triggers of a row, or if both rows are null those of the statement.
-  Task<Status> add_events(ExecutionContext& context, std::deque<TriggerEvent>& events,
-                          const ColumnSet& assigned_columns, TriggerFlag operation, RowPointer old_row,
-                          RowPointer new_row) const;
-  // Empties events.
-  static Task<Status> fire_events(ExecutionContext& context, std::deque<TriggerEvent>& events);
+  // Queues the AFTER triggers of a row, or if both rows are null those of the statement, which replace earlier ones.
+  Task<Status> add_events(ExecutionContext& context, TriggerQueue& queue, const ColumnSet& assigned_columns,
+                          TriggerFlag operation, RowPointer old_row, RowPointer new_row) const;
+  // Empties queue.
+  static Task<Status> fire_events(ExecutionContext& context, TriggerQueue& queue);
 
  private:
   // flags has the operation, and whichever of kBefore and kForEachRow apply.

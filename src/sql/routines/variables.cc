@@ -1,6 +1,7 @@
 #include "sql/routines/variables.h"
 
 #include "sql/binder/bind_context.h"
+#include "sql/expression/collation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/function_records.h"
 #include "types/record.h"
@@ -79,6 +80,40 @@ Status assign_row(SessionState& session, Variable& variable, std::span<const Res
   return Ok{};
 }
 
+bool have_same_columns(std::span<const ResultColumn> left, std::span<const ResultColumn> right) {
+  return std::ranges::equal(left, right, [](const ResultColumn& first, const ResultColumn& second) {
+    return first.column_number == second.column_number && first.type == second.type;
+  });
+}
+
+Result<std::vector<Value>> map_row_values(std::span<const ResultColumn> source_columns, std::vector<Value> values,
+                                          std::span<const ResultColumn> target_columns) {
+  if (have_same_columns(source_columns, target_columns)) return values;
+  std::vector<Value> mapped_values(target_columns.size());
+  for (size_t i = 0; i < target_columns.size(); ++i) {
+    const ResultColumn& target = target_columns[i];
+    const size_t index =
+        std::ranges::find(source_columns, target.column_number, &ResultColumn::column_number) - source_columns.begin();
+    if (index == source_columns.size() || values[index].is_null()) continue;
+    if (source_columns[index].type != target.type) {
+      return add_reason(
+          make_error(ErrorCode::kDatatypeMismatch,
+                     "the type of column \"{}\" has changed while a routine uses its row type", target.name),
+          kOwnRestriction);
+    }
+    mapped_values[i] = std::move(values[index]);
+  }
+  return mapped_values;
+}
+
+Status update_row_type(const Catalog& catalog, Variable& variable) {
+  std::vector<ResultColumn> columns = list_row_type_columns(catalog, variable.type);
+  if (columns.empty()) return Ok{};  // it has no row type, or that has been dropped
+  SIDEDB_ASSIGN(variable.fields, map_row_values(variable.columns, variable.fields, columns));
+  variable.columns = std::move(columns);
+  return Ok{};
+}
+
 std::optional<VariablePath> find_variable(std::span<const VariableName> names, VariableScope scope,
                                           std::span<const std::string_view> parts) {
   for (; scope && !parts.empty(); scope = names[*scope].previous) {
@@ -128,9 +163,15 @@ Result<ExpressionPointer> VariableBindings::bind_path(const VariablePath& path, 
     SIDEDB_ASSIGN(const size_t index, find_field_index(variable, path.field));
     type = variable.columns[index].type;
   }
+  if (path.field.empty() && is_collatable_type(type.id) && type.collation == Collation::kDefault)
+    type.collation = collation_;
   auto parameter = std::ranges::find(parameters_, path, &Parameter::path);
   if (parameter == parameters_.end() || field_count > 0)
     parameter = parameters_.insert(parameters_.end(), {path, type, field_count});
+  if (binds_constants_) {
+    SIDEDB_ASSIGN(auto values, read_parameters({{Parameter{path, type}}}, variables_));
+    return make_constant(type, std::move(values->front()));
+  }
   return make_expression({.kind = ExpressionKind::kParameter,
                           .type = type,
                           .index = static_cast<size_t>(parameter - parameters_.begin())});

@@ -27,6 +27,15 @@ Status assign_variable(SessionState& session, Variable& variable, Value value, S
 Status assign_row(SessionState& session, Variable& variable, std::span<const ResultColumn> columns,
                   std::span<const Value> values);
 
+// Whether two results of list_row_type_columns() have the same columns, whatever their names.
+bool have_same_columns(std::span<const ResultColumn> left, std::span<const ResultColumn> right);
+// Makes the values of a row with source_columns those of one with target_columns, which are of the same row type at
+// another time. A column that the source lacks is NULL. kDatatypeMismatch if a value's column has another type.
+Result<std::vector<Value>> map_row_values(std::span<const ResultColumn> source_columns, std::vector<Value> values,
+                                          std::span<const ResultColumn> target_columns);
+// Gives a variable of a row type the columns that the type has in catalog.
+Status update_row_type(const Catalog& catalog, Variable& variable);
+
 // A name of a variable. Each links to the one that was visible before it, so its index stands for a whole scope.
 struct VariableName {
   std::string name;
@@ -51,12 +60,16 @@ std::optional<VariablePath> find_variable(std::span<const VariableName> names, V
 class VariableBindings final : public VariableResolver {
  public:
   VariableBindings(std::span<const VariableName> names, VariableScope scope, std::span<const Variable> variables,
-                   bool prefers_columns)
-      : VariableResolver(prefers_columns), names_(names), scope_(scope), variables_(variables) {}
+                   bool prefers_columns, Collation collation = Collation::kDefault)
+      : VariableResolver(prefers_columns), names_(names), scope_(scope), variables_(variables), collation_(collation) {}
 
   Result<ExpressionPointer> bind_variable(std::span<const std::string_view> parts) override;
   Result<std::vector<std::pair<std::string, ExpressionPointer>>> bind_fields(
       std::span<const std::string_view> parts) override;
+
+  // For a statement that is bound for one execution and takes no parameters.
+  void bind_values_as_constants() { binds_constants_ = true; }
+  bool has_bound_variables() const override { return !parameters_.empty(); }
 
   struct Parameter {
     VariablePath path;
@@ -71,6 +84,8 @@ class VariableBindings final : public VariableResolver {
   std::span<const VariableName> names_;
   VariableScope scope_;
   std::span<const Variable> variables_;
+  Collation collation_;  // of the variables that have none of their own
+  bool binds_constants_ = false;
   std::vector<Parameter> parameters_;
 };
 

@@ -120,6 +120,7 @@ Status buffer_current_row(const Plan& plan, const ExecutionContext& context, Buf
 }
 
 Task<Status> buffer_rows(const Plan& plan, ExecutionContext& context, Portal& portal) {
+  const RunningStatement running(*context.session, &plan, &context);
   auto result = std::make_unique<BufferedResult>();
   result->command_tag = plan.command_tag;
   result->has_row_count = has_row_count(plan);
@@ -163,8 +164,9 @@ class SuspendedQuery final : public PendingResult {
   Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) override {
     if (!context_) co_return co_await remaining_rows_.write_rows(writer);
     EngineSession& engine = context_->get_engine();
-    SIDEDB_CO_TRY(engine.enter_statement_view(*view_));
+    SIDEDB_CO_TRY(engine.enter_statement_view(view_.get()));
     const absl::Cleanup leave_view = [&] { engine.leave_statement_view(); };
+    const RunningStatement running(*context_->session, plan_.get(), &*context_);
     ExecutionResult result{plan_->command_tag, 0};
     for (; writer.get_remaining_row_count() > 0; ++*result.row_count) {
       if (!rows_) rows_.emplace(*plan_->root, *context_, writer.get_remaining_row_count());
@@ -180,8 +182,9 @@ class SuspendedQuery final : public PendingResult {
  private:
   Task<Status> buffer_remaining_rows() {
     EngineSession& engine = context_->get_engine();
-    SIDEDB_CO_TRY(engine.enter_statement_view(*view_));
+    SIDEDB_CO_TRY(engine.enter_statement_view(view_.get()));
     const absl::Cleanup leave_view = [&] { engine.leave_statement_view(); };
+    const RunningStatement running(*context_->session, plan_.get(), &*context_);
     remaining_rows_.command_tag = plan_->command_tag;
     if (!rows_) rows_.emplace(*plan_->root, *context_, kAllRows);
     while (true) {
@@ -200,7 +203,7 @@ class SuspendedQuery final : public PendingResult {
 };
 
 bool can_suspend(const Plan& plan) {
-  return plan.returns_rows && !plan.must_run_to_completion && !plan.calls_routines && !plan.description;
+  return plan.returns_rows && !plan.must_run_to_completion && plan.command_tag != "CALL" && !plan.description;
 }
 
 // Returns false, and leaves context as it is, if the query must run to its end now.
@@ -269,11 +272,11 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
   ExecutionContext context{.session = &session};
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(portal, context));
   SIDEDB_CO_TRY(begin_execution(portal, plan, context));
-  const RunningStatement running(session, plan.get(), &context);
   if (plan->returns_rows && writer.get_remaining_row_count() != kAllRows) {
     if (!try_suspend_query(plan, context, portal)) SIDEDB_CO_TRY(co_await buffer_rows(*plan, context, portal));
     co_return co_await static_cast<PendingResult&>(*portal.state).write_rows(writer);
   }
+  const RunningStatement running(session, plan.get(), &context);
   const absl::Cleanup free_node_states = [&] {
     if (context.node_states.empty()) return;
     const DetachableSection section;
