@@ -15,3 +15,11 @@ SELECT n.tableoid, c.tableoid FROM pg_namespace n LEFT JOIN pg_class c ON false 
 SELECT num_nonnulls(id, NULL), num_nulls(delay, NULL, NULL) FROM delays
 (SELECT last_value, is_called FROM delays_id_seq)
 ALTER SEQUENCE delays_id_seq RESTART 9; SELECT last_value, is_called FROM delays_id_seq
+
+-- Without arguments, a stable function looks like current_user and the like, which the scan endpoint replaces.
+CREATE FUNCTION list_sizes() RETURNS TABLE (size int) LANGUAGE sql STABLE AS 'VALUES (1), (2)';
+CREATE FUNCTION get_size() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 3';
+SELECT * FROM list_sizes();
+SELECT list_sizes(), get_size();
+SELECT * FROM get_size();
+DROP FUNCTION list_sizes, get_size;

@@ -26,7 +26,7 @@ bool is_translatable_function(const Function& function) {
   if (function.has_flag(Function::kVolatile))
     return function.has_flag(Function::kIsRandom) && function.parameter_types.empty();
   // The translator replaces these by QueryRequest::session_functions, or refuses them.
-  if (function.has_flag(Function::kStable) && function.parameter_types.empty()) return true;
+  if (function.has_flag(Function::kStable) && function.parameter_types.empty() && !function.set_returning) return true;
   return function.has_flag(Function::kNeedsNoSession);
 }
 
