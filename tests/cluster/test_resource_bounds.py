@@ -1,0 +1,212 @@
+"""Memory, descriptors and checkpoints stay bounded as sessions, schema changes and notifications grow in number."""
+
+import contextlib
+import os
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg import errors
+from support.cluster import wait_until
+from support.sanitizers import requires_own_allocator
+
+OPTIONS = ["--log-nodes=1", "--standbys=0", "--loaders=1"]
+BUDGET_BYTES = 16 << 20
+MAXIMUM_GROWTH_MEBIBYTES = 64
+
+
+class ResourceLimitError(Exception):
+    """Only check_limit raises it, so a failed setup is never taken for the expected failure."""
+
+
+def check_limit(name, value, limit):
+    if value > limit:
+        raise ResourceLimitError(f"{name} is {value}, above the limit of {limit}")
+
+
+def read_peak_resident_mebibytes(process_id):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1]) >> 10
+
+
+def expect_exceeded_limit(reason):
+    return pytest.mark.xfail(strict=True, raises=ResourceLimitError, reason=reason)
+
+
+@pytest.fixture
+def start_cluster(create_cluster):
+    return lambda *settings, page_server_count=1, scan_worker_count=0: create_cluster(
+        *OPTIONS, f"--page-servers={page_server_count}", f"--scan-workers={scan_worker_count}", settings=settings
+    )
+
+
+@pytest.fixture
+def connect(create_cluster):
+    """Opens sessions that are closed before the cluster stops."""
+    with contextlib.ExitStack() as stack:
+        yield lambda cluster: stack.enter_context(contextlib.closing(cluster.connect_primary()))
+
+
+@contextlib.contextmanager
+def check_memory_growth(cluster, node_name):
+    process_id = cluster.get_node(node_name)["pid"]
+    initial_mebibytes = read_peak_resident_mebibytes(process_id)
+    yield
+    growth_mebibytes = read_peak_resident_mebibytes(process_id) - initial_mebibytes
+    check_limit(f"the peak memory growth of {node_name} in MiB", growth_mebibytes, MAXIMUM_GROWTH_MEBIBYTES)
+
+
+def read_commit_lsn(cluster):
+    with cluster.connect_primary() as connection:
+        return connection.execute("SELECT sidedb_current_lsn()").fetchone()[0]
+
+
+def wait_for_page_server(cluster, node_name, metric):
+    commit_lsn = read_commit_lsn(cluster)
+    wait_until(
+        lambda: cluster.get_node(node_name)["metrics"].get(metric, 0) >= commit_lsn,
+        f"{metric} of {node_name} is at least {commit_lsn}",
+    )
+
+
+def create_and_drop_wide_tables(connection, table_count):
+    connection.execute(f"CREATE TABLE template ({', '.join(f'c{index} int' for index in range(1000))})")
+    for _ in range(table_count):
+        connection.execute("CREATE TEMP TABLE staging (LIKE template) ON COMMIT DROP")
+
+
+@requires_own_allocator
+@expect_exceeded_limit("pending notifications and handled errors have no MemoryCharge")
+@pytest.mark.parametrize(
+    ("session_count", "statement"),
+    [
+        (10, "BEGIN; SELECT count(pg_notify('events', lpad(n::text, 7000))) FROM generate_series(1, 4000) n"),
+        (1, "SELECT recurse_in_handler(50)"),
+    ],
+    ids=["notifications", "handled_errors"],
+)
+def test_messages_count_against_the_memory_budget(start_cluster, connect, session_count, statement):
+    cluster = start_cluster(f"primary.memory_bytes={BUDGET_BYTES}")
+    connect(cluster).execute(
+        """CREATE FUNCTION recurse_in_handler(depth int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+               RAISE EXCEPTION 'x' USING DETAIL = repeat('x', 4000000);
+           EXCEPTION WHEN raise_exception THEN
+               IF depth = 0 THEN RETURN 0; END IF;
+               RETURN recurse_in_handler(depth - 1);
+           END $$"""
+    )
+    with check_memory_growth(cluster, "primary-1"), contextlib.suppress(errors.OutOfMemory):
+        for _ in range(session_count):
+            connect(cluster).execute(statement)
+
+
+@requires_own_allocator
+@expect_exceeded_limit("each session keeps its own compiled functions, without a MemoryCharge")
+def test_compiled_functions_count_against_the_memory_budget(start_cluster, connect):
+    cluster = start_cluster(f"primary.memory_bytes={BUDGET_BYTES}")
+    body = "SELECT price INTO result FROM rates WHERE id = 1; IF result > 1 THEN RETURN 0; END IF; " * 400
+    connect(cluster).execute(
+        f"""CREATE TABLE rates (id int PRIMARY KEY, price int); INSERT INTO rates VALUES (1, 1);
+            CREATE FUNCTION get_price() RETURNS int LANGUAGE plpgsql
+                AS $$ DECLARE result int; BEGIN {body} RETURN result; END $$"""
+    )
+    with check_memory_growth(cluster, "primary-1"), contextlib.suppress(errors.OutOfMemory):
+        for _ in range(60):
+            connect(cluster).execute("SELECT get_price()")
+
+
+@requires_own_allocator
+@expect_exceeded_limit("an idle session keeps the catalog version of its last statement")
+def test_idle_sessions_keep_no_catalog_copies(start_cluster, connect):
+    cluster = start_cluster(f"primary.memory_bytes={BUDGET_BYTES}")
+    administrator = connect(cluster)
+    role_names = [f"reader_{index}" for index in range(100)]
+    administrator.execute(";".join(f"CREATE ROLE {name}" for name in role_names))
+    administrator.execute(";".join(f"CREATE VIEW view_{index} AS SELECT 1 AS id" for index in range(300)))
+    administrator.execute(f"GRANT SELECT ON ALL TABLES IN SCHEMA public TO {', '.join(role_names)}")
+    administrator.execute("CREATE ROLE application")
+    with check_memory_growth(cluster, "primary-1"):
+        for _ in range(100):
+            connect(cluster).execute("SET ROLE application; CREATE TEMP TABLE selection (id int)")
+
+
+@requires_own_allocator
+@expect_exceeded_limit("CatalogFollower keeps each parsed catalog change until the log is truncated")
+def test_temporary_tables_take_no_memory_on_log_nodes(start_cluster, connect):
+    cluster = start_cluster(f"log_file_bytes={BUDGET_BYTES}")
+    with check_memory_growth(cluster, "log-1"):
+        create_and_drop_wide_tables(connect(cluster), 600)
+        wait_for_page_server(cluster, "page-1", "applied_lsn")
+
+
+@requires_own_allocator
+@expect_exceeded_limit("log nodes do not filter a record that has catalog changes")
+def test_transaction_with_ddl_reaches_only_its_replicas(start_cluster, connect):
+    cluster = start_cluster("replica_count=1", page_server_count=2)
+    connection = connect(cluster)
+    connection.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+    [replica_server] = wait_until(
+        lambda: [node["name"] for node in cluster.list_nodes("page_server") if node["metrics"].get("replica_count")],
+        "a page server has the replica",
+    )
+    [other_server] = {"page-1", "page-2"} - {replica_server}
+    with check_memory_growth(cluster, other_server):
+        with connection.transaction():
+            connection.execute("CREATE VIEW titles AS SELECT id FROM documents")
+            connection.execute("INSERT INTO documents SELECT n, lpad(n::text, 10000) FROM generate_series(1, 8000) n")
+        wait_for_page_server(cluster, other_server, "applied_lsn")
+
+
+@expect_exceeded_limit("each checkpoint contains the catalog history of the whole cluster")
+def test_window_hold_keeps_other_tables_out_of_checkpoints(start_cluster, connect):
+    cluster = start_cluster("minimum_history_ms=200", "read_lease_ms=1500", "flush_interval_ms=200")
+    connection = connect(cluster)
+    connection.execute("CREATE TABLE rates (id int PRIMARY KEY); CREATE TABLE events (id serial PRIMARY KEY)")
+    cluster.run_command("holds create", "--table=rates", "--window=6h", "history")
+    create_and_drop_wide_tables(connection, 100)
+    commit_lsn = read_commit_lsn(cluster)
+
+    def has_history_expired():
+        connection.execute("INSERT INTO events DEFAULT VALUES")
+        return cluster.get_node("page-1")["metrics"].get("history_horizon_lsn", 0) >= commit_lsn
+
+    wait_until(has_history_expired, f"history_horizon_lsn is at least {commit_lsn}")
+    connection.execute("INSERT INTO events DEFAULT VALUES")
+    wait_for_page_server(cluster, "page-1", "flushed_lsn")
+    check_limit("checkpoint_bytes", (cluster.directory / "data/page-1/checkpoint").stat().st_size, 200_000)
+
+
+@expect_exceeded_limit("each offloaded statement opens two connections of its own")
+def test_offloaded_statements_share_descriptors(start_cluster, connect):
+    statement_count = 16
+    cluster = start_cluster(scan_worker_count=1)
+    connect(cluster).execute("CREATE TABLE numbers AS SELECT generate_series(1, 5000) AS n")
+    sessions = [connect(cluster) for _ in range(statement_count)]
+    descriptor_directory = f"/proc/{cluster.get_node('primary-1')['pid']}/fd"
+    for session in sessions:
+        session.execute("SET sidedb.statement_row_budget = 100")
+    initial_count = len(os.listdir(descriptor_directory))
+    for session in sessions:
+        session.pgconn.send_query(b"SELECT max(a.n # b.n # c.n) FROM numbers a, numbers b, numbers c")
+    wait_until(
+        lambda: cluster.get_node("scan-1")["metrics"].get("active_queries") == statement_count,
+        f"scan-1 runs {statement_count} statements",
+    )
+    check_limit("the count of new descriptors", len(os.listdir(descriptor_directory)) - initial_count, 8)
+
+
+@expect_exceeded_limit("a shared notification is counted once for each listener")
+def test_listener_receives_a_large_transaction_beside_many_listeners(start_cluster, connect):
+    notification_count = 4000
+    cluster = start_cluster()
+    listeners = [connect(cluster) for _ in range(80)]
+    for listener in listeners:
+        listener.execute("LISTEN events")
+    connect(cluster).execute(
+        f"SELECT count(pg_notify('events', lpad(n::text, 7000))) FROM generate_series(1, {notification_count}) n"
+    )
+    received_count = 0
+    with contextlib.suppress(psycopg.OperationalError):
+        for _ in listeners[0].notifies(timeout=120, stop_after=notification_count):
+            received_count += 1
+    check_limit("the count of lost notifications", notification_count - received_count, 0)
