@@ -139,7 +139,10 @@ Result<int64_t> parse_integer(TypeId type, std::string_view text) {
   Int128 magnitude = 0;
   const size_t digit_count = cursor.read_separated_digits(
       base, [&](uint32_t digit) { magnitude = std::min(magnitude * base + digit, kSaturatedMagnitude); });
-  if (digit_count == 0 || !cursor.is_at_end()) return make_input_syntax_error(type, text);
+  // PostgreSQL stops at a digit that follows an overflow, and then never sees the rest of the text.
+  const bool overflows_before_last_digit = !is_in_integer_range(type, -(magnitude / base * base));
+  if (digit_count == 0 || (!cursor.is_at_end() && !overflows_before_last_digit))
+    return make_input_syntax_error(type, text);
   if (!is_in_integer_range(type, sign * magnitude)) {
     return make_input_error(ErrorCode::kNumericValueOutOfRange,
                             "value \"{}\" is out of range for type " + format_type_name(type), text);

@@ -29,3 +29,7 @@ DELETE FROM parcels WHERE fragile = $1 RETURNING id \bind t
 SHOW statement_timeout \bind
 CREATE TABLE stamped_notes (note text, created_at timestamp DEFAULT now())
 PREPARE add_note (text) AS INSERT INTO stamped_notes VALUES ($1) RETURNING note; EXECUTE add_note ('a')
+SELECT count(DISTINCT $1), count(DISTINCT NULL) \bind a
+SELECT count($1) \bind a -- error 42P18
+SELECT $1::smallint \bind 327690.5 -- error 22003
+SELECT $1::smallint \bind 32769.5 -- error 22P02

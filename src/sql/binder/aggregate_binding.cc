@@ -58,6 +58,10 @@ Result<AggregateCall> ClauseBinder::bind_aggregate_inputs(const PgQuery__FuncCal
     SIDEDB_ASSIGN(const ExpressionPointer key, bind_expression(*call.agg_order[0]->sort_by->node));
     arguments.insert(arguments.begin(), key);
   }
+  // count() gives no type to an untyped argument, but DISTINCT needs one to compare by.
+  if (call.agg_distinct != 0 && name == "count" && arguments.size() == 1) {
+    SIDEDB_ASSIGN(arguments[0], context_.resolve_unknown_type(arguments[0]));
+  }
   const ExpressionList written_arguments = arguments;
   SIDEDB_ASSIGN(const Function* function, resolve_call(name, arguments, CallSyntax::kFunction));
   if (arguments.empty() && call.agg_star == 0 && function->aggregate->compute_in_window == nullptr) {
