@@ -22,6 +22,7 @@ CREATE FUNCTION divide_or_null(dividend bigint, divisor bigint) RETURNS bigint L
 CREATE FUNCTION choose_stage(number bigint) RETURNS stage LANGUAGE sql STABLE
   AS 'SELECT (enum_range(NULL::stage))[number % 5]';
 CREATE FUNCTION find_stage(key bigint) RETURNS stage LANGUAGE sql STABLE AS 'SELECT stage FROM loaded WHERE id = key';
+CREATE FUNCTION list_loaded_rows() RETURNS SETOF loaded LANGUAGE sql STABLE AS 'TABLE loaded';
 """
 ENUM_TEMPLATES = {
     "boolean": ["{enum} {comparison} {enum}", "{enum} = ANY (enum_range({enum}, NULL))"],
@@ -42,7 +43,7 @@ class UserObjectGenerator(QueryGenerator):
     column_values = COLUMN_VALUES | {"stage": ("enum", "stage", LABELS)}
 
     def __init__(self, seed, tables, calls_functions=True):
-        super().__init__(seed, tables)
+        super().__init__(seed, 2 * tables + ["list_loaded_rows()"] * calls_functions)
         template_sets = [TOTAL_TEMPLATES, ENUM_TEMPLATES, *[FUNCTION_TEMPLATES] * calls_functions]
         self.total_templates = {
             family: [template for each in template_sets for template in each.get(family, [])]
