@@ -17,7 +17,14 @@ namespace {
 constexpr Duration kSpareThreadLifetime = 1s;
 constexpr Duration kLongSectionCpuTime = 300us;  // after the detach
 
+std::atomic<size_t> total_loop_thread_count = 0;
+
 }  // namespace
+
+LoopThreads::LoopThreads(EventLoop& loop, std::string name, Priority priority, std::function<void()> run_loop)
+    : loop_(loop), name_(std::move(name)), priority_(priority), run_loop_(std::move(run_loop)) {
+  total_loop_thread_count += thread_count_;
+}
 
 void DetachableSection::wait_for_loop() { loop_thread_state.threads->wait_for_loop(); }
 
@@ -44,6 +51,7 @@ void LoopThreads::run_thread() {
   if (release_thread_cache != nullptr) release_thread_cache();
   lock.lock();
   --thread_count_;
+  --total_loop_thread_count;
   state_changed_.notify_all();
 }
 
@@ -58,6 +66,16 @@ void LoopThreads::enable_sections() {
   const std::scoped_lock lock(mutex_);
   has_sections_ = true;
   loop_thread_state = {&activity_, this};
+}
+
+bool LoopThreads::take_handover_request() {
+  if (!std::exchange(is_handover_requested_, false)) return false;
+  const std::scoped_lock lock(mutex_);
+  return !waiting_threads_.empty();  // detach_owner() may have given the loop to the thread that asked for it
+}
+
+bool LoopThreads::may_start_thread() const {
+  return thread_count_ < kReservedThreadCount || total_loop_thread_count < kMaximumThreadCount;
 }
 
 void LoopThreads::pass_loop() {
@@ -80,24 +98,33 @@ void LoopThreads::start_thread() {
     // The loop has no owner until a detached section ends.
     const std::scoped_lock lock(mutex_);
     --thread_count_;
+    --total_loop_thread_count;
   }
 }
 
 void LoopThreads::detach_owner(uint64_t section) {
   std::shared_ptr<Thread> detached;
   bool has_spare_thread = false;
+  bool starts_thread = false;
   {
     const std::scoped_lock lock(mutex_);
+    has_spare_thread = spare_thread_count_ > 0;
+    starts_thread = !has_spare_thread && may_start_thread();
+    if (!has_spare_thread && !starts_thread && waiting_threads_.empty()) return;
     if (!activity_.section_count.compare_exchange_strong(section, section + 1, std::memory_order_acquire)) return;
     detached = std::move(owner_);
     if (!owner_cores_) sched_getaffinity(detached->id, sizeof(cpu_set_t), &owner_cores_.emplace());
-    has_spare_thread = spare_thread_count_ > 0;
-    if (!has_spare_thread) ++thread_count_;
+    if (starts_thread) {
+      ++thread_count_;
+      ++total_loop_thread_count;
+    } else if (!has_spare_thread) {
+      pass_loop();
+    }
   }
   const Duration detach_cpu_time = read_cpu_time(detached->cpu_clock);
   if (has_spare_thread) {
     state_changed_.notify_one();
-  } else {
+  } else if (starts_thread) {
     start_thread();
   }
   if (priority_ != Priority::kBulk) set_thread_priority(Priority::kForeground, detached->id);

@@ -24,9 +24,13 @@ inline constinit void (*release_thread_cache)() = nullptr;
 // Exactly one thread at a time owns the loop, and only the owner uses the loop's state. Thread-safe.
 class LoopThreads {
  public:
+  // Each thread has about 1.5 MiB of heap pages of its own. A loop can have kReservedThreadCount threads, and more
+  // while all loops together have fewer than kMaximumThreadCount.
+  static constexpr size_t kReservedThreadCount = 4;
+  static constexpr size_t kMaximumThreadCount = 96;
+
   // run_loop returns when the loop has stopped, or when take_handover_request() is true.
-  LoopThreads(EventLoop& loop, std::string name, Priority priority, std::function<void()> run_loop)
-      : loop_(loop), name_(std::move(name)), priority_(priority), run_loop_(std::move(run_loop)) {}
+  LoopThreads(EventLoop& loop, std::string name, Priority priority, std::function<void()> run_loop);
 
   // The body of every thread. It returns after stop(), or when the thread has long been a spare one.
   void run_thread();
@@ -37,7 +41,7 @@ class LoopThreads {
   // For the owner, which then takes part in time slices, as do all later owners.
   void enable_sections();
   // For the owner, after a background callback: whether a detached thread is due to get the loop back.
-  bool take_handover_request() { return std::exchange(is_handover_requested_, false); }
+  bool take_handover_request();
 
   // Shortens the time slices for a while. The evidence must be CPU time: on a busy machine short work overruns a slice
   // too, and would do so more often in shorter ones.
@@ -46,6 +50,7 @@ class LoopThreads {
 
   // For the monitor. If section is still open, gives the loop to another thread and confines the previous owner to
   // half of the monitor's cores, so that any number of computations leave the other half to the loops.
+  // At the limit of threads, only a thread whose section has ended can take the loop. Without one, nothing happens.
   void detach_owner(uint64_t section);
   // For a detached thread. Blocks until it owns the loop again.
   void wait_for_loop();
@@ -60,6 +65,8 @@ class LoopThreads {
   };
   static inline thread_local std::shared_ptr<Thread> current_thread;
 
+  // Requires mutex_.
+  bool may_start_thread() const;
   // thread_count_ already includes the thread. A process at its limit of threads continues without it.
   void start_thread();
   // Gives the calling thread the priority and cores of an owner.

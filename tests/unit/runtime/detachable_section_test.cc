@@ -10,6 +10,7 @@
 
 #include "runtime/computation.h"
 #include "runtime/future.h"
+#include "runtime/loop_threads.h"
 #include "runtime/network.h"
 #include "runtime/system_environment.h"
 
@@ -102,6 +103,27 @@ size_t count_threads(std::string_view name) {
     if (task_name == name) ++thread_count;
   }
   return thread_count;
+}
+
+TEST_F(DetachableSectionTest, BurstOfSectionsSharesALimitedNumberOfThreads) {
+  constexpr size_t kSectionCount = 3 * LoopThreads::kMaximumThreadCount;
+  std::latch ended(kSectionCount);
+  size_t peak_thread_count = 0;
+  loop_.post([&] {
+    for (size_t i = 0; i < kSectionCount; ++i) {
+      loop_.post([&] {
+        peak_thread_count = std::max(peak_thread_count, count_threads("test"));
+        {
+          const DetachableSection section;
+          while (loop_thread_state.activity->section_count == loop_thread_state.open_section)
+            std::this_thread::sleep_for(100us);
+        }
+        ended.count_down();
+      });
+    }
+  });
+  ended.wait();
+  EXPECT_LT(peak_thread_count, 2 * LoopThreads::kMaximumThreadCount);  // it includes threads that are exiting
 }
 
 TEST_F(DetachableSectionTest, ThreadsOfALoopShareOneResolver) {
