@@ -138,11 +138,13 @@ class ExportDriver {
     const size_t first_index = std::ranges::find(workers_, preferred_worker) - workers_.begin();
     std::optional<TimePoint> deadline;
     Backoff backoff(kWorkerRetryPolicy);
+    CrashedWorkers crashed_workers;
     for (uint32_t attempt = 0;; ++attempt) {
       const NodeConfig& worker = *cluster_.find_node(workers_[(first_index + attempt) % workers_.size()]);
       RpcChannel channel(worker.get_bulk_address());
       Result<Response> result = co_await wait_while_responsive(
-          worker, start_task(channel.call(make_request(attempt), kWatchedCallTimeout)), 100ms, [&] { return status_; });
+          worker, start_task(channel.call(make_request(attempt), kWatchedCallTimeout)), 100ms, [&] { return status_; },
+          &crashed_workers);
       if (result || !status_) co_return result;
       if (!deadline) deadline = get_monotonic_time() + kWorkerRetryTimeout;
       const ErrorCode code = result.get_error().code;

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "runtime/core_affinity.h"
+#include "runtime/crash_reporting.h"
 #include "runtime/thread_priority.h"
 
 namespace sidedb {
@@ -90,6 +91,7 @@ void LoopThreads::start_thread() {
   try {
     std::thread([this] {
       set_thread_name(name_);
+      install_signal_stack();
       restore_scheduling();
       Executor::current = &loop_;
       run_thread();

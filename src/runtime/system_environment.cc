@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "runtime/core_affinity.h"
+#include "runtime/crash_reporting.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/memory_pressure.h"
 #include "runtime/node.h"
@@ -29,6 +30,7 @@ std::jthread start_thread(Executor& executor, std::string_view name, Priority pr
   return std::jthread([&executor, thread_name = std::string(name), priority, body = std::move(body)]() mutable {
     set_thread_name(thread_name);
     set_thread_priority(priority);
+    install_signal_stack();
     Executor::current = &executor;
     body();
   });

@@ -4,6 +4,7 @@
 #include "pgwire/error_counts.h"
 #include "pgwire/wire_server.h"
 #include "runtime/bulk_gate.h"
+#include "runtime/crash_reporting.h"
 #include "runtime/file_system.h"
 #include "runtime/loop_threads.h"
 #include "runtime/rpc.h"
@@ -50,6 +51,7 @@ class ScanWorker final : public Node {
                      get_environment().get_network().listen(config_.get_sql_address()));
     wire_server_.add_handlers(rpc_server_);
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
+      if (std::optional<NodeStatus> crash_status = get_crash_status()) co_return *std::move(crash_status);
       NodeStatus status{.is_recovering = !is_ready_, .metrics = metrics_.list_values()};
       status.metrics.merge(fragment_metrics_.list_values());
       add_error_counts(status.metrics);
@@ -177,6 +179,7 @@ class ScanWorker final : public Node {
 
 Task<Result<std::unique_ptr<Node>>> start_scan_worker(const ClusterConfig& cluster, const NodeConfig& config) {
   SIDEDB_CO_ASSIGN(auto credentials, read_endpoint_credentials(cluster));
+  enable_crash_reporting();
   auto worker = std::make_unique<ScanWorker>(cluster, config, std::move(credentials));
   SIDEDB_CO_TRY(co_await worker->start_serving());
   co_return worker;

@@ -163,6 +163,7 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
                                                                          WorkerConnection& connection) {
   const auto workers = session_.shared_.bulk_ddl_client->get_cluster().list_active_nodes(Role::kScanWorker);
   std::string failure = "the cluster has none";
+  CrashedWorkers crashed_workers;
   const uint64_t first_index = get_environment().draw_random() >> 1;
   for (size_t i = 0; i < workers.size(); ++i) {
     const NodeConfig& worker = *workers[(first_index + i) % workers.size()];
@@ -173,7 +174,8 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
       load_->label = request.label = generate_load_label();
       if (corrector_) session_.shared_.load_correctors.set_label(corrector_, request.label);
     }
-    auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kWatchedCallTimeout)));
+    auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kWatchedCallTimeout)),
+                                           &crashed_workers);
     if (result || !is_node_failure(result.get_error())) co_return result;
     failure = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);
   }
@@ -181,11 +183,13 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
 }
 
 template <typename Response>
-Task<Result<Response>> SessionOffload::wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response) {
+Task<Result<Response>> SessionOffload::wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response,
+                                                       CrashedWorkers* crashed_workers) {
   // The time must not count as the latency of a transaction, which would throttle the workers further.
   const TracedWait wait(session_.owner_.get_trace(), DelayCause::kClient);
   const Duration interval = session_.get_row_lock_count() > 0 ? kLockWaiterCheckInterval : kInterruptCheckInterval;
-  co_return co_await wait_while_responsive(worker, std::move(response), interval, [this] { return check_may_wait(); });
+  co_return co_await wait_while_responsive(
+      worker, std::move(response), interval, [this] { return check_may_wait(); }, crashed_workers);
 }
 
 }  // namespace sidedb

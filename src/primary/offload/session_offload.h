@@ -7,6 +7,7 @@
 
 namespace sidedb {
 
+class CrashedWorkers;
 class Session;
 
 // The session destroys it when its transaction ends.
@@ -53,7 +54,8 @@ class SessionOffload final : public OffloadService {
   Task<Result<typename Request::Response>> call_any_worker(Request& request, WorkerConnection& connection);
   // Waits for response as long as the worker answers status requests.
   template <typename Response>
-  Task<Result<Response>> wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response);
+  Task<Result<Response>> wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response,
+                                         CrashedWorkers* crashed_workers = nullptr);
 
   Session& session_;
   std::optional<QueryLoad> load_;

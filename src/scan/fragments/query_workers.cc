@@ -48,6 +48,18 @@ void QueryWorkers::probe_worker(WorkerIndex worker) const {
   if (worker != own_index_) links_[worker]->probe_worker();
 }
 
+void QueryWorkers::probe_for_crash(WorkerIndex worker) const {
+  if (worker != own_index_) links_[worker]->probe_for_crash();
+}
+
+Status QueryWorkers::check_crashes() const {
+  CrashedWorkers crashed_workers;
+  for (const auto& [worker, start_time] : first_fragment_times_) {
+    if (links_[worker]->has_crashed_since(start_time)) SIDEDB_TRY(crashed_workers.add_worker(get_name(worker)));
+  }
+  return Ok{};
+}
+
 Task<QueryWorkers::Completion> QueryWorkers::run_fragment(WorkerIndex worker, RunFragment request, bool is_collected) {
   held_fragments_.emplace(request.id, worker);
   Completion completion{.holder = worker};
@@ -72,6 +84,7 @@ Task<QueryWorkers::Completion> QueryWorkers::run_remote_fragment(WorkerIndex wor
                                                                  bool is_collected) {
   WorkerLink& link = *links_[worker];
   const FragmentId id = request.id;
+  first_fragment_times_.try_emplace(worker, get_monotonic_time());
   Result<FragmentResult> result = co_await link.get_channel().call(request, kFragmentTimeout);
   if (!held_fragments_.contains({id, worker})) co_return Completion{{FragmentOutcome::kDropped}};
   if (!result) co_return Completion{{FragmentOutcome::kInputLost, result.get_error(), link.get_name()}};

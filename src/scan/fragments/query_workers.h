@@ -35,6 +35,9 @@ class QueryWorkers {
   // This worker is the first.
   std::vector<WorkerIndex> list_usable_workers();
   void probe_worker(WorkerIndex worker) const;
+  void probe_for_crash(WorkerIndex worker) const;
+  // Fails if too many workers have crashed after they got a fragment of this query.
+  Status check_crashes() const;
 
   // A finished fragment's output is held by `holder`, which is this worker if the output is small or is_collected. The
   // outcome is never kInputLost: it is kDropped, and the worker at fault is no longer usable.
@@ -57,6 +60,7 @@ class QueryWorkers {
   const SnapshotPointer snapshot_;
   std::vector<WorkerLink*> links_;
   std::vector<bool> has_failed_;
+  std::map<WorkerIndex, TimePoint> first_fragment_times_;
   size_t member_count_ = 0;
   WorkerIndex own_index_ = 0;
   std::set<std::pair<FragmentId, WorkerIndex>> held_fragments_;

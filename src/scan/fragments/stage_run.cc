@@ -44,7 +44,9 @@ class StageRun {
       abandon_attempts([this](const Attempt& attempt) { return !workers_.is_usable(attempt.worker); });
       stage_.discard_lost_outputs(workers_);
       if (!stage_.has_unfinished_items(items_.size()) || has_lost_input()) co_return Ok{};
+      SIDEDB_CO_TRY(workers_.check_crashes());
       start_attempts(list_idle_items(), /*is_backup=*/false);
+      probe_for_crashes();
       const bool is_ending = has_few_attempts_left();
       if (is_ending) check_stragglers();
       co_await stage_.attempt_ended.wait_for(is_ending ? compute_check_interval() : kMaximumCheckInterval);
@@ -155,6 +157,14 @@ class StageRun {
   void count_abandoned_fragment() {
     ++stage_.statistics.abandoned_fragment_count;
     ++query_->services.metrics.abandoned_fragments;
+  }
+
+  // A crashed worker reports that only for kCrashReportDuration.
+  void probe_for_crashes() const {
+    const TimePoint now = get_monotonic_time();
+    for (const Attempt& attempt : attempts_) {
+      if (now - attempt.start_time >= kMaximumCheckInterval) workers_.probe_for_crash(attempt.worker);
+    }
   }
 
   // While many fragments run, a silent worker delays nothing yet, and probing them all would cost more than they do.

@@ -1,7 +1,5 @@
 #include "scan/fragments/worker_link.h"
 
-#include "runtime/node.h"
-
 namespace sidedb {
 namespace {
 
@@ -23,9 +21,28 @@ Task<> WorkerLink::probe_until_answer() {
   do {
     const Result<NodeStatus> status = co_await probe_channel_.call(GetNodeStatus{}, kProbeTimeout);
     is_suspected_ = !status || status->is_recovering;
+    if (status) record_crash(*status);
     co_await sleep_for(kProbePause);
   } while (is_suspected_ && cluster_.get_state(worker_.name) != MemberState::kRemoved);
   is_probing_ = false;
+}
+
+void WorkerLink::probe_for_crash() {
+  if (!is_probing_ && !std::exchange(is_probing_for_crash_, true)) spawn(run_crash_probe());
+}
+
+Task<> WorkerLink::run_crash_probe() {
+  const Result<NodeStatus> status = co_await probe_channel_.call(GetNodeStatus{}, kCrashReportDuration);
+  if (status) record_crash(*status);
+  co_await sleep_for(kProbePause);
+  is_probing_for_crash_ = false;
+}
+
+void WorkerLink::record_crash(const NodeStatus& status) {
+  const std::optional<TimePoint> crash_time = find_crash_time(status);
+  if (!crash_time) return;
+  crash_time_ = crash_time;
+  suspect_worker();
 }
 
 }  // namespace sidedb

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/cluster_config.h"
+#include "runtime/crash_reporting.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {
@@ -23,6 +24,9 @@ class WorkerLink {
   void suspect_worker();
   // Suspects the worker soon unless it answers. Frequent calls share their probes.
   void probe_worker();
+  // Like probe_worker(), but only a reported crash makes the worker suspected, not a late answer.
+  void probe_for_crash();
+  bool has_crashed_since(TimePoint time) const { return crash_time_ && *crash_time_ >= time; }
 
   // For a request that a live worker answers quickly. It fails with kUnavailable once the worker is suspected.
   template <typename Request>
@@ -43,6 +47,8 @@ class WorkerLink {
   static constexpr Duration kCallTimeout = 30s;
 
   Task<> probe_until_answer();
+  Task<> run_crash_probe();
+  void record_crash(const NodeStatus& status);
 
   const ClusterConfig& cluster_;
   const NodeConfig& worker_;
@@ -50,6 +56,8 @@ class WorkerLink {
   RpcChannel probe_channel_;  // to a foreground thread, which answers even if bulk work gets no CPU
   bool is_suspected_ = false;
   bool is_probing_ = false;
+  bool is_probing_for_crash_ = false;
+  std::optional<TimePoint> crash_time_;  // of the latest crash
 };
 
 }  // namespace sidedb
