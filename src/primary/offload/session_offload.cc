@@ -27,6 +27,7 @@ Task<Result<TransactionView>> SessionOffload::export_view(std::vector<MapId> tab
   TransactionView view{session_.snapshot_, latest_lsn, session_.catalog_.list_changes()};
   // READ COMMITTED allows a later snapshot, and the commits after the first one may have been dropped.
   if (corrector_ && !load_) view.snapshot_lsn = corrector_->get_snapshot_lsn();
+  const StatementViews* views = session_.find_entered_views();
   uint64_t write_bytes = 0;
   for (const MapId table : tables) {
     const auto [entry, is_new] = view.writes.try_emplace(table);
@@ -36,8 +37,10 @@ Task<Result<TransactionView>> SessionOffload::export_view(std::vector<MapId> tab
     if (!session_.has_written(table)) continue;
     const DetachableSection section;
     for (const auto& [key, version] : *session_.transaction_.writes->find_map_writes(table)) {
-      entry->second.push_back({key, version.row ? std::optional<std::string>(*version.row) : std::nullopt});
-      write_bytes += key.size() + (*version.row).size();
+      const RowPointer* row = views != nullptr ? views->find_visible_write(table, key, version.row) : &version.row;
+      if (row == nullptr) continue;
+      entry->second.push_back({key, *row ? std::optional<std::string>(**row) : std::nullopt});
+      write_bytes += key.size() + (**row).size();
       if (write_bytes <= kMaximumExportedWriteBytes) continue;
       co_return make_error(ErrorCode::kFeatureNotSupported,
                            "its tables have more than {} bytes of uncommitted writes; commit them first",
@@ -163,6 +166,7 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
                                                                          WorkerConnection& connection) {
   const auto workers = session_.shared_.bulk_ddl_client->get_cluster().list_active_nodes(Role::kScanWorker);
   std::string failure = "the cluster has none";
+  CrashedWorkers crashed_workers;
   const uint64_t first_index = get_environment().draw_random() >> 1;
   for (size_t i = 0; i < workers.size(); ++i) {
     const NodeConfig& worker = *workers[(first_index + i) % workers.size()];
@@ -173,7 +177,8 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
       load_->label = request.label = generate_load_label();
       if (corrector_) session_.shared_.load_correctors.set_label(corrector_, request.label);
     }
-    auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kWatchedCallTimeout)));
+    auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kWatchedCallTimeout)),
+                                           &crashed_workers);
     if (result || !is_node_failure(result.get_error())) co_return result;
     failure = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);
   }
@@ -181,11 +186,13 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
 }
 
 template <typename Response>
-Task<Result<Response>> SessionOffload::wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response) {
+Task<Result<Response>> SessionOffload::wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response,
+                                                       CrashedWorkers* crashed_workers) {
   // The time must not count as the latency of a transaction, which would throttle the workers further.
   const TracedWait wait(session_.owner_.get_trace(), DelayCause::kClient);
   const Duration interval = session_.get_row_lock_count() > 0 ? kLockWaiterCheckInterval : kInterruptCheckInterval;
-  co_return co_await wait_while_responsive(worker, std::move(response), interval, [this] { return check_may_wait(); });
+  co_return co_await wait_while_responsive(
+      worker, std::move(response), interval, [this] { return check_may_wait(); }, crashed_workers);
 }
 
 }  // namespace sidedb
