@@ -12,3 +12,6 @@ without functions.
 of each table. It compares their names and states, and not their text, because the two catalogs print some expressions differently.
 
 **Tests.** `test_each_variant_keeps_constraints_and_triggers` and `test_verification_names_a_missing_constraint` in `tests/cluster/test_migration.py`.
+
+**A second model tester** found two more omissions. The guide copied a membership `WITH SET FALSE` as a full one, so its member could become a superuser. It also dropped the parameter defaults and limits of
+roles, and the database's privileges, so a role with its own `search_path` read another table. The guide now leaves out such memberships, and copies those rules. `tests/cluster/test_migration_of_roles.py` has both.
