@@ -35,6 +35,13 @@ The count is random, between 2^44 and 2^45. A constant would repeat positions if
 **The trap.** Differences of LSNs serve as byte counts. After a skip, every page server seemed 17 TB behind, and one that flushed last would have been evicted from all its shards. The archiver would have
 written a checkpoint for each step through the gap. The catalog therefore lists the skipped ranges, and those callers subtract them. The others only flush or checkpoint early.
 
+## What a second model tester found in the fix
+
+- A load with a skipped position was at first accepted, as earlier than all later commits. But a skip can be lost too, and the next, shorter one then has commits before that position. A third skip put it behind
+  those commits, and the load overwrote them. Skipped positions are now refused.
+- The restore of one table into another cluster skipped nothing. It now does, unless the log is already past the source's.
+- The log's capacity is a position, and the log nodes reported it from before the skip. So the restore's next record got "no space", and was retried. The primary now adds the skip until they have passed it.
+
 **Cost.** A new catalog change and two catalog fields. LSNs are large after a restore. A scan that pins a skipped position reads the state before the skip, while that history lasts.
 
-**Tests.** `tests/faults/test_reused_positions.py`.
+**Tests.** `test_reused_positions.py` and `test_positions_of_other_logs.py` in `tests/faults`.

@@ -26,3 +26,6 @@ unrelated DDL.
 
 `RowCopier` already converted between two different enums by label. So a source column whose type id equals the target's by coincidence
 gets another id, and no message changed.
+
+**A model tester broke the first version.** A full restore gives the ids of dropped objects to others, but leaves the cluster's earlier archive a part of its log. A table from that archive was then bound by id,
+and `'shipped'` became `'paid'` again. Every full restore skips positions, so ids are now trusted only if no skip follows the archived position. `tests/cluster/test_table_restore_limits.py` has both cases.

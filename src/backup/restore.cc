@@ -90,6 +90,9 @@ class Restorer {
   Task<Status> skip_source_positions(const Timeline& timeline) {
     SIDEDB_CO_ASSIGN(const TimelineHead head, co_await run_blocking(pool_, [&] { return timeline.read_head(); }));
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
+    // The skip of a full restore also tells restore_one_table() that earlier ids may denote other objects.
+    if (!options_.table.empty() && catalog->lsn.value >= head.log_end.lsn.value + choose_skipped_count(0))
+      co_return Ok{};
     const uint64_t source_count = std::max(head.log_end.lsn, catalog->lsn).value - catalog->lsn.value;
     ProposeChange request{SkipPositions{source_count + choose_skipped_count(get_environment().draw_random())}};
     SIDEDB_CO_TRY(co_await primary_.call(std::move(request), kRestoreStepTimeout, 3 * kRestoreStepTimeout));
@@ -224,7 +227,10 @@ class Restorer {
     if (name.schema_name.empty()) name.schema_name = (*source)->schema_name;
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver_.read_latest_catalog());
     SIDEDB_CO_ASSIGN(const bool is_own, co_await is_own_history());
-    const ArchivedObjects objects(point_->state.catalog, catalog, is_own);
+    if (!is_own) SIDEDB_CO_TRY(co_await skip_source_positions(point_->timeline));
+    const std::vector<LsnRange>& skips = catalog->skipped_positions.ranges;
+    const bool has_same_ids = is_own && (skips.empty() || skips.back().end <= result_.source_lsn);
+    const ArchivedObjects objects(point_->state.catalog, catalog, has_same_ids);
     if (const TablePointer current = find_relation(*catalog, name).table;
         options_.new_name.empty() && current && current->name == name.name) {
       co_return co_await replace_rows(objects, **source, current);

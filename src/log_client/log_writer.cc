@@ -49,10 +49,18 @@ class ElectedLogWriter : public LogWriter {
   Lsn get_initial_truncation_lsn() const override { return initial_truncation_lsn_; }
   Lsn append(std::string_view record) override { return proposer_->append_record(record); }
   Lsn append_with_skip(std::string_view record, uint64_t skipped_count) override {
+    if (skipped_count > 0) {
+      skipped_count_ = skipped_count;
+      skip_end_lsn_ = Lsn(get_end_lsn().value + skipped_count);
+    }
     return proposer_->append_record(record, skipped_count);
   }
   Lsn get_end_lsn() const override { return proposer_->get_end_lsn(); }
-  Lsn get_capacity_lsn() const override { return proposer_->get_capacity_lsn(); }
+  Lsn get_capacity_lsn() const override {
+    // Log nodes report their capacity from their own end, which may still be before the last skip.
+    const Lsn lsn = proposer_->get_capacity_lsn();
+    return lsn < skip_end_lsn_.load() ? Lsn(lsn.value + skipped_count_) : lsn;
+  }
   LsnWatermark& get_commit_watermark() override { return proposer_->get_commit_watermark(); }
   bool take_commit_advances(std::vector<DurablePosition>& advances) override {
     return proposer_->take_commit_advances(advances);
@@ -150,6 +158,9 @@ class ElectedLogWriter : public LogWriter {
   std::shared_ptr<Proposer> proposer_;
   CatalogPointer catalog_;
   Lsn initial_truncation_lsn_;
+  // Of the last skip.
+  std::atomic<uint64_t> skipped_count_ = 0;
+  std::atomic<Lsn> skip_end_lsn_;
   TruncationDelay truncation_delay_{config_.settings.log_file_bytes};
 };
 

@@ -1,4 +1,4 @@
-"""A `keep-newer` load with a position of a log that was lost or restored keeps the commits since then."""
+"""A `keep-newer` load with a position of a log that was lost or restored is refused."""
 
 import shutil
 
@@ -20,7 +20,7 @@ from faults.test_accepted_loss import OLD_ROWS, assert_table_rows, lose_log_majo
 from faults.test_log_recovery import start_nodes, wait_for_page_servers
 
 SCHEMA = "CREATE TABLE {0} (k int PRIMARY KEY, v int UNIQUE, note text); INSERT INTO {0} SELECT generate_series(1, 5)"
-ROWS_WITH_KEPT_COMMITS = [(1, -1), (3, 13), (4, 4), (5, 5)]
+ROWS_WITH_KEPT_COMMITS = [(1, -1), (3, 3), (4, 4), (5, 5)]
 
 
 def grow_log(cluster, commit_count):
@@ -43,7 +43,7 @@ def create_small_cluster(create_cluster):
     return cluster
 
 
-def test_a_position_of_lost_commits_precedes_the_later_ones(create_cluster):
+def test_a_position_of_lost_commits_is_refused(create_cluster):
     cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000")
     grow_log(cluster, 5)
     lost_lsn = read_current_lsn(cluster)
@@ -54,7 +54,7 @@ def test_a_position_of_lost_commits_precedes_the_later_ones(create_cluster):
     wait_for_recovery(cluster)
     assert_table_rows(cluster, "t", OLD_ROWS)
     result = load_extract_after_commits(cluster, lost_lsn)
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == 1 and "lost or restored" in result.stderr
     assert_table_rows(cluster, "t", ROWS_WITH_KEPT_COMMITS)
 
     end_lsn = read_current_lsn(cluster)
@@ -64,7 +64,7 @@ def test_a_position_of_lost_commits_precedes_the_later_ones(create_cluster):
     assert_table_rows(cluster, "t", ROWS_WITH_KEPT_COMMITS)
 
 
-def test_a_position_after_a_volume_snapshot_precedes_the_commits_after_its_restore(create_cluster, tmp_path):
+def test_a_position_after_a_volume_snapshot_is_refused_after_its_restore(create_cluster, tmp_path):
     cluster = create_small_cluster(create_cluster)
     cluster.stop()
     shutil.copytree(cluster.directory / "data", tmp_path / "snapshot")
@@ -76,7 +76,7 @@ def test_a_position_after_a_volume_snapshot_precedes_the_commits_after_its_resto
     shutil.move(tmp_path / "snapshot", cluster.directory / "data")
     cluster.start()
     cluster.run_command("log accept-data-loss")
-    assert load_extract_after_commits(cluster, lost_lsn).returncode == 0
+    assert "lost or restored" in load_extract_after_commits(cluster, lost_lsn).stderr
     assert_table_rows(cluster, "t", ROWS_WITH_KEPT_COMMITS)
 
 
@@ -92,7 +92,7 @@ def test_a_position_of_the_source_is_refused_after_a_restore(create_cluster, tmp
     target = create_cluster(*SMALL_CLUSTER)
     target.run_command("restore", "--from", url)
     result = load_extract_after_commits(target, source_lsn)
-    assert result.returncode == 1 and "are unknown" in result.stderr
+    assert result.returncode == 1 and "lost or restored" in result.stderr
     assert query_rows(target, "SELECT k, v FROM t WHERE k <= 3 ORDER BY k") == [(1, -1), (3, 3)]
 
 

@@ -38,6 +38,12 @@ Task<Status> describe_extract(LoadContext& context, BeginLoad& begin) {
   }
   if (options.since_unix_microseconds)
     co_return co_await describe_time(context, *options.since_unix_microseconds, begin);
+  // If an earlier skip was lost too, commits before this skip may be later than the extract.
+  if (context.resources.clients.get_cached_catalog()->skipped_positions.contains(options.since_lsn)) {
+    co_return Error{ErrorCode::kInvalidParameterValue,
+                    fmt::format("extract position {} belongs to a log that was lost or restored", options.since_lsn),
+                    "", "Take a new extract."};
+  }
   begin.has_explicit_time = true;
   begin.since_lsn = options.since_lsn;
   // The copy of a table for DDL has no since_lsn, because it reads at the load's begin.
