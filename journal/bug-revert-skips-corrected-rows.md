@@ -12,4 +12,5 @@ listed no kept key.
 **Wrong guess.** A comment in `add_seal_times()` says that the loads of statements take no hold, so I expected the case to pass already. Large writes
 pass through a file source, and so have an identity and a hold.
 
-**Test.** `test_revert_of_a_large_update_covers_its_corrected_rows` in `tests/cluster/test_revert_order.py`.
+**Superseded.** [Another fix](bug-load-of-a-statement-was-revertible.md), made at the same time, takes no hold for the load of a statement, so such a revert is now refused. The two tests contradicted each other, and this
+one is deleted. The correction still applies to holds from before the upgrade. `test_load_of_a_statement_cannot_be_reverted` checks the refusal.

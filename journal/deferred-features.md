@@ -17,4 +17,4 @@ Three additions stayed, because they are also fixes or the benchmark needs them:
 letters, and the booking night's `--limit-input-disk`.
 
 Tests that mixed a deferred feature with others keep the others. `test_revert_faults.py` now publishes each load directly, and needs six loads and six scans where it
-needed three of each kind. `test_random_user_objects.py` has a `CHECK` and `text` in place of a domain and `citext`.
+needed three of each kind. A model tester found that this had removed its extracts that precede another publish, so it now draws `--since` from the last four positions. `test_random_user_objects.py` has a `CHECK` and `text` in place of a domain and `citext`.

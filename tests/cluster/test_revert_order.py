@@ -119,17 +119,6 @@ def test_reverts_in_the_order_of_their_loads_restore_the_first_rows(source, tabl
     assert_rows_equal(source, table, {1: 0, 2: 0, 3: 0})
 
 
-def test_revert_of_a_large_update_covers_its_corrected_rows(source, table):
-    execute_sql(source, f"INSERT INTO {table} SELECT i, 0 FROM generate_series(4, 200) i")
-    with source.connect_primary() as connection, connection.transaction():
-        connection.execute("SET LOCAL sidedb.statement_row_budget = 100")
-        connection.execute(f"UPDATE {table} SET v = v + 1")
-        execute_sql(source, f"UPDATE {table} SET v = 10 WHERE k = 1")
-    [label] = [load["label"] for load in run_json_command(source, "loads list") if load["rows"] == 200]
-    source.run_command("loads revert", label)
-    assert query_rows(source, f"SELECT k, v FROM {table} WHERE v <> 0") == [(1, 10)]
-
-
 def test_scan_at_an_ambiguous_time_is_refused(source, table):
     execute_sql(source, "CREATE TABLE traffic (payload text)")
     source.run_command("holds create", "history", f"--table={table}", "--window=1h")

@@ -116,6 +116,7 @@ class Clients:
         self.publish_bounds = {}  # by LSN: the writes acknowledged before the command, and those sent until its end
         self.refused_reverts = []  # the LSN of the last publish before each, and the label
         self.scans = []
+        self.recent_lsns = []  # positions before the last loads, so that an extract can precede other publishes
         self.counts = dict.fromkeys(MINIMUM_COUNTS, 0)
 
     def write_row(self, cluster, generator, writer):
@@ -182,8 +183,9 @@ class Clients:
         lines = ["k", *map(str, keys)] if mode == "delete" else ["k,v", *(f"{k},{v}" for k, v in load.rows.items())]
         path.write_text("\n".join(lines) + "\n")
         arguments = ["--table=items", f"--label={load.label}", f"--mode={mode}", "--on-conflict=replace", path]
+        self.recent_lsns = [*self.recent_lsns[-3:], query_rows(cluster, "SELECT sidedb_current_lsn()")[0][0]]
         if mode == "upsert" and generator.random() < 0.5:
-            load.since_lsn = query_rows(cluster, "SELECT sidedb_current_lsn()")[0][0]
+            load.since_lsn = generator.choice(self.recent_lsns)
             arguments[3:4] = ["--on-conflict=keep-newer", f"--since={load.since_lsn}"]
         self.publish_load(cluster, generator, load, "load", *arguments)
 
