@@ -135,6 +135,16 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [Domains and citext](domains-and-citext.md)
 - [Preloading small tables](table-preloading.md)
 - [Measurements of single components](component-measurements.md)
+- [Fencing the writers of an archive](backup-fencing.md)
+- [The upgrade from 405b6710 is a full stop](cluster-version-2.md)
+- [Testing large statements with the comparisons of small ones](forced-offloading.md)
+- [Finding the log's members](log-discovery.md)
+- [What an object without an access entry means](missing-access-entries.md)
+- [Where the night's time goes on many machines](night-time-table.md)
+- [Searching for further crashes from plain SQL](regression-files-and-random-parameters.md)
+- [What a statement and its routines see](routine-visibility.md)
+- [What a client has seen when its primary is lost](session-progress.md)
+- [How a restored table finds its types, functions and sequences](table-restore-binding.md)
 
 ## Bugs
 
@@ -411,3 +421,101 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Nested `EXISTS` and subqueries in `ON`](nested-subqueries-in-scans.md)
 - [`export --since` returned the changes of another table](bug-export-of-swapped-table.md)
 - [A repeated request crashed a page server after a failed index sweep](bug-repeated-sweep-request.md)
+- [An accepted loss started an empty cluster beside the only log](bug-accepted-loss-creates-cluster-id.md)
+- [`accept-data-loss` exited with 0 while a table stayed unreadable](bug-accepted-loss-hides-unreadable-table.md)
+- [A copy of a cluster took over the original's archive](bug-backup-copy-takes-over-archive.md)
+- [A former archiver set the head of a stopped backup back](bug-backup-former-archiver-rewinds-head.md)
+- [Nothing expired in a full archive](bug-backup-full-archive-never-expires.md)
+- [A backup that archived nothing was `on`](bug-backup-is-on-without-progress.md)
+- [A paused loader's checkpoint could replace the layers of its repetition](bug-backup-late-checkpoint.md)
+- [A stopped backup got a log object that no head covered](bug-backup-log-object-after-stop.md)
+- [A restore mixed two histories after an accepted loss](bug-backup-mixes-histories.md)
+- [`backup start` without `--retention` shortened a longer retention](bug-backup-start-resets-retention.md)
+- [After a restore of volume snapshots, the backup stayed on the abandoned history](bug-backup-stays-on-abandoned-history.md)
+- [`backup verify` skipped the log after a pending image](bug-backup-verify-skips-pending-log.md)
+- [Writers without the archive's volume wrote below its mount point](bug-backup-writes-below-mount-point.md)
+- [CALL in PL/pgSQL failed for output parameters, and set FOUND](bug-call-in-plpgsql.md)
+- [CALL of an aggregate crashed the primary](bug-call-of-aggregate.md)
+- [`switchover` and `url` knew only the cluster file](bug-commands-ignore-logged-members.md)
+- [`COMMIT` succeeded for a block that a failover had rolled back](bug-commit-of-lost-block.md)
+- [Near the limit of open files, a connection was closed without `53300`](bug-connection-closed-near-file-limit.md)
+- [After `accept-data-loss`, clients were given nodes that were about to restart](bug-connection-to-restarting-node.md)
+- [CREATE TABLE AS in a function did not see variables](bug-create-table-as-ignores-variables.md)
+- [A cursor called a function for rows that were never fetched](bug-cursor-calls-function-for-unfetched-rows.md)
+- [A dump revoked a default privilege that nobody had revoked](bug-dump-revokes-default-privilege.md)
+- [`--force` for one refusal also discarded commits without a preview](bug-force-skips-preview.md)
+- [A `SECURITY DEFINER` function ran as the administrator, or as a later owner](bug-function-runs-as-administrator.md)
+- [Each statement of a function had its own row budget](bug-function-statements-escape-row-budget.md)
+- [The gateway took 150 KiB for each idle connection](bug-gateway-idle-buffers.md)
+- [The gateway and the primary disagreed on which requests were answered](bug-gateway-miscounts-requests.md)
+- [Triggers treated generated columns differently](bug-generated-column-in-triggers.md)
+- [`keep-newer` guessed the position of its extract](bug-guessed-extract-position.md)
+- [An INSERT of many generated rows failed instead of becoming a load](bug-insert-of-generated-rows-was-not-offloaded.md)
+- [An interrupted `BEGIN` blocked a connection, and an interrupted `DISCARD ALL` leaked a role](bug-interrupted-session-statements.md)
+- [A large CREATE TABLE AS stored enum values without their sort key](bug-large-copy-stored-enums-without-sort-key.md)
+- [Workers and loaders lacked parts of a large statement's session](bug-large-statement-lacked-parts-of-its-session.md)
+- [A large DELETE removed a row that was inserted after it](bug-large-write-changed-reinserted-row.md)
+- [A large write checked disabled foreign keys, and unchanged NOT VALID ones](bug-large-write-checked-suspended-foreign-keys.md)
+- [A large write was published after its client had learned that it failed](bug-large-write-outlived-its-primary.md)
+- [A large write in a transaction block reported rows that its commit left out](bug-large-write-reported-wrong-row-count.md)
+- [The violations of a large write had the messages of a file's load](bug-large-write-violations-had-the-messages-of-loads.md)
+- [Reverting the load of a REFRESH emptied the view](bug-load-of-a-statement-was-revertible.md)
+- [A load took its defaults from a sequence of another database](bug-load-used-sequence-of-another-database.md)
+- [A starting log node exited because of an outdated peer or a full disk](bug-log-node-exits-at-start.md)
+- [The migration guide dropped constraints, or stopped at triggers](bug-migration-drops-constraints.md)
+- [The migration guide gave every role the administrator's functions](bug-migration-exposes-functions.md)
+- [Nodes of two incompatible releases ran in one cluster](bug-mixed-releases.md)
+- [DDL in a trigger crashed the primary, or corrupted an index](bug-nested-ddl-on-reached-table.md)
+- [Nodes never found the log after its members were replaced](bug-nodes-lose-the-log.md)
+- [A bucket with Object Lock refused every upload](bug-object-lock-bucket-refuses-uploads.md)
+- [ON COMMIT DELETE ROWS left orphans](bug-on-commit-delete-rows-leaves-orphans.md)
+- [Commands guessed at empty values, missing units and leading zeros](bug-option-values-are-guessed.md)
+- [WHEN OTHERS turned a refusal into a wrong result](bug-others-catches-refusal.md)
+- [Overload resolution ignored row types and the order of schemas](bug-overload-ignores-row-type-and-schema.md)
+- [Refreshes, cascades and commits used the wrong role](bug-owner-role-of-running-code.md)
+- [A parameter kept its argument's modifier and lost its collation](bug-parameter-type-and-collation.md)
+- [A partial unique index conflicted with FOR KEY SHARE](bug-partial-unique-index-blocks-key-share.md)
+- [A built-in function won although pg_catalog was last in the search path](bug-pg-catalog-last-in-search-path.md)
+- [A cached plan missed a new overload](bug-plan-misses-new-overload.md)
+- [A regular expression matched the Kelvin sign](bug-regular-expression-matches-kelvin-sign.md)
+- [Renaming a label with a quote broke a trigger](bug-renamed-label-with-quote.md)
+- [A restore dropped the values of `settings set`](bug-restore-drops-settings.md)
+- [`restore --lsn` took a present LSN from an abandoned timeline](bug-restore-takes-abandoned-timeline.md)
+- [`restore --time` stopped at a clock that had been ahead](bug-restore-time-after-clock-step.md)
+- [A switchover changed and dropped prepared statements](bug-resumption-changes-prepared-statements.md)
+- [A client kept the parameter values of a lost transaction](bug-resumption-parameter-status.md)
+- [The retry after a failover dropped a permanent table](bug-resumption-without-temporary-table.md)
+- [A process with a retired secret kept its access](bug-retired-secret-keeps-access.md)
+- [A position of a lost or restored log denoted other commits](bug-reused-positions.md)
+- [After a revert, the primary had a row that the table lacked](bug-revert-leaves-phantom-row.md)
+- [A revert restored keys that a later load had written while they had no row](bug-revert-restores-absent-keys.md)
+- [The revert of a large UPDATE skipped its corrected rows](bug-revert-skips-corrected-rows.md)
+- [A function in a table rewrite read the half-copied table](bug-rewrite-function-reads-partial-table.md)
+- [A row variable missed an ALTER TABLE](bug-row-variable-misses-alter-table.md)
+- [A row that a function had written was silently skipped](bug-row-written-by-function-skipped.md)
+- [The second of two reverts left its load's values](bug-second-revert-leaves-values.md)
+- [`pg_terminate_backend` and `DROP DATABASE` missed sessions that were being resumed](bug-sessions-missed-during-resumption.md)
+- [A function's SET clause undid a plain SET](bug-set-undone-by-set-clause.md)
+- [A scan at a time missed earlier commits](bug-snapshot-time-misses-commits.md)
+- [Volume snapshots across a move lost a table](bug-snapshots-across-move.md)
+- [A STABLE function read a rewritten table as empty](bug-stable-function-reads-rewritten-table.md)
+- [A STABLE function saw the writes of its statement](bug-stable-function-sees-own-statement.md)
+- [A working standby silently stopped being a candidate](bug-standby-loses-candidacy.md)
+- [One statement crashed every scan worker in turn](bug-statement-crashed-every-worker.md)
+- [Statement triggers fired once for each parent of a cascade](bug-statement-triggers-fire-repeatedly.md)
+- [Views, defaults, checks and trigger conditions skipped privilege checks](bug-stored-definitions-skip-privileges.md)
+- [A sum with a parameter crashed the scan worker](bug-sum-of-null-recursed.md)
+- [A function without arguments in FROM crashed the scan worker](bug-table-function-without-arguments.md)
+- [A table lock in a STABLE function moved its caller's snapshot](bug-table-lock-moves-snapshot.md)
+- [A restored table was bound by the ids of another catalog](bug-table-restore-binds-foreign-ids.md)
+- [A restored table kept DISABLE TRIGGER ALL](bug-table-restore-keeps-disabled-foreign-keys.md)
+- [A restore in place left the table's sequences behind its rows](bug-table-restore-leaves-sequence-behind.md)
+- [A restore in place recomputed a column that had become generated](bug-table-restore-recomputes-column.md)
+- [A role could use the temporary schema of another session](bug-temporary-schema-of-other-session.md)
+- [A burst of statements started a thread for each connection](bug-thread-for-each-connection.md)
+- [Two errors for parameters differed from PostgreSQL's](bug-types-of-odd-parameters.md)
+- [An INSERT reported a duplicate that its function had deleted](bug-unique-batch-ignores-function.md)
+- [An unknown database name denoted the default database](bug-unknown-database-name.md)
+- [The upgrade dropped the defaults and privileges of created databases](bug-upgrade-drops-database-rules.md)
+- [A volatile function missed the writes of its statement](bug-volatile-function-misses-own-statement.md)
+- [Workers and loaders recognized volatile functions by lists of names](bug-volatile-functions-were-known-by-name.md)
