@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "catalog/log_record.h"
+#include "catalog/skipped_positions.h"
 
 namespace sidedb {
 namespace {
@@ -14,6 +15,11 @@ std::string rebuild_record(std::string_view catalog_changes, std::string_view mu
   record += mutations;
   finish_log_record(record);
   return record;
+}
+
+uint64_t count_record_positions(const std::string& record) {
+  const std::string_view changes = parse_log_record(record)->catalog_changes;
+  return record.size() + (changes.empty() ? 0 : count_skipped_positions(*parse_catalog_changes(changes)));
 }
 
 }  // namespace
@@ -48,7 +54,7 @@ void LogChecker::add_batch(Lsn from_lsn, const LogBatch& batch, const std::optio
   for (const FilteredRecord& filtered : records) {
     const std::string record =
         rebuild_record(filtered.lsn == batch.end_lsn ? batch.catalog_changes : std::string(), filtered.mutations);
-    lsn.value += record.size();
+    lsn.value += count_record_positions(record);
     ASSERT_EQ(filtered.lsn, lsn) << "a batch from LSN " << from_lsn.value << " has a gap";
     add_record(lsn, record);
   }
@@ -95,7 +101,7 @@ void LogChecker::check_filtered_batch(const FilteredBatch& observed) const {
 void LogChecker::check_history() const {
   Lsn end_lsn;
   for (const auto& [lsn, record] : records_) {
-    ASSERT_EQ(lsn.value - record.size(), end_lsn.value) << "committed records overlap or leave a gap";
+    ASSERT_EQ(lsn.value - count_record_positions(record), end_lsn.value) << "committed records overlap or leave a gap";
     end_lsn = lsn;
   }
   ASSERT_EQ(end_lsn, observed_lsn_);
