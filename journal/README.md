@@ -519,3 +519,4 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [The upgrade dropped the defaults and privileges of created databases](bug-upgrade-drops-database-rules.md)
 - [A volatile function missed the writes of its statement](bug-volatile-function-misses-own-statement.md)
 - [Workers and loaders recognized volatile functions by lists of names](bug-volatile-functions-were-known-by-name.md)
+- [An archiver without the archive's volume kept its role](bug-archiver-without-volume-stays.md)

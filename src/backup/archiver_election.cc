@@ -15,6 +15,7 @@ constexpr Duration kElectionInterval = 1s;
 constexpr Duration kArchiverTimeout = 2s;
 // An archiver that writes no head for this long is replaced, since the cause may be on its machine.
 constexpr uint64_t kStalledArchiverSeconds = 20;
+constexpr Duration kFirstTakeoverDelay = 20s;
 
 std::optional<int> find_candidate_rank(const ClusterConfig& cluster, const NodeConfig& config) {
   std::vector<const NodeConfig*> candidates = cluster.list_nodes(Role::kController);
@@ -62,8 +63,12 @@ class ArchiverElection {
         co_await channels_.get_channel(node->get_rpc_address()).call(GetNodeStatus{}, kElectionInterval);
     if (!status || status->get_metric(kBackupEpochMetric) != state.epoch.value) co_return false;
     lag_seconds_ = status->get_metric(kBackupLagMetric);
-    if (status->get_metric(kBackupHeadAgeMetric) >= kStalledArchiverSeconds) co_return has_stalled_;
-    if (status->get_metric(kBackupHeadCountMetric) > 0) has_stalled_ = false;
+    if (status->get_metric(kBackupHeadAgeMetric) >= kStalledArchiverSeconds)
+      co_return get_monotonic_time() < next_takeover_time_;
+    if (status->get_metric(kBackupHeadCountMetric) > 0) {
+      next_takeover_time_ = {};
+      takeover_delay_ = kFirstTakeoverDelay;
+    }
     co_return true;
   }
 
@@ -81,7 +86,11 @@ class ArchiverElection {
       const Result<CatalogPointer> catalog = co_await clients_.read_latest_catalog();
       if (catalog && (*catalog)->backup->epoch != epoch) status.is_replaced = true;
     }
-    has_stalled_ = compute_age_seconds(status.head_time) >= kStalledArchiverSeconds;
+    if (status.head_count > 0) takeover_delay_ = kFirstTakeoverDelay;
+    if (compute_age_seconds(status.head_time) >= kStalledArchiverSeconds) {
+      next_takeover_time_ = get_monotonic_time() + takeover_delay_;
+      takeover_delay_ *= 2;
+    }
     status.epoch = 0;
   }
 
@@ -97,8 +106,10 @@ class ArchiverElection {
   ClusterClients clients_;
   RpcChannelPool channels_;
   uint64_t lag_seconds_ = 0;  // as the archiver last reported it
-  // This node has stalled too, and no head was written since. So it replaces no other stalled archiver.
-  bool has_stalled_ = false;
+  // After its own stall, this node replaces no stalled archiver until then. The delay doubles until a head is written,
+  // so that an outage of the store causes few claims.
+  TimePoint next_takeover_time_;
+  Duration takeover_delay_ = kFirstTakeoverDelay;
   // These are created when this node first becomes the archiver.
   EventLoop* loop_ = nullptr;
   std::unique_ptr<ArchiverResources> resources_;
