@@ -15,6 +15,6 @@ free space. That deadline is not stored, so a restored server keeps the replica 
 
 **Test.** `test_a_shard_is_restored_from_a_server_that_it_had_just_left` in `tests/faults/test_volume_snapshots.py`.
 
-**One failure of an older test.** `test_shards_that_have_left_all_their_servers_are_restored` failed once with this change, at a load average above 100. Its second page server started 9.6 s after the first.
-A restarted server collects history after `read_lease_ms`, 10 s, and not after the 15 s that the manual stated, so the lease most likely came too late. That was inferred from the logs' times. The manual is
-corrected. A server that itself held the position of a replayed move would widen the window; that is not built.
+**Two failures of an older test.** `test_shards_that_have_left_all_their_servers_are_restored` failed once with this change and once without it, at load averages above 100. Its second page server had started
+9.6 and 14 s after the first. A restarted server collects history after `read_lease_ms`, 10 s, and not after the 15 s that the manual stated, so the new holder's lease most likely came too late. That was
+inferred from the logs' times. The manual is corrected. For three times that long after its start, a server now also leases the position of each move that it has replayed or read from its checkpoint.

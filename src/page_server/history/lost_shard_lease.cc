@@ -1,10 +1,14 @@
 #include "page_server/history/lost_shard_lease.h"
 
+#include "page_server/replicas/retired_replicas.h"
+
 namespace sidedb {
 namespace {
 
 constexpr uint64_t kRenewalsPerPeriod = 10;
 constexpr Duration kMinimumRenewalInterval = 20ms;
+// For this many times read_lease_ms after its start, a server leases the positions of the moves that it has replayed.
+constexpr uint64_t kPeerStartLeaseCount = 3;
 
 bool has_lease_within(const HistoryRetention& retention, LsnRange positions) {
   return !positions.is_empty() && !retention.remove_leased_positions({{positions}}).contains_range(positions);
@@ -24,9 +28,12 @@ LsnRange get_needed_positions(ReplicaStore& store, const Catalog& catalog, const
   return {replica.start_lsn, std::max(shard->version, replica.missing_publish_lsn)};
 }
 
-LsnSet list_needed_positions(ReplicaStore& store, const ReplicaCopier& copier) {
+LsnSet list_needed_positions(ReplicaStore& store, const ReplicaCopier& copier, bool awaits_peers) {
   LsnSet positions;
   for (const ServerViewPointer view = store.get_view(); const ReplicaPointer& replica : view->replicas) {
+    // Its new holder, which may turn out to lack it, may not have started yet.
+    if (awaits_peers && is_retired_map(replica->map) && replica->expiration_time == TimePoint::max())
+      positions.add_range({Lsn(replica->drop_lsn.value - 1), replica->drop_lsn});
     if (replica->state != ReplicaState::kIncomplete || replica->is_abandoned || copier.has_source(replica->shard))
       continue;
     positions.add_range(get_needed_positions(store, *view->catalog, *replica));
@@ -52,9 +59,11 @@ Task<> lease_positions_before_losses(const ClusterConfig& cluster, ReplicaStore&
   const uint64_t period_ms = std::min(settings.read_lease_ms, settings.minimum_history_ms);
   const Duration interval = std::max<Duration>(period_ms * 1ms / kRenewalsPerPeriod, kMinimumRenewalInterval);
   const uint64_t holder = compute_checksum(store.get_config().name);
+  const TimePoint peer_deadline = get_monotonic_time() + kPeerStartLeaseCount * settings.read_lease_ms * 1ms;
   RpcChannelPool channels;
   for (bool is_held = false;; co_await sleep_for(interval)) {
-    const RenewReadLease lease = make_range_lease(holder, list_needed_positions(store, copier));
+    const RenewReadLease lease =
+        make_range_lease(holder, list_needed_positions(store, copier, get_monotonic_time() < peer_deadline));
     if (!std::exchange(is_held, lease.lsn != Lsn()) && !is_held) continue;
     for (const NodeConfig* server : cluster.list_nodes(Role::kPageServer)) {
       // Not awaited: a dead server must not delay the next renewal on the others.
