@@ -29,7 +29,7 @@ def user(cluster):
     name = f"user_{next(NUMBERS)}"
     execute(cluster, f"CREATE USER {name} PASSWORD 'secret'")
     yield name
-    execute(cluster, "ALTER DATABASE any_name CONNECTION LIMIT -1; ALTER DATABASE any_name RESET ALL")
+    execute(cluster, "ALTER DATABASE sidedb CONNECTION LIMIT -1; ALTER DATABASE sidedb RESET ALL")
     execute(cluster, "ALTER ROLE ALL RESET ALL")
 
 

@@ -114,6 +114,7 @@ def binary_values(cluster):
             if statement.startswith(("CREATE", "INSERT")):
                 connection.pgconn.exec_(statement.encode())
                 connection.pgconn.exec_(b"COMMIT")  # the line may have begun a transaction
+                connection.execute("RESET search_path")
         result = connection.pgconn.exec_params(b"SELECT * FROM samples", [], result_format=pq.Format.BINARY)
         assert result.ntuples > 0, result.error_message
     return [
