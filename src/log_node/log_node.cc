@@ -159,8 +159,9 @@ class LogNode : public Node {
   }
 
   Task<Result<Ok>> continue_log(ContinueLog request) {
+    // An active log may have grown, and its checkpoint may have passed request.expected_end.
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
-                     co_await catalog_follower_.read_stored_catalog(request.expected_end.lsn));
+                     co_await catalog_follower_.read_stored_catalog(store_.get_positions().boundary.lsn));
     SIDEDB_CO_TRY(co_await acceptor_.skip_forgotten_terms(request.latest_term));
     const Term term = acceptor_.get_state().skipped_term;
     if (request.catalog && request.discards_commits) {

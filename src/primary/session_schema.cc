@@ -71,8 +71,10 @@ Task<Result<MapSizes>> Session::read_map_sizes() {
 
 bool Session::is_map_in_snapshot(MapId map) {
   const Result<MapState*> state = catalog_.find_map(map);
-  return state && (*state)->get_first_complete_lsn() <= snapshot_ &&
-         !(is_in_statement_view() && views_->is_created_after_view(map));
+  if (!state || (*state)->get_first_complete_lsn() > snapshot_) return false;
+  // The id of a map that loaders built is outside the sequence of object ids, and its publish has committed.
+  static const MapId kLastOrdinaryMap = Catalog().last_staging_map;
+  return map > kLastOrdinaryMap || !is_in_statement_view() || !views_->is_created_after_view(map);
 }
 
 }  // namespace sidedb

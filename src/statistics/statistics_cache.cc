@@ -20,11 +20,11 @@ constexpr size_t kMaximumCachedTables = 512;
 Task<> StatisticsCache::refresh_entry(std::shared_ptr<Entry> entry, Lsn lsn) {
   const TimePoint start_time = get_monotonic_time();
   Result<TableStatistics> statistics = co_await sample_table(page_client_, *entry->table, lsn);
+  // A small table is cheap to sample, so a long duration was a wait. Its statistics are also the first to be outdated.
+  const bool is_small = statistics && statistics->get_row_count() < kSmallTableRowCount;
   // After a failure, plans use the previous statistics or none. A statement that meets its cause reports it.
   if (statistics) entry->statistics = std::make_shared<const TableStatistics>(*std::move(statistics));
   const TimePoint now = get_monotonic_time();
-  // A small table is cheap to sample, so a long duration was a wait. Its statistics are also the first to be outdated.
-  const bool is_small = statistics && entry->statistics->get_row_count() < kSmallTableRowCount;
   entry->expiry_time = now + std::clamp<Duration>((now - start_time) * kLifetimeFactor, kMinimumLifetime,
                                                   is_small ? kSmallTablePause : kMaximumLifetime);
   entry->wait_deadline.reset();

@@ -66,7 +66,8 @@ def test_snapshots_retain_only_their_own_versions_of_hot_rows(create_cluster):
         primary_reader.execute("ROLLBACK")
 
 
-EXPIRED_LEASE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused primary's read lease expires")
+# Not strict: the snapshot stays readable while the page servers have not collected its versions.
+EXPIRED_LEASE = pytest.mark.xfail(strict=False, raises=AssertionError, reason="a paused primary's read lease expires")
 
 
 @pytest.mark.parametrize("may_fail", [True, pytest.param(False, marks=EXPIRED_LEASE)])

@@ -15,6 +15,7 @@ NEXT_RELEASE = ["env", "SIDEDB_SIMULATE_NEXT_RELEASE=1", SIDEDB]
 def restart_node(cluster, name, release):
     if cluster.get_node(name)["role"] == "primary":
         run_program(SIDEDB, "primary", "switchover", "--cluster", cluster.cluster_file, "--grace-seconds=100")
+        wait_until(lambda: (node := cluster.get_node(name))["pid"] and node["role"] != "primary", f"{name} is back")
     cluster.kill_node(name)
     result = run_program(*release, "cluster", "start", "--dir", cluster.directory, name, check=False)
     if result.returncode == 0:
