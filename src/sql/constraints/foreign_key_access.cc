@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/constraints/latest_rows.h"
+#include "sql/executor/statement_view.h"
 
 namespace sidedb {
 namespace {
@@ -173,6 +174,9 @@ Task<Result<bool>> ForeignKeyAccess::lock_parent(ExecutionContext& context, cons
   if (!prefix) co_return false;
   const bool reads_snapshot =
       !ignore_snapshot && has_transaction_snapshot(context.session->transaction.isolation_level);
+  // The statement's view would hide the index entry of a parent that the statement has written.
+  std::optional<LatestWritesScope> latest_writes;
+  if (reads_snapshot && context.get_engine().is_in_statement_view()) latest_writes.emplace(context.get_engine());
   // A row that an index leads to may get another primary key before it is locked.
   for (std::vector<std::string> previous_keys;;) {
     SIDEDB_CO_ASSIGN(std::vector<std::string> keys, co_await list_parent_keys(context, *prefix, reads_snapshot));

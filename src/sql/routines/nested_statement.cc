@@ -178,7 +178,9 @@ Task<Result<NestedResult>> NestedStatement::run_statement(CallFrame& frame, uint
   const auto get_output_values = [&] {
     return std::span(context.frame.slots).subspan(plan.first_output_slot, plan.columns.size());
   };
-  if (handle_row != nullptr && plan.returns_rows && !plan.must_run_to_completion && calls_volatile_routines(plan)) {
+  // A locking query runs to its end first: it would skip each row that handle_row has written by then.
+  if (handle_row != nullptr && plan.returns_rows && !plan.must_run_to_completion && calls_volatile_routines(plan) &&
+      std::ranges::none_of(plan.table_references, &TableReference::are_rows_locked)) {
     const auto pass_row = [&]() -> Task<Result<Flow>> {
       SIDEDB_CO_TRY(check_stack_depth());
       std::optional<LatestWritesScope> latest_writes;
