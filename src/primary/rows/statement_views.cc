@@ -21,6 +21,32 @@ Error make_view_memory_error(uint64_t maximum_bytes) {
   return error;
 }
 
+// Erases each entry without a row if the following view sees no write of its key either, which is so only after a
+// rollback. Returns the bytes of the erased entries.
+uint64_t erase_undone_entries(auto& views, const WriteSetPointer& latest_writes) {
+  std::map<MapId, absl::btree_map<std::string, bool>> is_written_in_newer_view;
+  uint64_t erased_bytes = 0;
+  for (auto view = views.rbegin(); view != views.rend(); ++view) {
+    for (auto& [map, writes] : (*view)->replaced_writes) {
+      absl::btree_map<std::string, bool>& newer_keys = is_written_in_newer_view[map];
+      for (auto entry = writes.begin(); entry != writes.end();) {
+        const auto& [key, write] = *entry;
+        const auto newer = newer_keys.find(key);
+        const bool is_written =
+            newer != newer_keys.end() ? newer->second : latest_writes && latest_writes->find_write(map, key) != nullptr;
+        if (write.row || is_written) {
+          newer_keys[key] = write.row.has_value();
+          ++entry;
+        } else {
+          erased_bytes += estimate_entry_bytes(key, write.row);
+          entry = writes.erase(entry);
+        }
+      }
+    }
+  }
+  return erased_bytes;
+}
+
 }  // namespace
 
 // A cursor may keep its view after the transaction.
@@ -111,6 +137,13 @@ LaterWrite StatementViews::find_later_write(MapId map, std::string_view key) con
 Status StatementViews::record_write(MapId map, std::string_view key, uint64_t maximum_bytes) {
   while (!views_.empty() && is_closed(views_.back())) remove_view(std::prev(views_.end()));
   if (views_.empty()) return Ok{};
+  // Each entry that remains has its key in the write set or in an entry with a row, so the cost is amortized.
+  constexpr uint64_t kUndoneEntryBytes = uint64_t{1} << 20;
+  if (key_bytes_ > kUndoneEntryBytes &&
+      key_bytes_ > 2 * (replaced_write_bytes_ + (writes_ ? writes_->estimate_memory_bytes() : 0))) {
+    const DetachableSection section(key_bytes_);
+    key_bytes_ -= erase_undone_entries(views_, writes_);
+  }
   if (views_.size() > 1 && replaced_write_bytes_ > maximum_bytes) return make_view_memory_error(maximum_bytes);
   const auto [entry, is_new] = views_.back()->replaced_writes[map].try_emplace(key);
   ReplacedWrite& write = entry->second;

@@ -13,6 +13,20 @@ constexpr std::pair<std::string_view, std::string_view> kConditionCodes[] = {
 #include "error_conditions.inc"
 };
 
+// The message prefixes of the errors with kFeatureNotSupported that PostgreSQL raises too.
+constexpr std::string_view kPostgresRefusals[] = {
+    "cannot convert NaN to ",
+    "cannot truncate a table referenced in a foreign key constraint",
+    "cannot alter type of a column used by a view or rule",
+    "trigger functions can only be called as triggers",
+};
+
+bool is_postgres_refusal(const Error& error) {
+  return error.code == ErrorCode::kFeatureNotSupported &&
+         std::ranges::any_of(kPostgresRefusals,
+                             [&](std::string_view prefix) { return error.message.starts_with(prefix); });
+}
+
 }  // namespace
 
 Result<std::vector<ErrorCode>> resolve_error_condition(std::string_view text) {
@@ -38,7 +52,7 @@ bool matches_others(const Error& error) {
   // Refusals, limits, and failures of nodes.
   constexpr std::string_view kOwnClasses[] = {"08", "0A", "53", "54", "57", "58", "72", "SD", "XX"};
   if (error.code == ErrorCode::kQueryCanceled || error.code == ErrorCode::kAssertFailure) return false;
-  if (has_reason(error, kRaisedByRoutine)) return true;
+  if (has_reason(error, kRaisedByRoutine) || is_postgres_refusal(error)) return true;
   return std::ranges::count(kOwnClasses, format_sqlstate(error.code).substr(0, 2)) == 0 &&
          !has_reason(error, kOwnRestriction) && !has_reason(error, kRestartNeeded);
 }

@@ -167,6 +167,7 @@ class PlInterpreter {
     VariableScope scope;
     for (const NestedStatement& argument : query.arguments) {
       SIDEDB_CO_ASSIGN(TypedValue result, co_await evaluate_select(argument));
+      result.type.collation = Collation::kDefault;  // USING passes no collation
       names.push_back({fmt::format("${}", names.size() + 1), "", names.size(), std::exchange(scope, names.size())});
       frame.variables.push_back(make_variable(*session_.engine.get_catalog(), result.type));
       SIDEDB_CO_TRY(assign_variable(session_, frame.variables.back(), std::move(result.value), result.type));

@@ -299,8 +299,11 @@ Result<CallFrame> make_call_frame(SessionState& session, const RoutineCall& call
   for (const RoutineParameter& parameter : routine.parameters) {
     const bool has_argument = (parameter.is_input() || routine.is_procedure) && argument_index < call.arguments.size();
     SqlType type = parameter.type;
-    if (is_polymorphic_type(type.id))
-      type = {has_argument ? call.argument_types[argument_index].id : call.result_type.id};
+    if (is_polymorphic_type(type.id)) {
+      const SqlType actual_type = has_argument ? call.argument_types[argument_index] : call.result_type;
+      // The modifier of a record identifies its row type.
+      type = {actual_type.id, actual_type.id == TypeId::kRecord ? actual_type.modifier : -1};
+    }
     Variable& variable = frame.variables.emplace_back(make_variable(*catalog, type));
     if (has_argument && parameter.is_input())
       SIDEDB_TRY(
