@@ -49,7 +49,7 @@ A view makes it safe to write while the input is still read. So a statement with
 ## Cost
 
 A statement without routines makes one virtual call for each row that it locks and one for each that it changes, which return at once. One in a view keeps about 100 bytes and
-the key for each write. A statement with triggers or a volatile routine does not prefetch for later rows. None of this was timed: the machine was overloaded.
+the key for each write. A statement with a volatile routine does not prefetch for later rows. None of this was timed: the machine was overloaded.
 
 ## Wrong guess
 

@@ -168,6 +168,7 @@ class ModificationBinder {
     SIDEDB_ASSIGN(const FromItem joined_items, bind_from_clause(context_, with_scope_, from_items));
     SIDEDB_ASSIGN(input_, make_cross_join(context_, std::move(input_), joined_items));
     SIDEDB_ASSIGN(predicate_, ClauseBinder(context_, scope_, {"WHERE"}).bind_predicate(where_clause));
+    input_calls_volatile_routines_ = calls_volatile_routines(context_.get_plan());
     return Ok{};
   }
 
@@ -197,8 +198,10 @@ class ModificationBinder {
     if (query.source->relation_count > 1 || !context_.get_query_state().modifying_queries.empty()) {
       rows.root = make_distinct_target_node(std::move(rows.root), *target_);
     }
-    if (rows.is_single_row || calls_volatile_routines(context_.get_plan()) || may_lock_target_for_each_row())
-      return std::move(rows.root);
+    // A call of a routine prevents a restart, so in a statement that may need one the locks precede the other calls.
+    const bool alternates_with_calls =
+        planner_.needs_restart_node() ? input_calls_volatile_routines_ : calls_volatile_routines(context_.get_plan());
+    if (rows.is_single_row || alternates_with_calls || may_lock_target_for_each_row()) return std::move(rows.root);
     return make_target_offload_node(make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source)),
                                     context_.get_plan(), *target_);
   }
@@ -215,6 +218,7 @@ class ModificationBinder {
   const NameScope scope_{.parent = &with_scope_, .names = &input_.names};
   TableReference* target_ = nullptr;
   ExpressionPointer predicate_;
+  bool input_calls_volatile_routines_ = false;  // in a clause that is bound before SET and RETURNING
   std::vector<Target> returned_targets_;
 };
 

@@ -44,7 +44,8 @@ PlanNodePointer add_statement_view(const Plan& plan, PlanNodePointer root) {
     return reference.lock_mode == TableLockMode::kRowExclusive && may_call_routines_on_write(*reference.table);
   });
   if (!plan.calls_routines && !calls_unnamed_routines && !reads_written_table(plan)) return root;
-  return make_statement_view_node(std::move(root), calls_volatile_routines(plan) || calls_unnamed_routines);
+  // Triggers and CHECK constraints run after the input of their write, so they do not prevent its prefetching.
+  return make_statement_view_node(std::move(root), calls_volatile_routines(plan));
 }
 
 // Returns its WITH clause.

@@ -4,6 +4,7 @@
 
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/unique_check_batch.h"
+#include "sql/executor/statement_view.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -57,7 +58,7 @@ class RowInserter {
   Task<Status> check_constraints(const KeyedRow& row) {
     const TableConstraints& constraints = *writer_.get_constraints();
     if (conflict_clause_.action == ConflictAction::kFail && !context_.calls_volatile_routines &&
-        checked_row_count_++ == kUnbatchedRowCount) {
+        checked_row_count_++ == kUnbatchedRowCount && !may_call_routines_on_write(*target_.table)) {
       unique_checks_ = std::make_unique<UniqueCheckBatch>(constraints, context_);
     }
     if (!unique_checks_)
