@@ -520,3 +520,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A volatile function missed the writes of its statement](bug-volatile-function-misses-own-statement.md)
 - [Workers and loaders recognized volatile functions by lists of names](bug-volatile-functions-were-known-by-name.md)
 - [An archiver without the archive's volume kept its role](bug-archiver-without-volume-stays.md)
+- [`accept-data-loss` waited 60 s for log nodes that never restarted](bug-accepted-loss-waits-in-vain.md)
+- [`EXECUTE ... USING` passed the routine's collation to its parameters](bug-execute-using-collation.md)
+- [A foreign key did not find a parent that its statement had written](bug-foreign-key-misses-parent-of-its-statement.md)
+- [A loop over a locking query skipped the rows that its body had updated](bug-locking-loop-skips-updated-rows.md)
+- [`WHEN OTHERS` missed errors that PostgreSQL raises too](bug-others-missed-postgres-errors.md)
+- [An `anyelement` parameter lost its row type](bug-polymorphic-parameter-row-type.md)
+- [Rolled-back writes beside an open cursor used memory without a limit](bug-rolled-back-writes-beside-a-cursor.md)
+- [Any trigger disabled the prefetching of a write](bug-trigger-disables-prefetching.md)
+- [A volatile function in `SET` or `RETURNING` prevented a restart](bug-volatile-assignment-prevents-restart.md)

@@ -13,5 +13,5 @@ map at a later position was rejected, because the function would then see later 
 **Test.** `test_stable_function_does_not_read_a_rewritten_table_as_empty`.
 
 **A regression of the fix**, found by `test_released_backups.py`. The view compared a map's id with the catalog's last object id. Maps that loaders build have ids in a
-range above all object ids, so after a restore or a replacing load every such function failed with `40001`. For these maps only the position of the publish counts.
-`test_a_stable_function_reads_a_table_that_a_load_replaced` covers the load.
+range above all object ids, so after a restore every such function failed with `40001`. By the code, it did so after a rewrite on loaders too. For these maps only the
+position of the publish counts.

@@ -2,19 +2,28 @@
 
 Each section has the targets of one area of work, what was last measured and on which commit, and the next steps.
 
-## No known lost data or wrong answer; the build
+## Bugs; the build
+
+**Open bugs remain,** among them wrong results. The README and `docs/known-issues.md` list them. No fix since 405b6710 has been timed.
 
 | Target | State |
 | --- | --- |
-| The 18 known bugs in data, results and privileges | Each has a fix and a test. A second model tried to break all but the time zone and build fixes, and found four gaps, which are closed |
-| What remained of them | Three `keep-newer` bugs, now fixed. A retry on another host still takes a new position if its first run reached no node and its input is a pipe or a new copy ([why](bug-keep-newer-retry.md)) |
-| Closed up to 1a20ce81 | Mixed LF and CRLF in CSV; staged segments overwritten before a publish; a `delete` extract lost to a later `update`; a cursor that omitted a loaded row |
-| Data of all three releases opens | Tested in CI |
-| Cluster version; retention holds | Landed. Holds have had no independent test |
+| The worst known bugs: lost commits, privileges, wrong rows in routines, backups and restores | Each has a fix and a test. Its reproduction passed on the branch of its fix. One upgrade case was not run: it needs the executable of a3b7a83 |
+| Crashes and limits | Fixed: the known crashes, the gateway's memory, the limits of files and threads, and the row budget of functions. **Open:** most memory bounds, and a full disk of one worker |
+| A second check of the fixes | Model testers tried those of privileges, large statements, the gateway and routines. They found about 28 further bugs, 10 of them regressions of the statement views; three of those 10 are open. The fixes of the log's members, of the crash reports and of these regressions had **no second check** |
+| Recorded histories | No lost commit in 15 histories with 133,346 operations and 393 faults on a7003627 and 9f900957, nor in 5 on b95c427c. They used an extended checker that is not in the repository |
+| PostgreSQL's regression SQL | No crash in 244 files, after one fix. `python -m differential` still exits with 1. `DdlContext::get_table()` still aborts for a missing table; no statement is known to reach that |
+| Data and archives of all four releases open | Tested in CI. The upgrade from 405b6710 is a full stop |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
-| CI in 15 minutes with warm caches | 405b6710 took 911 s in CI. The cluster tests of 486a7ae0 alone took 1,246 s on a contended machine. See [build time](build-time.md) |
+| CI in 15 minutes with warm caches | **Missed.** The cluster tests of 604e4ad8 alone took 1,118 s on a contended machine. See [build time](build-time.md) |
 | Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
-| `make demo` and a night of 20 million rows | Three nights of 7d965403 and 486a7ae0 had no wrong answer and no failed transaction. `make demo` last ran on 4ef1f9b |
+| `make demo`, the planted bugs, and the whole suite under sanitizers | **Not run** on this code |
+
+Next, in order: the memory bounds, the disks and descriptors of workers, and the locks of large writes, all in `docs/known-issues.md`. Then time the [statement views](statement-views.md),
+which are on the path of each statement with a routine, and add the extended history checker to the repository.
+
+Seven features are [patches](../bench/experiments/README.md), and not in the product: domains and `citext`, exported snapshots, portal catalogs, large writes after DDL, reading S3 on loaders, staged loads,
+and reverts by default. The figures below that name commits between 405b6710 and af1cf4d2 were measured with them.
 
 ## The night
 
@@ -108,7 +117,8 @@ Next steps, in order:
 
 ## Real size
 
-The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. **That run has not been made,** because three rows below do not hold and the smaller night has not passed.
+The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. One run of 405b6710 at that size took 324 s, beside only 12,000 bookings/s;
+[the time table](night-time-table.md) shows where the time goes.
 At [a tenth of the size](real-size-night.md), on 20 machines and with the faults, one night of 6d1107d5 had no wrong answer or failure, a refresh of 225 s and full redundancy after 88 s. It **missed**
 the slowest query (213 s), and other guests made its p99 ratio invalid. With 100 page servers the primary's machine did not carry 30,000 bookings/s, only 20,000.
 
@@ -134,11 +144,11 @@ mean more than the durations.
 
 | Target, in the order of the next steps | State |
 | --- | --- |
-| Loads of the last 24 hours can be reverted by default | On by default; the budget admits the latest refresh. **It raises a series of refreshes from 283 to 349 B/row, above the target of 300** ([figures](load-revert.md#what-the-default-of-24-hours-costs)) |
+| Loads of the last 24 hours can be reverted by default | **Not the default;** see `reverts_by_default.patch`. It raised a series of refreshes from 283 to 349 B/row, above the target of 300 ([figures](load-revert.md#what-the-default-of-24-hours-costs)) |
 | With backup on, the night keeps its latency and four fifths of its bulk rates | **Not measured** |
-| Staged loads with a preview | [Built](staged-loads.md). Not timed. A staged load keeps its shards from moving, and `status` does not show one that has lost a copy |
-| Volume snapshots across a load recover to the position before its publish | **Not built**; it has an expected failure. The log nodes would have to discard committed records |
-| The history checker models backups, reverts and staged loads | **Not in the checker.** `test_revert_faults.py` compares loads, staged loads, previews, reverts and restores with a model of its own while nodes are killed. `test_backup_faults.py` compares restores with scans of the source, also under failures of S3 |
+| Staged loads with a preview | **Only as a [patch](staged-loads.md)** |
+| Volume snapshots across a load recover to the position before its publish | `accept-data-loss` discards the later commits; see `test_volume_snapshots.py` |
+| The history checker models backups and reverts | **Not in the checker.** `test_revert_faults.py` compares loads, reverts and restores with a model of its own while nodes are killed. `test_backup_faults.py` compares restores with scans of the source, also under failures of S3 |
 | Restore at 1 GB/s for each page server | **Missed.** It is a load, bound by loaders: 5M rows, or 1.2 GB in all copies, took 2.9 s and 8.0 µs of CPU per row. Keys come sorted, so skipping the shuffle of table rows is the next step. A failover discards the finished tables |
 | Page servers and log nodes upload directly | Loaders and the archiver upload instead. A base costs 4.9 µs of CPU and 148 B per row. A backup needs a loader |
 | A commit is restorable within 10 s, and a load within 60 s | The log is copied every 2 s. A refresh of 1M rows was restorable after 2.8 s, at 7.2 µs per row; on an overloaded machine after 6.9 s. Not measured for larger loads or under bookings |
@@ -167,17 +177,17 @@ partitions and SQL/JSON. CI has psycopg, SQLAlchemy, JDBC, node-postgres, psql a
 **The second is missed.** 19 of 24 queries cost over 3 times PostgreSQL's CPU, and the worst 45 times. For 17 of them the cause is the round that confirms each read; see
 [index selection](index-selection.md#after-the-range-cache).
 
-Done: the [row builder](row-builder.md), partial and expression indexes, generated columns, [Unicode case mapping](bug-ascii-only-case.md), [enums](user-types.md), [domains and `citext`](domains-and-citext.md), `inet`,
-[functions, triggers and temporary objects](routines.md), [databases](databases.md), [`LISTEN` and `NOTIFY`](notifications.md), table sizes, parallel dumps, and a
-[large write after DDL](large-statements.md#after-ddl-in-the-same-transaction). `test_random_user_objects.py` compares the types, routines and temporary tables with PostgreSQL across loads and a
-failover, and found no difference in eight seeds. Neither their speed nor their effect on the booking transactions has been timed, and PostgreSQL's regression SQL was not run again.
+Done: the [row builder](row-builder.md), partial and expression indexes, generated columns, [Unicode case mapping](bug-ascii-only-case.md), [enums](user-types.md), `inet`,
+[functions, triggers and temporary objects](routines.md), [databases](databases.md), [`LISTEN` and `NOTIFY`](notifications.md), and table sizes.
+`test_random_user_objects.py` compares the types, routines and temporary tables with PostgreSQL across loads and a
+failover, and found no difference in eight seeds. Neither their speed nor their effect on the booking transactions has been timed.
 
 Next, in order:
 
 1. Those timings, and the other clients in CI.
 2. Counts from an index alone, which needs to know when no entry is stale.
-3. ICU collations, cursors in PL/pgSQL, arrays of domains, and the string functions of `citext`.
-4. A large `INSERT` after DDL in the same transaction, and a `--database` option for the commands.
+3. ICU collations, cursors in PL/pgSQL, and [domains and `citext`](domains-and-citext.md).
+4. A large write after DDL in the same transaction, and a `--database` option for the commands.
 
 ## The warehouse and the analysts
 
@@ -193,7 +203,7 @@ Times are from `bench/measure_large_statements.py` at e5ff458a, on 2 million shi
 | DDL and writes on the scan endpoint; large statements in the history checker | Not built |
 | dbt | All steps pass at 5,000 rows on d77c9dd1 with the scan changes up to 429d948c and `key_lists_and_summands.patch`. 5 million rows were last run before the temporary tables' merge |
 | Slow query shapes within 1.25 times DuckDB's CPU | **Missed.** On 5 million rows, the geometric mean of 29 shapes is 3.4, and nine exceed 5 (the least of three runs, at load 40). The worst are sums of unconstrained numerics (32), four numeric divisions (6 to 30), a list of keys (17) and eight sums of one column (16). [Nested `EXISTS`](nested-subqueries-in-scans.md) is at 2.4, and a subquery in `ON` at 0.1. Two further shapes are refused: `TABLESAMPLE` and an array of percentiles. No untuned queries were run |
-| Warehouses' files | All seven open cases pass, on the same build as dbt. Loaders read S3 themselves; that was not timed. **Missed:** Parquet is still the most expensive input, because it [still becomes text](warehouse-files.md#what-parquet-costs) |
+| Warehouses' files | All seven open cases passed on the same build as dbt, whose loaders read S3 themselves; that is now `objects_on_loaders.patch`. **Missed:** Parquet is still the most expensive input, because it [still becomes text](warehouse-files.md#what-parquet-costs) |
 | [`sidedb export`](export.md) | Done. A full export and six incremental ones rebuild a table in PostgreSQL, with a node down during five. `--since` is also tested with loads of each mode, reverts, DDL and failovers, which found [one bug](bug-export-of-swapped-table.md). 2 million shipments: 4.7 s and 13.9 CPU s as Parquet, 8.0 s and 23.8 CPU s as CSV; 2,000 changed rows: 0.16 s |
 
 Next: make fragments the map tasks of a load, which the [profile of `CREATE TABLE AS`](large-statements.md#where-create-table-as-spends-its-time) calls for. Then a vectorized
@@ -219,7 +229,7 @@ Of the 145 reproductions of earlier bugs, 138 passed on 201cb69b, in one run on 
 | --- | --- |
 | A page server that answers late | 9.2% of the reads took over 100 ms, against a limit of 5%. See [the choice of replicas](replica-choice.md) |
 | Nested `EXISTS` | The right answer, but 2.35 CPU seconds are over its limit |
-| Replaced large rows | The load's hold now keeps them for a day. It passes with `load_revert_seconds=0` |
+| Replaced large rows | That build kept them for a day, for reverts. It passed with `load_revert_seconds=0` |
 | A directory's name as a column | It expects a refusal, and the column is now loaded with the right value |
 | A large catalog at a failover | Its proxy's port is now in use. It passes with another port |
 | Two upgrades | Not run: they need the executable of release 0.1.0 |
@@ -232,8 +242,10 @@ The README has a night's chart and the figures beside PostgreSQL. The pages on l
 
 ### Intermittent test failures
 
-No run of `.ci/run` on this release has passed yet. Two ran at the same time on a contended machine. That of 668acc30 failed one test, whose [cause is fixed](join-statistics.md#outdated-statistics-of-a-small-table).
-That of f6c51aba was stopped near the end of its cluster tests, with two failures that the other run did not have. Neither is fixed:
+Each of these failed once on a machine whose host withheld up to half of its CPU time:
 
-- `test_connection_beyond_the_descriptors_is_told_why[primary]`: the connection closed without its message. It had failed so once before.
-- `test_damage_to_any_object_is_named`, all four cases: `backup verify` ignored a damaged log object that begins at the last restorable position. It may be an upload that the stop of the backup left unlisted; that was not traced.
+- A cluster did not start, because another process took one of its ports. Not fixed.
+- `test_released_hold_of_a_load_ends_the_timeline`, on 9f900957. Not traced.
+- `test_volume_snapshots.py`: [the probable cause](bug-accepted-loss-waits-in-vain.md) is fixed.
+- `test_rolling_upgrade.py` killed the former primary while that was restarting. The test now waits for it.
+- The expected failure of `test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows` passed, so it is no longer strict.
