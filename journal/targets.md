@@ -11,7 +11,7 @@ Each section has the targets of one area of work, what was last measured and on 
 | The worst known bugs: lost commits, privileges, wrong rows in routines, backups and restores | Each has a fix and a test. Its reproduction passed on the branch of its fix. One upgrade case was not run: it needs the executable of a3b7a83 |
 | Crashes and limits | Fixed: the known crashes, the gateway's memory, the limits of files and threads, and the row budget of functions. **Open:** most memory bounds, and a full disk of one worker |
 | A second check of the fixes | Model testers tried those of privileges, large statements, the gateway and routines. They found about 28 further bugs, 10 of them regressions of the statement views; three of those 10 are open. The fixes of the log's members, of the crash reports and of these regressions had **no second check** |
-| Recorded histories | No lost commit in 15 histories with 133,346 operations and 393 faults on a7003627 and 9f900957, nor in 5 on b95c427c. They used an extended checker that is not in the repository |
+| Recorded histories | No lost commit in 15 histories with 133,346 operations and 393 faults on a7003627 and 9f900957, nor in 5 on b95c427c. They used an extended checker that is not in the repository. One history of 03ffa788 had [a violation of serializability](bug-serializable-misses-rewritten-index-entry.md), which is **open** |
 | PostgreSQL's regression SQL | No crash in 244 files, after one fix. `python -m differential` still exits with 1. `DdlContext::get_table()` still aborts for a missing table; no statement is known to reach that |
 | Data and archives of all four releases open | Tested in CI. The upgrade from 405b6710 is a full stop |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
@@ -19,7 +19,7 @@ Each section has the targets of one area of work, what was last measured and on 
 | Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
 | `make demo`, the planted bugs, and the whole suite under sanitizers | **Not run** on this code |
 
-Next, in order: the memory bounds, the disks and descriptors of workers, and the locks of large writes, all in `docs/known-issues.md`. Then time the [statement views](statement-views.md),
+Next, in order: that violation, then the memory bounds, the disks and descriptors of workers, and the locks of large writes, all in `docs/known-issues.md`. Then time the [statement views](statement-views.md),
 which are on the path of each statement with a routine, and add the extended history checker to the repository.
 
 Seven features are [patches](../bench/experiments/README.md), and not in the product: domains and `citext`, exported snapshots, portal catalogs, large writes after DDL, reading S3 on loaders, staged loads,
@@ -247,5 +247,7 @@ Each of these failed once on a machine whose host withheld up to half of its CPU
 - A cluster did not start, because another process took one of its ports. Not fixed.
 - `test_released_hold_of_a_load_ends_the_timeline`, on 9f900957. Not traced.
 - `test_volume_snapshots.py`: [the probable cause](bug-accepted-loss-waits-in-vain.md) is fixed.
+- `test_restart_after_loss.py` expected a restart of a gateway that probably had not read the log's term yet. It now expects only that of the scan worker.
+- `test_membership.py` met a warning about a node of another cluster in its output. It now skips that line.
 - `test_rolling_upgrade.py` killed the former primary while that was restarting. The test now waits for it.
 - The expected failure of `test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows` passed, so it is no longer strict.

@@ -299,7 +299,8 @@ def test_an_added_node_that_its_cluster_file_lacks_waits_for_the_log(create_clus
     command = cluster.build_command("serve", "--node", "loader-2")
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         try:
-            assert "waiting for the log" in process.stdout.readline()
+            # A warning comes first if a node of another cluster has connected.
+            assert "waiting for the log" in next(line for line in process.stdout if "a peer does not" not in line)
             cluster.start()
             wait_until(lambda: [node["state"] for node in cluster.list_nodes("loader")] == ["up"] * 2, "loader-2 is up")
         finally:
