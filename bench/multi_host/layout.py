@@ -9,6 +9,8 @@ PORTS_PER_NODE = 3
 LOG_NODE_COUNT = 3
 # 22.5% of a row's 117 stored bytes, in 2 copies.
 PAGE_CACHE_BYTES_PER_ROW = 52
+# A tenth of the table.
+WORKER_CACHE_BYTES_PER_ROW = 11
 
 
 @dataclass
@@ -18,8 +20,10 @@ class Shape:
     table_rows: int = 600_000_000
     page_servers: int = 10
     page_server_cores: int = 2
-    worker_hosts: int = 4  # each has a scan worker, and a loader for each core
+    worker_hosts: int = 4
     worker_cores: int = 4
+    loaders_per_core: int = 1
+    scan_workers_per_host: int = 1
     primary_cores: int = 8
     client_cores: int = 4
     log_node_cores: int = 2
@@ -42,18 +46,22 @@ class Host:
 
 
 def create_worker_host(shape: Shape, index: int) -> Host:
+    """Loaders and scan workers each get 3/8 of the host's memory, and the scan workers' caches at most 1/8."""
     memory_bytes = shape.worker_cores * shape.memory_bytes_per_core
-    loader_settings = {"thread_count": 1, "memory_bytes": shape.memory_bytes_per_core * 3 // 8}
+    loader_count, scan_worker_count = shape.worker_cores * shape.loaders_per_core, shape.scan_workers_per_host
+    cache_bytes = min(memory_bytes // 8, WORKER_CACHE_BYTES_PER_ROW * shape.table_rows // shape.worker_hosts)
+    loader_settings = {"thread_count": 1, "memory_bytes": memory_bytes * 3 // 8 // loader_count}
     scan_settings = {
-        "thread_count": shape.worker_cores,
-        "memory_bytes": memory_bytes * 5 // 16,
-        "chunk_cache_bytes": memory_bytes * 3 // 16,
+        "thread_count": shape.worker_cores // scan_worker_count,
+        "memory_bytes": memory_bytes * 3 // 8 // scan_worker_count,
+        "chunk_cache_bytes": cache_bytes // scan_worker_count,
     }
-    loaders = [
-        Node(f"loader-{index * shape.worker_cores + core + 1}", "loader", loader_settings)
-        for core in range(shape.worker_cores)
+    loaders = [Node(f"loader-{index * loader_count + i + 1}", "loader", loader_settings) for i in range(loader_count)]
+    scan_workers = [
+        Node(f"scan-{index * scan_worker_count + i + 1}", "scan_worker", scan_settings)
+        for i in range(scan_worker_count)
     ]
-    return Host("worker", shape.worker_cores, [*loaders, Node(f"scan-{index + 1}", "scan_worker", scan_settings)])
+    return Host("worker", shape.worker_cores, loaders + scan_workers)
 
 
 def create_page_server_host(shape: Shape, index: int) -> Host:

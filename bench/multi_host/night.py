@@ -5,6 +5,7 @@ docs/benchmarks.md has an example.
 """
 
 import argparse
+import collections
 import dataclasses
 import itertools
 import json
@@ -14,14 +15,13 @@ import subprocess
 import threading
 import time
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import tomllib
 from host_monitor import monitor_host
 from layout import Shape, format_cluster_file, list_hosts
 
 START_TIMEOUT_SECONDS = 120
-STATUS_INTERVAL_SECONDS = 10
 
 
 def create_plan(arguments: argparse.Namespace) -> None:
@@ -82,32 +82,33 @@ def run_status(arguments: argparse.Namespace, *options: str) -> subprocess.Compl
     return subprocess.run(command, capture_output=True, text=True)
 
 
-def summarize_status(status: dict[str, Any]) -> dict[str, Any]:
-    """Replaces the list of nodes by the names of those that are not up, and each role's sums of nonzero metrics.
-
-    It leaves out the buckets of histograms.
-    """
-    nodes = status.pop("nodes")
-    metrics: dict[str, dict[str, int]] = {}
-    for node in nodes:
-        sums = metrics.setdefault(node["role"], {})
-        for name, value in node.get("metrics", {}).items():
-            if value and "_le_" not in name:
-                sums[name] = sums.get(name, 0) + value
-    return {
-        "unix_time": round(time.time(), 1),
-        **{name: value for name, value in status.items() if not name.endswith("_url")},
-        "unavailable_nodes": [node["name"] for node in nodes if node["state"] != "up"],
-        "metrics": metrics,
-    }
-
-
 def record_statuses(arguments: argparse.Namespace) -> None:
+    """Writes the cluster's totals, and each node's metrics that have changed, without the buckets of histograms."""
+    known_metrics: dict[str, dict[str, int]] = collections.defaultdict(dict)
     with open(arguments.output / "statuses.jsonl", "w") as output:
         while True:
-            print(json.dumps(summarize_status(json.loads(run_status(arguments, "--json").stdout))), file=output)
-            output.flush()
-            time.sleep(STATUS_INTERVAL_SECONDS)
+            unix_time = time.time()
+            status = json.loads(run_status(arguments, "--json").stdout)
+            nodes, changed_metrics = status.pop("nodes"), collections.defaultdict(dict)
+            for node in nodes:
+                for name, value in node["metrics"].items():
+                    if "_le_" not in name and value != known_metrics[node["name"]].get(name, 0):
+                        known_metrics[node["name"]][name] = changed_metrics[node["name"]][name] = value
+            record = {
+                "unix_time": round(unix_time, 2),
+                **{name: value for name, value in status.items() if not name.endswith("_url")},
+                "unavailable_nodes": [node["name"] for node in nodes if node["state"] != "up"],
+                "changed_metrics": changed_metrics,
+            }
+            print(json.dumps(record, separators=(",", ":")), file=output, flush=True)
+            time.sleep(max(0, unix_time + arguments.status_interval - time.time()))
+
+
+def record_progress(lines: IO[str], path: Path) -> None:
+    """Prefixes each line with its Unix time."""
+    with open(path, "w") as output:
+        for line in lines:
+            print(f"{time.time():.2f} {line}", end="", file=output, flush=True)
 
 
 def run_night(arguments: argparse.Namespace) -> None:
@@ -124,10 +125,13 @@ def run_night(arguments: argparse.Namespace) -> None:
     command = [arguments.executable, "bench", "booking-night", f"--cluster={arguments.plan}/cluster.toml", "--json"]
     command += [f"--table-rows={table_rows}", f"--report={output}/report.html", *arguments.night_options]
     threading.Thread(target=record_statuses, args=[arguments], daemon=True).start()
-    with open(output / "figures.json", "wb") as figures, open(output / "progress.log", "wb") as progress:
-        night = subprocess.Popen(command, stdout=figures, stderr=progress)
+    with open(output / "figures.json", "wb") as figures:
+        night = subprocess.Popen(command, stdout=figures, stderr=subprocess.PIPE, text=True)
+    progress_recorder = threading.Thread(target=record_progress, args=[night.stderr, output / "progress.log"])
+    progress_recorder.start()
     with open(output / "host-client.jsonl", "w") as samples:
         monitor_host(output, {"benchmark": night}, samples)
+    progress_recorder.join()
     (output / "final-status.json").write_text(run_status(arguments, "--json", "--usage").stdout)
     (output / "exit-code").write_text(str(night.returncode))
     raise SystemExit(night.returncode)
@@ -173,6 +177,7 @@ def main() -> None:
     plan.add_argument("--set", action="append", default=[], metavar="[ROLE.]NAME=VALUE")
     for field in dataclasses.fields(Shape):
         plan.add_argument(f"--{field.name.replace('_', '-')}", type=int, default=field.default)
+    run.add_argument("--status-interval", type=float, default=1, help="seconds between polls of all nodes' metrics")
     run.add_argument("night_options", nargs="*", help="after --: options of `sidedb bench booking-night`")
     wait.add_argument("--step", help="text of a progress line, such as 'loading refresh-1'")
     arguments = parser.parse_args()

@@ -1,11 +1,14 @@
-"""Prints the figures of a night of night.py, and the peak use of each role's hosts. Works on a partial night too."""
+"""Prints the figures of a night of night.py, where its time went, and its hosts' peak use. The night may be partial."""
 
 import argparse
 import collections
 import json
+import signal
 import sys
 from pathlib import Path
-from typing import Any
+
+from night_trace import NightTrace, read_trace
+from time_table import print_time_table
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from run_night import print_phases, print_summary  # noqa: E402
@@ -13,44 +16,39 @@ from run_night import print_phases, print_summary  # noqa: E402
 GIGABYTE = 1e9
 
 
-def compute_busy_percent(first: dict[str, Any], last: dict[str, Any]) -> float:
-    busy, idle, steal = (last[name] - first[name] for name in ("busy_ticks", "idle_ticks", "steal_ticks"))
-    return 100 * busy / max(1, busy + idle + steal)
-
-
-def print_hosts(directory: Path) -> None:
-    groups: dict[str, list[list[dict[str, Any]]]] = collections.defaultdict(list)
-    exit_codes = {}
-    for path in sorted(directory.rglob("host-*.jsonl")):
-        samples = [json.loads(line) for line in path.read_text().splitlines()]
-        groups[next(iter(samples[0]["peak_memory_bytes"]), "").split("-")[0]].append(samples)
-        exit_codes |= {name: code for sample in samples for name, code in sample["exit_codes"].items() if code != -15}
-    for group, hosts in groups.items():
-        samples = [sample for host in hosts for sample in host]
+def print_hosts(trace: NightTrace) -> None:
+    for group in dict.fromkeys(host.get_group() for host in trace.hosts):
+        hosts = trace.list_hosts(group)
+        samples = [sample for host in hosts for sample in host.samples]
         peaks: dict[str, int] = collections.defaultdict(int)
         for name, byte_count in (item for sample in samples for item in sample["peak_memory_bytes"].items()):
             peaks[name.split("-")[0]] = max(peaks[name.split("-")[0]], byte_count)
-        busy_percents = [compute_busy_percent(host[0], host[-1]) for host in hosts]
         print(
-            f"{len(hosts)} {group} hosts: CPU {min(busy_percents):.0f}-{max(busy_percents):.0f}%, least free GB:",
+            f"{len(hosts)} {group} hosts: least free GB:",
             f"disk {min(sample['free_disk_bytes'] for sample in samples) / GIGABYTE:.1f},",
             f"memory {min(sample['available_memory_bytes'] for sample in samples) / GIGABYTE:.1f}; peak GB:",
             *(f"{name}={byte_count / GIGABYTE:.2f}" for name, byte_count in peaks.items()),
         )
-    print(f"exit codes: {exit_codes}")
+    exits = (item for host in trace.hosts for sample in host.samples for item in sample["exit_codes"].items())
+    print("exit codes:", {name: code for name, code in exits if code != -signal.SIGTERM})
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="contains the output directories of all hosts")
-    directory = parser.parse_args().directory
-    print_hosts(directory)
-    for path in directory.rglob("figures.json"):
-        if path.stat().st_size > 0:
-            figures = json.loads(path.read_text())
+    parser.add_argument("--first-step", default="expected answers", help="text of the first step to print in detail")
+    arguments = parser.parse_args()
+    trace = read_trace(arguments.directory)
+    print_hosts(trace)
+    print_time_table(trace, arguments.first_step)
+    if text := next(arguments.directory.rglob("figures.json")).read_text():
+        figures = json.loads(text)
+        if "timeline" in figures:
             print_summary(figures)
             print_phases(figures["timeline"])
             print(*figures["faults"], sep="\n")
+        if "alone" in figures:
+            print(f"wrong_answers={figures['wrong_answers']}", figures["alone"])
 
 
 if __name__ == "__main__":

@@ -23,23 +23,25 @@ constexpr double kCollectionTimeoutSeconds = 120;
 constexpr double kOverloadBacklogSeconds = 0.5;
 constexpr double kOverloadSeconds = 10;
 
-// Prints the current step and the transactions' rate and p99: in place on a terminal, and otherwise as a line now and
-// then.
+// Prints the current step and the transactions' rate and p99: in place on a terminal, and otherwise as a line every 5
+// s. Each change of the step is then a line too, from which bench/multi_host takes the phases' times.
 class ProgressPrinter {
  public:
   ProgressPrinter(const NightState& night, BookingClient& client)
       : night_(night), client_(client), thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
   // Thread-safe.
-  void set_step(std::string step) {
+  void set_step(const std::string& step, std::string detail = "") {
     const std::scoped_lock lock(mutex_);
-    step_ = std::move(step);
+    detail_ = std::move(detail);
+    if (std::exchange(step_, step) != step && !is_terminal_) {
+      print_diagnostic("{:5.0f} s step: {}\n", night_.get_time(), step);
+    }
   }
 
  private:
   void run(const std::stop_token& stop_token) {
-    const bool is_terminal = isatty(STDERR_FILENO) != 0;
-    const auto interval = is_terminal ? 500ms : 5000ms;
+    const auto interval = is_terminal_ ? 500ms : 5000ms;
     std::condition_variable_any timer;
     std::unique_lock lock(mutex_);
     uint64_t previous_count = 0;
@@ -47,17 +49,19 @@ class ProgressPrinter {
       const uint64_t committed_count = client_.get_committed_count();
       const uint64_t rate =
           (committed_count - std::exchange(previous_count, committed_count)) * 1000 / interval.count();
-      print_diagnostic("{:5.0f} s {:>8} transactions/s  p99 {:6.1f} ms  {}{}", night_.get_time(),
+      print_diagnostic("{:5.0f} s {:>8} transactions/s  p99 {:6.1f} ms  {} {}{}", night_.get_time(),
                        fmt::group_digits(rate), LatencyDistribution(client_.take_recent_latencies()).get_percentile(99),
-                       step_, is_terminal ? "\033[K\r" : "\n");
+                       step_, detail_, is_terminal_ ? "\033[K\r" : "\n");
     }
-    if (is_terminal) print_diagnostic("\033[K");
+    if (is_terminal_) print_diagnostic("\033[K");
   }
 
   const NightState& night_;
   BookingClient& client_;
+  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
   std::mutex mutex_;
   std::string step_;
+  std::string detail_;
   std::jthread thread_;
 };
 
@@ -72,7 +76,7 @@ class BookingNight {
         night_{options.table_rows, options.refresh_count + options.measures_alone},
         dispatcher_(cluster, loop),
         loader_(night_, cluster, loop, driver, dispatcher_, options.limits_input_disk,
-                [this](const std::string& step) { progress_.set_step(step); }) {
+                [this](const std::string& step, const std::string& detail) { progress_.set_step(step, detail); }) {
     for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) page_servers_.push_back(*node);
   }
 
@@ -127,7 +131,7 @@ class BookingNight {
         return make_error(ErrorCode::kTimeout, "{} has not finished compacting after {} s", busy_servers.front().name,
                           kCompactionTimeoutSeconds);
       }
-      progress_.set_step(fmt::format("waiting for compaction on {} page servers", busy_servers.size()));
+      progress_.set_step("waiting for compaction", fmt::format("on {} page servers", busy_servers.size()));
       sleep_seconds(0.25);
       const NodeStatuses statuses = run_synchronously(loop_, [&] { return poll_node_statuses(busy_servers); });
       std::erase_if(busy_servers, [&](const NodeConfig& server) {

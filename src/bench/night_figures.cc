@@ -14,12 +14,6 @@ namespace {
 constexpr double kWindowSeconds = 10;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
-const std::map<LoadPhase, std::string> kPhaseNames = {{LoadPhase::kPlanning, "plan"},
-                                                      {LoadPhase::kMapping, "map"},
-                                                      {LoadPhase::kBuilding, "build"},
-                                                      {LoadPhase::kSealing, "seal"},
-                                                      {LoadPhase::kPublishing, "publish"}};
-
 // The growth of a counter; a smaller value means that the node restarted.
 uint64_t subtract_counter(uint64_t end, uint64_t begin) { return end >= begin ? end - begin : end; }
 

@@ -18,8 +18,7 @@ std::string format_refresh_name(uint64_t refresh_id) { return fmt::format("refre
 }  // namespace
 
 NightLoader::NightLoader(NightState& night, const ClusterConfig& cluster, EventLoop& loop, LoadDriver& driver,
-                         TaskDispatcher& dispatcher, bool limits_input_disk,
-                         std::function<void(const std::string&)> show_progress)
+                         TaskDispatcher& dispatcher, bool limits_input_disk, ShowProgress show_progress)
     : night_(night),
       cluster_(cluster),
       loop_(loop),
@@ -50,7 +49,7 @@ Status NightLoader::create_tables() {
 }
 
 Status NightLoader::write_files(const std::string& name, const ShipmentSet& shipments, Part batch) {
-  show_progress_(fmt::format("generating {}", name));
+  show_progress_(fmt::format("generating {}", name), "");
   return dispatcher_.write_input(shipments, batch);
 }
 
@@ -77,8 +76,8 @@ Result<LoadRecord> NightLoader::load_files(const std::string& name, const std::o
     }
     const uint64_t done_percent = 50 * (progress.mapped_row_count + progress.built_row_count) /
                                   std::max<uint64_t>(1, progress.estimated_row_count);
-    show_progress_(
-        fmt::format("loading {} {}% {}", name, std::min<uint64_t>(done_percent, 100), progress.delay_reason));
+    show_progress_(fmt::format("loading {}: {}", name, kPhaseNames.lower_bound(progress.phase)->second),
+                   fmt::format("{}% {}", std::min<uint64_t>(done_percent, 100), progress.delay_reason));
   };
   SIDEDB_ASSIGN(const LoadResult result, run_synchronously(loop_, [&] { return driver_.run_load(options); }));
   record.publish.end_time = night_.get_time();

@@ -7,6 +7,12 @@
 
 namespace sidedb {
 
+inline const std::map<LoadPhase, std::string> kPhaseNames = {{LoadPhase::kPlanning, "plan"},
+                                                             {LoadPhase::kMapping, "map"},
+                                                             {LoadPhase::kBuilding, "build"},
+                                                             {LoadPhase::kSealing, "seal"},
+                                                             {LoadPhase::kPublishing, "publish"}};
+
 struct LoadRecord {
   uint64_t row_count = 0;
   double begin_time = 0;
@@ -22,10 +28,11 @@ struct LoadRecord {
 // The input files are on the loaders' disks, and the destructor removes them. Not thread-safe; the methods block.
 class NightLoader {
  public:
+  using ShowProgress = std::function<void(const std::string& step, const std::string& detail)>;
+
   // driver belongs to loop. show_progress is called on that loop. See NightOptions for limits_input_disk.
   NightLoader(NightState& night, const ClusterConfig& cluster, EventLoop& loop, LoadDriver& driver,
-              TaskDispatcher& dispatcher, bool limits_input_disk,
-              std::function<void(const std::string&)> show_progress);
+              TaskDispatcher& dispatcher, bool limits_input_disk, ShowProgress show_progress);
   NightLoader(const NightLoader&) = delete;
   ~NightLoader();
 
@@ -51,7 +58,7 @@ class NightLoader {
   LoadDriver& driver_;
   TaskDispatcher& dispatcher_;
   const bool limits_input_disk_;
-  std::function<void(const std::string&)> show_progress_;
+  ShowProgress show_progress_;
   std::string run_name_;
   std::map<uint64_t, Lsn> unverified_publish_lsns_;  // by refresh id
   bool has_input_files_ = false;

@@ -41,3 +41,5 @@ def test_night_with_two_input_disks_and_a_killed_loader(tmp_path):
     assert max(input_counts) == 1
     report = run_program(sys.executable, SCRIPT_DIRECTORY / "report.py", tmp_path / "output").stdout
     assert "wrong_answers=0" in report and "exit codes: {'loader-4': -9}" in report
+    assert "2 worker hosts" in report
+    assert "step: loading refresh-2: build" in (tmp_path / "output/progress.log").read_text()
