@@ -529,4 +529,4 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Rolled-back writes beside an open cursor used memory without a limit](bug-rolled-back-writes-beside-a-cursor.md)
 - [Any trigger disabled the prefetching of a write](bug-trigger-disables-prefetching.md)
 - [A volatile function in `SET` or `RETURNING` prevented a restart](bug-volatile-assignment-prevents-restart.md)
-- [A serializable transaction missed a row that entered its index range (open)](bug-serializable-misses-rewritten-index-entry.md)
+- [A serializable transaction missed a row that entered its index range](bug-serializable-misses-rewritten-index-entry.md)

@@ -31,7 +31,8 @@ cannot occur.
 2. The write sets since that LSN, which a pin keeps in memory, are intersected with the reads. The last 32 commits or 512
    lookups at most are checked under the sequencer's mutex, with the append. A publish in between repeats step 1.
 
-A stale index entry needs no special case: its reader fetched the row to verify it, so the row's key is among the reads.
+A reader of a stale index entry fetched the row to verify it, so the row's key is among the reads. We guessed that this
+needs no special case, but [another replica may have swept the entry](bug-serializable-misses-rewritten-index-entry.md).
 
 ## How it is checked
 

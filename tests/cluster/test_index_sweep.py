@@ -2,6 +2,7 @@
 
 import collections
 
+import psycopg
 import pytest
 from support.cluster import wait_until
 from support.loading import create_items_table, generate_items, list_policy_options, run_load, write_csv
@@ -96,3 +97,48 @@ def test_refreshes_that_change_no_indexed_value_start_no_sweep(create_cluster):
     wait_until(lambda: sum_metric(cluster, "swept_index_entries") > 150, "the other index is swept")
     assert sum_metric(cluster, "index_sweeps") <= REPLICA_COUNT
     assert scanned_bytes == 0
+
+
+@pytest.mark.parametrize("writer", ["update", "load"])
+def test_serializable_search_conflicts_with_a_rewritten_entry_that_one_replica_has_swept(create_cluster, writer):
+    cluster = create_cluster("--page-servers=2", settings=[*SETTINGS, "index_sweep_percent=1000"])
+    swept_server, unswept_server = (node["name"] for node in cluster.list_nodes("page_server"))
+
+    def set_category(ids, category):
+        load_items(cluster, [(item_id, 0, 0, category, "") for item_id in ids], "--on-conflict=replace")
+
+    with cluster.connect_primary() as connection, cluster.connect_primary() as reader:
+        create_items_table(connection, "items")
+        connection.execute("CREATE TABLE results (id int PRIMARY KEY)")
+        set_category([0], 47)
+        set_category(range(100), 1)
+        cluster.kill_node(unswept_server)
+        cluster.run_command("settings set", "index_sweep_percent=1")
+        wait_until(lambda: cluster.get_node(swept_server)["metrics"]["swept_index_entries"] == 1, "a sweep")
+        cluster.run_command("settings set", "index_sweep_percent=1000")
+        connection.execute("INSERT INTO results VALUES (0)")
+        reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        assert reader.execute("SELECT id FROM items WHERE category = 47").fetchall() == []
+        reader.execute("INSERT INTO results VALUES (1)")
+        cluster.start_node(unswept_server)
+        wait_until(lambda: cluster.run_command("status", "--check", check=False).returncode == 0, "a healthy cluster")
+        if writer == "update":
+            connection.execute("UPDATE items SET category = 47 WHERE id = 0")
+        # A publish also empties the primary's cache of the index's ranges.
+        set_category([0 if writer == "load" else 100], 47 if writer == "load" else 1)
+        cluster.kill_node(swept_server)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            reader.execute("COMMIT")
+
+
+def test_serializable_search_does_not_conflict_with_a_refresh_of_equal_rows(create_cluster):
+    cluster = create_cluster()
+    rows = [(item_id, 0, 0, 47, "") for item_id in range(100)]
+    with cluster.connect_primary() as reader:
+        create_items_table(reader, "items")
+        reader.execute("CREATE TABLE results (id int PRIMARY KEY)")
+        load_items(cluster, rows)
+        reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        reader.execute("INSERT INTO results SELECT id FROM items WHERE category = 47 AND id % 10 = 5 LIMIT 1")
+        load_items(cluster, rows, "--on-conflict=replace")
+        assert reader.execute("COMMIT").statusmessage == "COMMIT"

@@ -1,5 +1,7 @@
 #include "primary/serializable/read_validator.h"
 
+#include "types/table_codec.h"
+
 namespace sidedb {
 namespace {
 
@@ -12,6 +14,17 @@ constexpr int kMaximumAppendAttempts = 16;
 constexpr int kMaximumComparisonAttempts = 4;
 
 Error make_outdated_error() { return {ErrorCode::kPreconditionFailed, "the validation of the reads is out of date"}; }
+
+std::optional<KeyCodec> find_index_codec(const Catalog& catalog, const MapState& map) {
+  const std::shared_ptr<const Table> table = catalog.find_table(map.get_table());
+  if (!table) return std::nullopt;
+  // DROP INDEX CONCURRENTLY makes an index pending while its readers run.
+  for (const std::vector<Index>* indexes : {&table->indexes, &table->pending_indexes}) {
+    const auto index = std::ranges::find(*indexes, map.get_id(), &Index::id);
+    if (index != indexes->end()) return KeyCodec(*table, index->name, index->columns);
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -78,6 +91,13 @@ Task<Result<bool>> ReadValidator::compare_stored_range(MapState& map, KeyRange r
   };
   std::array<Cursor, 2> cursors = {Cursor{snapshot_, {{}, range}}, Cursor{validated_lsn_, {{}, range}}};
   auto& [older, newer] = cursors;
+  std::optional<KeyCodec> index_codec;
+  MapStatePointer table;
+  if (map.is_index()) {
+    index_codec = find_index_codec(*shared_.sequencer.get_catalog().catalog, map);
+    table = shared_.sequencer.find_map(map.get_table());
+    if (!index_codec || !table) co_return false;
+  }
   for (;;) {
     for (Cursor& cursor : cursors) {
       while (!cursor.has_row() && cursor.batch.remaining) {
@@ -92,7 +112,22 @@ Task<Result<bool>> ReadValidator::compare_stored_range(MapState& map, KeyRange r
     const KeyedRow& older_row = older.batch.rows[older.row_index++];
     const KeyedRow& newer_row = newer.batch.rows[newer.row_index++];
     if (older_row.key != newer_row.key || older_row.row != newer_row.row) co_return false;
+    if (!index_codec) continue;
+    SIDEDB_CO_ASSIGN(const std::string_view row_key, index_codec->get_key_suffix(newer_row.key));
+    SIDEDB_CO_ASSIGN(const bool is_equal, co_await compare_indexed_row(map, newer_row.key, *table, row_key));
+    if (!is_equal) co_return false;
   }
+}
+
+Task<Result<bool>> ReadValidator::compare_indexed_row(MapState& index, std::string_view entry_key, MapState& table,
+                                                      std::string_view row_key) {
+  if (reads_.contains_key(table.get_id(), row_key)) co_return true;  // it is compared as a read of table
+  SIDEDB_CO_ASSIGN(const bool is_row_equal, co_await compare_key(table, row_key));
+  if (is_row_equal) co_return true;
+  // Each write that makes an entry current also writes the entry.
+  SIDEDB_CO_ASSIGN(const VisibleVersion entry,
+                   co_await loop_.rows.read_version(reader_, index, entry_key, validated_lsn_));
+  co_return !entry.row || entry.stamp.is_visible_at(snapshot_);
 }
 
 Result<Lsn> ReadValidator::append_record(AppendRequest request) {

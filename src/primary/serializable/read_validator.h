@@ -28,6 +28,10 @@ class ReadValidator {
   Task<Result<bool>> compare_key(MapState& map, std::string_view key);
   Task<Result<bool>> compare_range(MapState& map, KeyRange range);
   Task<Result<bool>> compare_stored_range(MapState& map, KeyRange range);
+  // For an entry that exists at both positions; false if it may have become current between them. If it was stale at
+  // snapshot_, the transaction may have read a replica that had swept it, and then has not recorded row_key.
+  Task<Result<bool>> compare_indexed_row(MapState& index, std::string_view entry_key, MapState& table,
+                                         std::string_view row_key);
   // Advances validated_lsn_ over commits, which are those right after it unless some were dropped.
   Status check_commits(std::span<const WriteSetPointer> commits);
   Status check_final_commits(std::span<const WriteSetPointer> commits);
