@@ -139,6 +139,16 @@ std::multimap<NodeName, pid_t> list_serve_processes(const std::string& cluster_p
   return processes;
 }
 
+std::map<NodeName, pid_t> find_node_processes(const std::string& cluster_path, const std::vector<NodeConfig>& nodes) {
+  std::map<NodeName, pid_t> process_ids;
+  // The locks are read first: execv() hides the arguments of a process before it releases the lock.
+  for (const NodeConfig& node : nodes) {
+    if (const std::optional<pid_t> process_id = find_node_process(node)) process_ids.emplace(node.name, *process_id);
+  }
+  if (process_ids.size() < nodes.size()) process_ids.merge(list_serve_processes(cluster_path));
+  return process_ids;
+}
+
 Result<pid_t> start_node_process(const std::string& cluster_path, const NodeConfig& node, const std::string& log_path) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);

@@ -29,6 +29,8 @@ std::optional<pid_t> find_node_process(const NodeConfig& node);
 // The processes of `sidedb serve` with the cluster file at cluster_path, by node. Such a process has no lock while it
 // starts or restarts, or after its data directory was deleted.
 std::multimap<NodeName, pid_t> list_serve_processes(const std::string& cluster_path);
+// The process of each of nodes that has one, with or without the lock.
+std::map<NodeName, pid_t> find_node_processes(const std::string& cluster_path, const std::vector<NodeConfig>& nodes);
 
 // Starts `sidedb serve` as a child process whose output is appended to log_path.
 Result<pid_t> start_node_process(const std::string& cluster_path, const NodeConfig& node, const std::string& log_path);

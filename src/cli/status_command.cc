@@ -93,11 +93,11 @@ std::vector<std::string> list_problems(const ClusterSummary& summary, const Node
   return problems;
 }
 
-Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summary, const NodeConditions& conditions) {
+Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summary, const NodeConditions& conditions,
+                      const std::map<NodeName, pid_t>& process_ids) {
   Json nodes = Json::array();
   for (const NodeConfig& node : summary.nodes) {
     const Result<NodeStatus>& status = summary.statuses.at(node.name);
-    const std::optional<pid_t> process_id = find_node_process(node);
     std::string_view state = "down";
     if (status) state = status->is_recovering ? "recovering" : "up";
     if (state == "up" && conditions.contains(node.name)) state = conditions.at(node.name).state;
@@ -108,7 +108,7 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
                      {"draining", cluster.get_state(node.name) == MemberState::kDraining},
                      {"zone", node.zone.empty() ? Json() : Json(node.zone)},
                      {"replicas", describe_replica_count(node, summary)},
-                     {"pid", process_id ? Json(*process_id) : Json()},
+                     {"pid", process_ids.contains(node.name) ? Json(process_ids.at(node.name)) : Json()},
                      {"address", format_as(node.get_rpc_address())},
                      {"metrics_url", node.settings.metrics_port == 0 ? Json() : Json(format_metrics_url(node))},
                      {"data_directory", node.data_directory},
@@ -203,13 +203,14 @@ void add_status_command(CLI::App& application) {
       command->add_flag("--usage", "Add each process's CPU, memory, disk and network totals")->needs("--json");
   const CLI::Option* check =
       command->add_flag("--check", "Exit with 1, and name the problems, unless the cluster is healthy");
-  set_cluster_file_action(*command, [json, usage, check](const ClusterConfig& cluster) -> Status {
+  set_cluster_file_action(*command, [command, json, usage, check](const ClusterConfig& cluster) -> Status {
     const ClusterSummary summary = run_synchronously(get_main_loop(), [&] {
       static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
       return summarize_cluster(cluster, *log_reader);
     });
     const NodeConditions conditions = run_synchronously(get_main_loop(), [&] { return find_node_conditions(summary); });
-    Json description = describe_cluster(cluster, summary, conditions);
+    const auto cluster_path = command->get_option("--cluster")->as<std::string>();
+    Json description = describe_cluster(cluster, summary, conditions, find_node_processes(cluster_path, summary.nodes));
     if (*usage) add_process_usage(summary, description["nodes"]);
     if (*json) {
       print_output("{}\n", description.dump(2, ' ', false, Json::error_handler_t::replace));

@@ -5,6 +5,7 @@ import socket
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 import tomllib
@@ -209,3 +210,12 @@ def test_status_shows_the_demand_of_a_running_scan(cluster):
 
         wait_until(run_query_and_check_demand, "the primary has the scan worker's report")
     assert "BUDGET_THREADS" in cluster.run_command("status").stdout
+
+
+def test_status_shows_the_process_of_a_node_without_its_lock(create_cluster):
+    """A node that restarts in place, as a primary does after a switchover, has no lock for a moment."""
+    cluster = create_cluster("--loaders=1", "--scan-workers=1")
+    node = cluster.get_node("loader-1")
+    (Path(node["data_directory"]) / "node.lock").unlink()
+    assert cluster.get_node("loader-1")["pid"] == node["pid"]
+    cluster.kill_node("loader-1")
