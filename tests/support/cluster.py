@@ -13,6 +13,8 @@ from pathlib import Path
 
 import psycopg
 
+from support.ports import reserve_ports
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 SIDEDB = Path(os.environ.get("SIDEDB_EXECUTABLE", REPOSITORY / "build/install/bin/sidedb"))
 DEPENDENCY_DIRECTORY = Path(os.environ.get("DEPENDENCY_DIRECTORY", REPOSITORY / ".deps")).resolve()
@@ -22,6 +24,9 @@ SMALL_SETTINGS = ["thread_count=2", "cache_bytes=67108864", "memory_bytes=268435
 # These override the settings of a test.
 FORCED_SETTINGS = os.environ.get("SIDEDB_TEST_SETTINGS", "").split()
 PR_SET_CHILD_SUBREAPER = 36
+PORTS_PER_NODE = 4
+# The default nodes, the gap before the metrics ports, and the nodes that a test adds.
+BASE_PORT_COUNT = 112
 
 
 def wait_until(predicate, description, timeout=120):
@@ -71,6 +76,7 @@ class Cluster:
         self.credentials_directory = self.directory / "credentials"
         # A removed node exits with 0. A test that makes a node fail adds 1.
         self.expected_exit_codes = {0, -signal.SIGKILL, -signal.SIGTERM}
+        self.port_reservations = contextlib.ExitStack()
 
     def start(self, *options, settings=()):
         """Creates the cluster with `cluster up` options and [ROLE.]NAME=VALUE settings, or restarts it."""
@@ -78,7 +84,10 @@ class Cluster:
             settings = [*SMALL_SETTINGS, *settings, *FORCED_SETTINGS]
             if "--scan-workers=0" in options:
                 settings = [setting for setting in settings if not setting.startswith("scan_worker.")]
-            options = [*options, *(f"--set={setting}" for setting in settings)]
+            node_count = sum(map(int, re.findall(r"--[a-z-]+s[= ](\d+)\b", " ".join(map(str, options)))))
+            port_count = BASE_PORT_COUNT + PORTS_PER_NODE * node_count
+            base_port = self.port_reservations.enter_context(reserve_ports(port_count))
+            options = [*options, f"--base-port={base_port}", *(f"--set={setting}" for setting in settings)]
         run_program(self.executable, "cluster", "up", "--dir", self.directory, *options)
         status = self.get_status()
         self.primary_url = status["primary_url"]
@@ -152,6 +161,7 @@ def run_cluster(directory, *options, settings=()):
         yield cluster
     finally:
         cluster.stop()
+        cluster.port_reservations.close()
         exit_codes = reap_nodes()
         for path in (cluster.directory / "data", cluster.import_directory):
             shutil.rmtree(path, ignore_errors=True)

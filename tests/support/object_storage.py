@@ -4,20 +4,15 @@ import contextlib
 import http.client
 import http.server
 import json
-import socket
 import subprocess
 import threading
 
 from support.cluster import wait_until
+from support.ports import reserve_ports
 
 BUCKET = "bucket"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": "test-access-key", "AWS_SECRET_ACCESS_KEY": "test/secret:key"}
 SERVICES = ["master", "volume", "filer", "s3"]
-
-
-def choose_free_ports(count):
-    with contextlib.ExitStack() as stack:
-        return [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
 
 
 def send_request(port, method, path, body=None, headers=()):
@@ -47,7 +42,9 @@ def run_s3_server(directory):
     identity = {"name": "test", "credentials": [keys], "actions": ["Admin"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     names = [f"{service}.port{suffix}" for service in SERVICES for suffix in ("", ".grpc")]
-    ports = dict(zip(names, choose_free_ports(len(names)), strict=True))
+    port_reservation = contextlib.ExitStack()
+    first_port = port_reservation.enter_context(reserve_ports(len(names)))
+    ports = {name: port for port, name in enumerate(names, first_port)}
     options = [f"-{name}={port}" for name, port in ports.items()]
     options += ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=256"]
     options += [f"-dir={directory}", "-volume.max=32", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]
@@ -66,6 +63,7 @@ def run_s3_server(directory):
     finally:
         server.kill()
         server.wait()
+        port_reservation.close()
 
 
 @contextlib.contextmanager

@@ -3,12 +3,12 @@
 import contextlib
 import os
 import shutil
-import socket
 import tempfile
 
 import psycopg
 
 from support.cluster import run_program, run_psql
+from support.ports import reserve_ports
 
 
 class Postgres:
@@ -32,7 +32,7 @@ def grant_directory_to_server(directory):
 @contextlib.contextmanager
 def run_postgres(uses_tcp=False):
     """Yields a Postgres with the builtin locale C.UTF-8 and time zone UTC, on a Unix socket or on a loopback port."""
-    with tempfile.TemporaryDirectory(prefix="sidedb-postgres-") as directory:
+    with tempfile.TemporaryDirectory(prefix="sidedb-postgres-") as directory, reserve_ports(1) as port:
         prefix = grant_directory_to_server(directory)
         data = f"--pgdata={directory}/data"
         locale = ["-E", "UTF8", "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"]
@@ -40,8 +40,6 @@ def run_postgres(uses_tcp=False):
         options = f"-c listen_addresses= -c unix_socket_directories={directory} -c fsync=off -c timezone=UTC"
         url = f"postgresql://sidedb@/postgres?host={directory}"
         if uses_tcp:
-            with socket.create_server(("127.0.0.1", 0)) as probe:
-                port = probe.getsockname()[1]
             options += f" -c listen_addresses=127.0.0.1 -c port={port}"
             url = f"postgresql://sidedb@127.0.0.1:{port}/postgres"
         run_program(*prefix, "pg_ctl", "start", data, "--wait", f"--log={directory}/log", "-o", options)

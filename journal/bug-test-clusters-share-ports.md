@@ -1,0 +1,11 @@
+# A test could lose the ports of its stopped cluster
+
+**Found.** In runs of CI, in which a restart now and then failed with an address in use.
+
+**Cause.** `cluster up` reserves its ports only until it exits. About twenty tests run at once, and one of them could choose the ports of another's
+stopped nodes. The S3 and PostgreSQL servers of the tests probed for a free port and released it before they started.
+
+**Fix.** `tests/support/ports.py` locks blocks of ports for the whole life of a test's servers, and the clusters get them with `--base-port`.
+The README's test still uses the automatic choice.
+
+**Test.** None. The clash needs another test at the right moment.
