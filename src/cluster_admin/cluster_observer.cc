@@ -31,21 +31,15 @@ Task<std::vector<NodeConfig>> exclude_lagging_servers(const ClusterSummary& summ
   co_return servers;
 }
 
-// A shard that is split or moved between the reports and their evaluation can seem to lack a replica, so it then counts
-// again.
 Task<Result<PlacementSummary>> count_shards(const ClusterSummary& summary, LogReader& log_reader) {
   SIDEDB_CO_ASSIGN(PlacementSummary placement,
                    co_await log_reader.summarize_placement(summary.commit_lsn, {}, kLogTimeout));
   const std::vector<NodeConfig> page_servers = list_responsive_page_servers(summary);
   const std::vector<NodeConfig> current_servers = co_await exclude_lagging_servers(summary, page_servers);
-  for (size_t attempt = 0; attempt < kMaximumCountAttempts; ++attempt) {
-    const Lsn catalog_lsn = placement.catalog_lsn;
-    auto servers = co_await collect_answers(current_servers, ListIncompleteReplicas{catalog_lsn});
-    Lsn report_lsn = catalog_lsn;
-    for (const auto& [name, server] : servers) report_lsn = std::max(report_lsn, server.applied_lsn);
-    SIDEDB_CO_ASSIGN(placement, co_await log_reader.summarize_placement(report_lsn, std::move(servers), kLogTimeout));
-    if (placement.under_replicated_shard_count == 0 || placement.catalog_lsn == catalog_lsn) break;
-  }
+  auto servers = co_await collect_answers(current_servers, ListIncompleteReplicas{placement.catalog_lsn});
+  Lsn report_lsn = placement.catalog_lsn;
+  for (const auto& [name, server] : servers) report_lsn = std::max(report_lsn, server.applied_lsn);
+  SIDEDB_CO_ASSIGN(placement, co_await log_reader.summarize_placement(report_lsn, std::move(servers), kLogTimeout));
   const DroppedReplicasByServer dropped_replicas = co_await poll_dropped_replicas(page_servers, placement.catalog_lsn);
   placement.under_replicated_shard_count +=
       count_under_replicated_dropped_shards(dropped_replicas, placement.catalog_lsn);
@@ -65,22 +59,9 @@ Task<> poll_members(const ClusterConfig& cluster, ClusterSummary& summary) {
   summary.statuses.merge(co_await poll_node_statuses(new_nodes));
 }
 
-}  // namespace
-
-Task<NodeStatuses> poll_node_statuses(const std::vector<NodeConfig>& nodes) {
-  return call_nodes(nodes, GetNodeStatus{});
-}
-
-Task<std::map<NodeName, ProcessUsage>> poll_process_usage(const std::vector<NodeConfig>& nodes) {
-  return collect_answers(nodes, GetProcessUsage{});
-}
-
-Task<DroppedReplicasByServer> poll_dropped_replicas(const std::vector<NodeConfig>& servers, Lsn minimum_lsn) {
-  return collect_answers(servers, ListDroppedReplicas{minimum_lsn});
-}
-
-Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& log_reader) {
-  ClusterSummary summary;
+// Polls the members that summary has no status of, and fills in the rest. Returns whether the placement has changed
+// since that poll.
+Task<bool> complete_summary(const ClusterConfig& cluster, LogReader& log_reader, ClusterSummary& summary) {
   co_await poll_members(cluster, summary);
   for (const auto& [name, status] : summary.statuses) {
     if (status) summary.commit_lsn = std::max(summary.commit_lsn, Lsn(status->get_metric("commit_lsn")));
@@ -97,15 +78,44 @@ Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& 
       summary.staged_bytes += status->get_metric("staged_bytes");
     }
   }
-  if (!log_status) co_return summary;
-  if (Result<PlacementSummary> placement = co_await count_shards(summary, log_reader)) {
-    summary.primary = placement->primary;
-    summary.shard_count = placement->shard_count;
-    summary.backup_error = placement->backup_error;
-    summary.under_replicated_shard_count = placement->under_replicated_shard_count;
-    summary.replica_counts = std::move(placement->replica_counts);
+  if (!log_status) co_return false;
+  Result<PlacementSummary> placement = co_await count_shards(summary, log_reader);
+  if (!placement) co_return false;
+  summary.primary = placement->primary;
+  summary.shard_count = placement->shard_count;
+  summary.backup_error = placement->backup_error;
+  summary.under_replicated_shard_count = placement->under_replicated_shard_count;
+  summary.replica_counts = std::move(placement->replica_counts);
+  co_return placement->catalog_lsn > summary.commit_lsn;
+}
+
+}  // namespace
+
+Task<NodeStatuses> poll_node_statuses(const std::vector<NodeConfig>& nodes) {
+  return call_nodes(nodes, GetNodeStatus{});
+}
+
+Task<std::map<NodeName, ProcessUsage>> poll_process_usage(const std::vector<NodeConfig>& nodes) {
+  return collect_answers(nodes, GetProcessUsage{});
+}
+
+Task<DroppedReplicasByServer> poll_dropped_replicas(const std::vector<NodeConfig>& servers, Lsn minimum_lsn) {
+  return collect_answers(servers, ListDroppedReplicas{minimum_lsn});
+}
+
+// A shard that is split or moved after the poll can seem to lack a replica, above all if it moves to a server that has
+// just started. It then polls again, except for the nodes that would cost another timeout.
+Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& log_reader) {
+  NodeStatuses timed_out_statuses;
+  for (size_t attempt = 1;; ++attempt) {
+    ClusterSummary summary{.statuses = std::move(timed_out_statuses)};
+    const bool has_placement_changed = co_await complete_summary(cluster, log_reader, summary);
+    if (!has_placement_changed || summary.under_replicated_shard_count == 0 || attempt == kMaximumCountAttempts) {
+      co_return summary;
+    }
+    timed_out_statuses = std::move(summary.statuses);
+    std::erase_if(timed_out_statuses, [](const auto& entry) { return !entry.second.has_error(ErrorCode::kTimeout); });
   }
-  co_return summary;
 }
 
 }  // namespace sidedb

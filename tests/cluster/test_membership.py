@@ -88,8 +88,7 @@ def test_every_page_server_and_loader_is_replaced_during_transactions_loads_and_
         def insert_event(event_id):
             connection.execute("INSERT INTO events VALUES (%s)", [event_id])
             event_ids.append(event_id)
-            # A status polls the nodes before it reads the placement, so one count can lack a new server.
-            assert any(cluster.get_status()["under_replicated_shards"] == 0 for _ in range(2))
+            assert cluster.get_status()["under_replicated_shards"] == 0
 
         def refresh_rates(price):
             load_rates(cluster, price)
@@ -300,8 +299,7 @@ def test_an_added_node_that_its_cluster_file_lacks_waits_for_the_log(create_clus
     command = cluster.build_command("serve", "--node", "loader-2")
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         try:
-            # A warning comes first if a node of another cluster has connected.
-            assert "waiting for the log" in next(line for line in process.stdout if "a peer does not" not in line)
+            assert "waiting for the log" in process.stdout.readline()
             cluster.start()
             wait_until(lambda: [node["state"] for node in cluster.list_nodes("loader")] == ["up"] * 2, "loader-2 is up")
         finally:
