@@ -22,6 +22,11 @@ constexpr double kNoiseFractionOfTarget = 0.03;
 // still grows while another resource keeps the latency at its target.
 constexpr double kBlamelessExcessFraction = 0.4;
 constexpr double kBlamelessDecreaseFraction = 0.1;
+// After this many consecutive ticks above the target, the suspects' lower limits have not helped, and all limits fall.
+constexpr uint64_t kBackstopTicks = 8;
+// After this many, the suspects' limits have found their level.
+constexpr uint64_t kSlowStartEndTicks = 4;
+constexpr double kMinimumSuspectBlame = 0.5;
 // When a backlog begins, every limit falls by this much, so that it does not return at once.
 constexpr double kBacklogStep = -0.2;
 // Reports arrive up to a tick after their samples.
@@ -67,9 +72,12 @@ ResourceAmounts BulkGovernor::Machine::add_up_usage() const {
 
 double BulkGovernor::get_limit(const Machine& machine, Resource resource) const {
   if (!machine.serves_transactions || !latency_.has_transactions()) return INFINITY;
+  return latency_.is_probing() && !backlog_.has_backlog() ? 0 : get_regular_limit(machine, resource);
+}
+
+double BulkGovernor::get_regular_limit(const Machine& machine, Resource resource) const {
   // Not zero, because the busy sessions may be waiting for DDL that needs bulk work.
-  if (backlog_.has_backlog()) return MachineBudget::kMinimumLimits[resource];
-  return latency_.is_probing() ? 0 : machine.budget.get_limit(resource);
+  return backlog_.has_backlog() ? MachineBudget::kMinimumLimits[resource] : machine.budget.get_limit(resource);
 }
 
 void BulkGovernor::adjust_limits(double excess_ratio) {
@@ -86,8 +94,13 @@ void BulkGovernor::adjust_limits(double excess_ratio) {
   }
   for (auto& [host, machine] : machines_) {
     for (const Resource resource : kResources) {
-      const double blame = std::min(1.0, (machine.budget.estimate_added_microseconds(resource) + noise_microseconds) /
-                                             (greatest_microseconds + noise_microseconds));
+      const double added_microseconds = machine.budget.estimate_added_microseconds(resource);
+      const double blame =
+          excess_tick_count_ > kBackstopTicks
+              ? 1
+              : std::min(1.0, (added_microseconds + noise_microseconds) / (greatest_microseconds + noise_microseconds));
+      if (excess_tick_count_ >= kSlowStartEndTicks && blame >= kMinimumSuspectBlame)
+        machine.budget.end_slow_start(resource);
       const double step = kGain * (1 - excess_ratio * std::lerp(kBlamelessExcessFraction, 1.0, blame));
       machine.budget.adjust_limit(
           resource, std::max(step, -greatest_decrease * std::lerp(kBlamelessDecreaseFraction, 1.0, blame)));
@@ -104,8 +117,10 @@ void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now)
     std::erase_if(machine.nodes, [&](const auto& node) { return now - node.second.report_time > kReportLifetime; });
     if (!machine.serves_transactions) continue;
     const double paused_threads = machine.add_up_work(&BulkUsage::paused_threads);
+    const bool has_waiting_streams = std::ranges::any_of(
+        machine.nodes, [](const auto& node) { return node.second.network.waiting_stream_count > 0; });
     machine.budget.run_tick(machine.add_up_usage(), machine.add_up_work(&BulkUsage::demand) - paused_threads,
-                            was_unloaded);
+                            has_waiting_streams, was_unloaded);
     // Just after a probe, the reports show only waiting threads.
     bulk.has_work |= std::round(paused_threads + machine.add_up_work(&BulkUsage::disk_demand)) > 0;
     for (const Resource resource : kResources) {
@@ -114,6 +129,7 @@ void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now)
     }
     bulk.is_starved &= machine.budget.is_starved();
   }
+  bulk.is_starved |= excess_tick_count_ > kBackstopTicks;
   latency_.run_tick({latencies.transactions, latencies.commits}, bulk);
   if (const std::optional<double> excess_ratio = latency_.get_excess_ratio()) adjust_limits(*excess_ratio);
   if (latency_.get_unloaded_tick_count() == LatencyTarget::kIdleTicks || !latency_.has_transactions()) {
@@ -166,7 +182,7 @@ void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
   for (const auto& [host, machine] : machines_) {
     for (const auto& [resource, name, scale] : kLimitMetrics) {
       if (!latency_.has_transactions() || !machine.budget.is_used(resource)) continue;
-      keep_least_value(name, std::llround(scale * machine.budget.get_limit(resource)));
+      keep_least_value(name, std::llround(scale * get_regular_limit(machine, resource)));
       if (resource == Resource::kCpu) keep_least_value("bulk_limit_cores", machine.budget.get_bulk_core_count());
     }
   }

@@ -48,6 +48,8 @@ class BulkGovernor {
   void adjust_limits(double excess_ratio);
   // Infinite without transactions, and zero during a probe.
   double get_limit(const Machine& machine, Resource resource) const;
+  // Beside transactions, and outside a probe.
+  double get_regular_limit(const Machine& machine, Resource resource) const;
 
   LatencyTarget latency_;
   BacklogDetector backlog_;

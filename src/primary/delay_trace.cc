@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <numeric>
 #include <utility>
 
@@ -12,6 +13,8 @@ constexpr double kTailFraction = 0.01;
 // The threshold doubles within 14 slow latencies, and halves within 1,400 fast ones.
 constexpr double kThresholdStep = 0.05;
 constexpr Duration kSmallestReportedDuration = 100us;
+// A typical round trip, over the shortest one.
+constexpr double kRoundTripFactor = 1.5;
 
 }  // namespace
 
@@ -28,11 +31,24 @@ std::string TransactionDelays::format_causes() const {
   return text;
 }
 
+void DelayTrace::begin_execution(TimePoint arrival_time, TimePoint now) {
+  if (is_started_ && cause_.load(std::memory_order_relaxed) != DelayCause::kClient) {
+    return set_cause(DelayCause::kExecution, now);
+  }
+  // Until now, because arrival_time may be too early.
+  minimum_gap_ = std::min(minimum_gap_, now - cause_start_time_);
+  set_cause(DelayCause::kExecution, std::max(std::min(arrival_time, now), cause_start_time_));
+}
+
 void DelayTrace::set_cause(DelayCause cause, TimePoint now) {
   if (std::exchange(is_started_, true)) {
     delays_.durations[static_cast<size_t>(cause_.load(std::memory_order_relaxed))] += now - cause_start_time_;
   } else {
-    delays_.preceding_idle_time = now - cause_start_time_;
+    const Duration gap = now - cause_start_time_;
+    // The gap before the first transaction began when the clock did.
+    const auto round_trip = kRoundTripFactor * (cause_start_time_ == TimePoint() ? Duration() : minimum_gap_);
+    delays_.preceding_round_trip = round_trip < gap ? std::chrono::duration_cast<Duration>(round_trip) : gap;
+    delays_.preceding_idle_time = gap - delays_.preceding_round_trip;
   }
   cause_start_time_ = now;
   cause_.store(cause, std::memory_order_relaxed);

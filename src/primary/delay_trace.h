@@ -12,7 +12,9 @@ namespace sidedb {
 
 struct TransactionDelays {
   std::array<Duration, kDelayCauseCount> durations{};  // indexed by DelayCause
-  Duration preceding_idle_time{};                      // of the session, since its previous transaction
+  // The time since the session's previous transaction has these two parts.
+  Duration preceding_round_trip{};
+  Duration preceding_idle_time{};
 
   Duration get_duration(DelayCause cause) const { return durations[static_cast<size_t>(cause)]; }
   // Of all causes except the client.
@@ -25,6 +27,9 @@ struct TransactionDelays {
 class DelayTrace {
  public:
   bool is_started() const { return is_started_; }
+  // Starts the trace if necessary. If the session was waiting for its client, the time from arrival_time on counts as
+  // execution.
+  void begin_execution(TimePoint arrival_time, TimePoint now);
   // Starts the trace if necessary. The time from now on counts for cause.
   void set_cause(DelayCause cause, TimePoint now);
   TransactionDelays finish(TimePoint now);
@@ -35,6 +40,8 @@ class DelayTrace {
   std::atomic<DelayCause> cause_ = DelayCause::kExecution;
   bool is_started_ = false;
   TimePoint cause_start_time_;
+  // The shortest time between a reply and the next request. Unlike TCP's estimate, it includes proxies and the client.
+  Duration minimum_gap_ = Duration::max();
   TransactionDelays delays_;
 };
 

@@ -53,6 +53,13 @@ double compute_excess_ratio(const LatencyCounts& counts, Duration target, double
 
 }  // namespace
 
+double find_sustained_value(const std::deque<double>& values) {
+  if (values.empty()) return 0;
+  std::vector<double> sorted_values(values.begin(), values.end());
+  std::ranges::sort(sorted_values);
+  return std::min(values.back(), sorted_values[sorted_values.size() / 2]);
+}
+
 bool LatencyTarget::is_probe_due(BulkState bulk) const {
   if (ticks_without_samples_ > 0 || bulk.has_backlog) return false;
   const bool has_target = std::ranges::any_of(signals_, [](const Signal& signal) { return signal.target > 0s; });
@@ -90,10 +97,7 @@ void LatencyTarget::run_tick(const std::vector<LatencyCounts>& cumulative_counts
   } else if (!is_unloaded && !bulk.has_backlog && has_transactions()) {
     recent_tail_ratios_.push_back(tail_ratio);
     if (recent_tail_ratios_.size() > kMedianTicks) recent_tail_ratios_.pop_front();
-    std::vector<double> sorted_ratios(recent_tail_ratios_.begin(), recent_tail_ratios_.end());
-    std::ranges::sort(sorted_ratios);
-    // A tick within the target ends a decrease at once.
-    excess_ratio_ = std::max(std::min(tail_ratio, sorted_ratios[sorted_ratios.size() / 2]), outlier_ratio);
+    excess_ratio_ = std::max(find_sustained_value(recent_tail_ratios_), outlier_ratio);
   }
 }
 

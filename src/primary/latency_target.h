@@ -9,6 +9,10 @@
 
 namespace sidedb {
 
+// The last of values, or their median if that is less: a rise counts once it has lasted, and a fall at once. Zero if
+// values is empty.
+double find_sustained_value(const std::deque<double>& values);
+
 class LatencyTarget {
  public:
   static constexpr Duration kTickInterval = 100ms;
@@ -19,8 +23,8 @@ class LatencyTarget {
       : signals_(signal_count), target_ratio_(target_percent / 100.0) {}
 
   struct BulkState {
-    bool has_work = false;    // on a machine that serves transactions
-    bool is_starved = false;  // all its budgets are near their minimum, which may mean that the targets are out of date
+    bool has_work = false;     // on a machine that serves transactions
+    bool is_starved = false;   // its budgets are near their minimum or keep falling, so the targets may be out of date
     bool has_backlog = false;  // latencies then say nothing about bulk work, or about the unloaded state
   };
   // cumulative_counts has one histogram for each signal, with all samples so far.

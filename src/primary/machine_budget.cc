@@ -8,9 +8,13 @@ namespace sidedb {
 namespace {
 
 // The weight that older samples keep in each tick.
-constexpr double kRecentDecay = 0.6;
-constexpr double kUnloadedDecay = 0.9;  // only in unloaded ticks
+constexpr double kUnloadedDecay = 0.97;
 constexpr double kPeakLimitDecay = 0.995;
+// A node reports one round trip in a tick, and a single slow sample is no evidence against its machine.
+constexpr size_t kDelayMedianTicks = 5;
+// A delay that keeps the second fraction while the usage falls to the first has another cause than bulk work.
+constexpr double kTestedUsageFraction = 0.4;
+constexpr double kUnchangedDelayFraction = 0.7;
 
 // About how often a transaction meets each kind of delay.
 constexpr double kCpuWaitsPerTransaction = 10;
@@ -31,9 +35,13 @@ constexpr double kInitialDiskBytesPerSecond = 200e6;
 constexpr double kInitialBytesPerSecond = 32e6;
 // A limit is reached at this fraction of it. One far above the usage would let bursts through, and take long to fall.
 constexpr double kReachedFraction = 0.85;
+// The same while streams wait for the network. An upload goes to several servers, so each is often idle for another.
+constexpr double kThrottledReachedFraction = 0.3;
 // Below its initial value or half of its recent peak, a limit grows this much faster. So a stall costs little
 // throughput.
 constexpr double kRecoveryFactor = 4;
+// The same in its slow start. A limit then grows tenfold in under 2 s.
+constexpr double kSlowStartFactor = 6;
 
 }  // namespace
 
@@ -43,18 +51,16 @@ void DelayMonitor::add_delays(const DelayTotal& delays) {
 }
 
 void DelayMonitor::run_tick(bool is_unloaded) {
-  const auto add_current = [&](WeightedTotal& total, double decay) {
-    total = {total.microseconds * decay + current_.microseconds, total.count * decay + current_.count};
-  };
-  add_current(recent_, kRecentDecay);
-  if (is_unloaded) add_current(unloaded_, kUnloadedDecay);
-  current_ = {};
+  const WeightedTotal current = std::exchange(current_, {});
+  if (unloaded_.count > 1) unloaded_ = {unloaded_.microseconds * kUnloadedDecay, unloaded_.count * kUnloadedDecay};
+  if (is_unloaded) unloaded_ = {unloaded_.microseconds + current.microseconds, unloaded_.count + current.count};
+  const bool has_samples = current.count > 0 && unloaded_.count > 0;
+  recent_added_microseconds_.push_back(
+      has_samples ? std::max(current.microseconds / current.count - unloaded_.microseconds / unloaded_.count, 0.0) : 0);
+  if (recent_added_microseconds_.size() > kDelayMedianTicks) recent_added_microseconds_.pop_front();
 }
 
-double DelayMonitor::get_added_microseconds() const {
-  if (recent_.count < 1 || unloaded_.count < 1) return 0;
-  return std::max(recent_.microseconds / recent_.count - unloaded_.microseconds / unloaded_.count, 0.0);
-}
+double DelayMonitor::get_added_microseconds() const { return find_sustained_value(recent_added_microseconds_); }
 
 void MachineBudget::add_delays(const ForegroundDelays& delays) {
   cpu_waits_.add_delays(delays.cpu_waits);
@@ -64,7 +70,8 @@ void MachineBudget::add_delays(const ForegroundDelays& delays) {
   cpu_microseconds_ += delays.cpu_microseconds;
 }
 
-void MachineBudget::run_tick(const ResourceAmounts& usage, double runnable_threads, bool is_unloaded) {
+void MachineBudget::run_tick(const ResourceAmounts& usage, double runnable_threads, bool has_waiting_streams,
+                             bool is_unloaded) {
   for (DelayMonitor* monitor : {&cpu_waits_, &disk_reads_, &disk_writes_, &round_trips_})
     monitor->run_tick(is_unloaded);
   const double used_cores = std::exchange(cpu_microseconds_, 0) / (LatencyTarget::kTickInterval / 1us);
@@ -77,7 +84,9 @@ void MachineBudget::run_tick(const ResourceAmounts& usage, double runnable_threa
   for (const Resource resource : kResources) {
     ResourceState& state = get_state(resource);
     state.usage = usage[resource];
+    state.is_throttled = resource == Resource::kNetwork && has_waiting_streams;
     state.peak_limit = std::max(state.peak_limit * kPeakLimitDecay, state.limit);
+    if (is_unloaded) state.unrelated_microseconds = 0;
   }
 }
 
@@ -87,6 +96,10 @@ bool MachineBudget::is_used(Resource resource) const {
 
 double MachineBudget::estimate_added_microseconds(Resource resource) const {
   if (!is_used(resource)) return 0;
+  return std::max(measure_added_microseconds(resource) - get_state(resource).unrelated_microseconds, 0.0);
+}
+
+double MachineBudget::measure_added_microseconds(Resource resource) const {
   if (resource == Resource::kCpu) {
     // Busy cores also lengthen disk requests. They are a suspect once a lower disk limit has not removed that delay.
     const bool is_disk_restricted = get_limit(Resource::kDisk) < get_initial_limit(Resource::kDisk);
@@ -99,17 +112,41 @@ double MachineBudget::estimate_added_microseconds(Resource resource) const {
          kDiskWritesPerTransaction * disk_writes_.get_added_microseconds();
 }
 
+void MachineBudget::check_effect_of_decrease(Resource resource) {
+  ResourceState& state = get_state(resource);
+  const DelaySample sample{state.usage, measure_added_microseconds(resource)};
+  if (sample.added_microseconds == 0) return;
+  if (sample.usage <= kTestedUsageFraction * state.reference.usage) {
+    if (sample.added_microseconds >= kUnchangedDelayFraction * state.reference.added_microseconds) {
+      state.unrelated_microseconds = sample.added_microseconds;
+    }
+    state.reference = sample;
+  } else if (sample.usage > state.reference.usage) {
+    state.reference = sample;
+  }
+}
+
+void MachineBudget::end_slow_start(Resource resource) {
+  if (is_used(resource)) get_state(resource).is_in_slow_start = false;
+}
+
 void MachineBudget::adjust_limit(Resource resource, double step) {
   if (!is_used(resource)) return;
   ResourceState& state = get_state(resource);
   const double limit = get_limit(resource);
-  if (state.usage < kReachedFraction * limit) {
+  if (step < 0) check_effect_of_decrease(resource);
+  const double reached_limit = state.usage / (state.is_throttled ? kThrottledReachedFraction : kReachedFraction);
+  if (reached_limit < limit) {
     const bool is_oversubscribed = resource == Resource::kCpu && runnable_threads_ > kMaximumThreadsPerCore * limit;
     // The less of a limit is used, the less a slow tick says about it, and the next phase of a load may need it.
     if (step < 0 || limit >= get_initial_limit(resource)) step = std::min(step * state.usage / limit, 0.0);
     if (is_oversubscribed) step = std::min(step, kOversubscriptionStep);
   }
-  if (step > 0 && limit < std::max(get_initial_limit(resource), state.peak_limit / 2)) step *= kRecoveryFactor;
+  if (step > 0 && limit < std::max(get_initial_limit(resource), state.peak_limit / 2)) {
+    step *= kRecoveryFactor;
+  } else if (step > 0 && state.is_in_slow_start) {
+    step = std::clamp(std::log(reached_limit / limit), step, kSlowStartFactor * step);
+  }
   state.limit = std::max(limit * std::exp(step), kMinimumLimits[resource]);
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
 #include "runtime/bulk_messages.h"
 
@@ -21,12 +22,12 @@ struct ResourceAmounts {
   std::array<double, kResources.size()> values{};
 };
 
-// Compares the recent mean of one kind of delay with its mean without bulk work.
+// Compares one kind of delay in the latest ticks with its mean without bulk work.
 class DelayMonitor {
  public:
   void add_delays(const DelayTotal& delays);
   void run_tick(bool is_unloaded);
-  // Zero without samples of both kinds, or if the recent mean is the smaller one.
+  // Zero unless the last tick and most of the latest ones were slower than without bulk work.
   double get_added_microseconds() const;
 
  private:
@@ -35,8 +36,8 @@ class DelayMonitor {
     double count = 0;
   };
 
-  WeightedTotal current_;  // since the last tick
-  WeightedTotal recent_;
+  WeightedTotal current_;                         // since the last tick
+  std::deque<double> recent_added_microseconds_;  // of the latest ticks
   WeightedTotal unloaded_;
 };
 
@@ -47,18 +48,20 @@ class MachineBudget {
 
   void set_core_count(uint32_t core_count) { core_count_ = core_count; }
   void add_delays(const ForegroundDelays& delays);
-  // runnable_threads: the bulk threads that ran or waited for a core.
-  void run_tick(const ResourceAmounts& usage, double runnable_threads, bool is_unloaded);
+  // runnable_threads: the bulk threads that ran or waited for a core. has_waiting_streams: for the network's limit.
+  void run_tick(const ResourceAmounts& usage, double runnable_threads, bool has_waiting_streams, bool is_unloaded);
   // Returns to the initial limits, for bulk work that may be of another kind.
   void reset_limits() { resources_ = {}; }
 
   // Whether bulk work uses enough of resource to matter.
   bool is_used(Resource resource) const;
-  // An estimate of what resource adds to a transaction, compared with no bulk work. Zero unless it is used.
+  // An estimate of what bulk work on resource adds to a transaction. Zero unless it is used.
   double estimate_added_microseconds(Resource resource) const;
   // Changes the logarithm of the limit by step. Beyond its initial value it grows only while bulk work reaches it. It
   // does not change while the resource is not used, so each phase of a load finds the limit that it had left.
   void adjust_limit(Resource resource, double step);
+  // Until this call, and after reset_limits(), the limit grows at its fastest.
+  void end_slow_start(Resource resource);
   double get_limit(Resource resource) const;
   // The cores that bulk threads may use: those that transactions do not need. Unlike the limit of kCpu, which is a
   // mean, it bounds bursts.
@@ -67,13 +70,27 @@ class MachineBudget {
   bool is_starved() const;
 
  private:
+  // A delay, and the usage beside which it was measured.
+  struct DelaySample {
+    double usage = 0;
+    double added_microseconds = 0;
+  };
+
   struct ResourceState {
     double limit = 0;  // zero for the initial one
     double usage = 0;
+    bool is_throttled = false;
+    bool is_in_slow_start = true;
     double peak_limit = 0;  // older ticks weigh less
+    DelaySample reference;  // from before the latest decreases of the limit
+    // The part of the delay that a lower limit did not remove, such as a hypervisor's. The next probe measures it.
+    double unrelated_microseconds = 0;
   };
 
   double get_initial_limit(Resource resource) const;
+  // Compared with no bulk work, whatever the cause.
+  double measure_added_microseconds(Resource resource) const;
+  void check_effect_of_decrease(Resource resource);
   ResourceState& get_state(Resource resource) { return resources_[static_cast<size_t>(resource)]; }
   const ResourceState& get_state(Resource resource) const { return resources_[static_cast<size_t>(resource)]; }
 

@@ -36,7 +36,11 @@ void LoopMetrics::add_transaction(const TransactionDelays& delays) {
   transaction_latency.record_latency(server_time);
   session_busy_microseconds.add(std::min(server_time + delays.get_duration(DelayCause::kClient), kMaximumCountedTime) /
                                 1us);
-  session_idle_microseconds.add(std::min(delays.preceding_idle_time, kMaximumCountedTime) / 1us);
+  // A longer round trip is the pause of a rarely used session.
+  const Duration gap = delays.preceding_round_trip + delays.preceding_idle_time;
+  const Duration round_trip = gap < kMaximumCountedTime ? delays.preceding_round_trip : Duration();
+  session_round_trip_microseconds.add(round_trip / 1us);
+  session_idle_microseconds.add((std::min(gap, kMaximumCountedTime) - round_trip) / 1us);
 }
 
 void LoopMetrics::add_slow_transaction(const TransactionDelays& delays) {

@@ -43,7 +43,9 @@ class LatencyHistogram {
 // The time that sessions have spent in and between their transactions.
 struct SessionOccupancy {
   uint64_t busy_microseconds = 0;
+  uint64_t round_trip_microseconds = 0;
   uint64_t idle_microseconds = 0;
+  uint64_t transaction_count = 0;
 };
 
 // The totals of all loops.
@@ -72,6 +74,7 @@ struct LoopMetrics {
   Counter slow_transactions;
   std::array<Counter, kDelayCauseCount> slow_microseconds;
   Counter session_busy_microseconds;
+  Counter session_round_trip_microseconds;
   Counter session_idle_microseconds;
 
   void add_transaction(const TransactionDelays& delays);

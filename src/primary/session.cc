@@ -12,6 +12,7 @@
 #include "primary/sequence_rollback.h"
 #include "runtime/busy_polling.h"
 #include "runtime/detachable_section.h"
+#include "runtime/event_time.h"
 #include "types/big_endian.h"
 
 namespace sidedb {
@@ -80,7 +81,7 @@ void Session::set_isolation_level(IsolationLevel level) {
 }
 
 void Session::begin_statement() {
-  owner_.get_trace().set_cause(DelayCause::kExecution, get_monotonic_time());
+  owner_.get_trace().begin_execution(earliest_event_time, get_monotonic_time());
   unconfirmed_round_ = shared_.log.get_next_round();
   // No commit will confirm this statement, so its round can overlap its execution and its cache misses.
   if (is_interactive_) shared_.log.request_confirmation(unconfirmed_round_, Lsn());
@@ -128,7 +129,7 @@ Task<Status> Session::commit() {
     status = co_await offload_->commit_prepared_load();
   } else if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
-    owner_.get_trace().set_cause(DelayCause::kExecution, start_time);
+    owner_.get_trace().begin_execution(earliest_event_time, start_time);
     // Only in a pipeline. Otherwise the previous reply has waited, when the session had no locks.
     if (write_debt_.needs_delay()) {
       const TracedWait wait(owner_.get_trace(), DelayCause::kLog);

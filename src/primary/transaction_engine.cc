@@ -222,6 +222,8 @@ ForegroundLatencies TransactionEngine::get_latencies() const {
     state->metrics.commit_latency.add_to_counts(latencies.commits);
     latencies.occupancy.busy_microseconds += state->metrics.session_busy_microseconds.get_value();
     latencies.occupancy.idle_microseconds += state->metrics.session_idle_microseconds.get_value();
+    latencies.occupancy.round_trip_microseconds += state->metrics.session_round_trip_microseconds.get_value();
+    latencies.occupancy.transaction_count += state->metrics.transactions.get_value();
   }
   return latencies;
 }

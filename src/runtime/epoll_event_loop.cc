@@ -8,6 +8,7 @@
 #include <array>
 
 #include "common/check.h"
+#include "runtime/event_time.h"
 #include "runtime/system_clock.h"
 #include "runtime/thread_priority.h"
 
@@ -22,6 +23,8 @@ constexpr Duration kTimeSlicedPollInterval = 500us;
 // On a saturated loop, a background callback starts this often.
 constexpr Duration kBackgroundInterval = 1ms;
 constexpr Duration kLongWorkCpuTime = 1ms;
+// A longer poll has waited for its events.
+constexpr Duration kMaximumPollDuration = 50us;
 constexpr size_t kMaximumEventsPerPoll = 128;
 
 }  // namespace
@@ -61,12 +64,16 @@ EpollEventLoop::Resolver& EpollEventLoop::get_resolver(const std::string& host) 
 
 void EpollEventLoop::run_until_handover() {
   TimePoint now;
+  TimePoint poll_time = earliest_event_time = TimePoint::max();
   for (TimePoint next_poll_time; !is_stopped_.load(std::memory_order_relaxed);) {
     run_taken_callbacks();  // a detached thread may have left some
     const bool polls = ready_callbacks_.empty() || now >= next_poll_time;
     if (polls) {
+      const TimePoint start_time = read_system_clock();
       poll_descriptors();
       now = read_system_clock();
+      earliest_event_time = now - start_time > kMaximumPollDuration ? now : poll_time;
+      poll_time = now;
     }
     take_remote_callbacks();
     if (!background_callbacks_.empty() && (ready_callbacks_.empty() || now >= background_deadline_)) {

@@ -20,6 +20,8 @@ class BulkBudgetTest : public testing::Test {
     NodeName node;
     ResourceAmounts demands;
     ResourceAmounts capacities{{16, 500e6, 100e6}};
+    double unrelated_round_trip_microseconds = 0;  // that transactions do not meet
+    double upload_duty_cycle = 1;                  // the fraction of the time in which its streams have data
     ResourceAmounts usage;
     ResourceAmounts mean_usage;  // during the last run_ticks()
   };
@@ -41,7 +43,10 @@ class BulkBudgetTest : public testing::Test {
                                                                 tail_delay_per_thread_ * tail_threads));
         histogram_.record_latency(samples_.back());
       }
-      occupancy_.busy_microseconds += static_cast<uint64_t>((1 - idle_fraction_) * kPoolMicrosecondsPerTick);
+      const double busy_fraction = samples_per_tick > 0 ? 1 - idle_fraction_ - round_trip_fraction_ : 0;
+      occupancy_.transaction_count += samples_per_tick;
+      occupancy_.busy_microseconds += static_cast<uint64_t>(busy_fraction * kPoolMicrosecondsPerTick);
+      occupancy_.round_trip_microseconds += static_cast<uint64_t>(round_trip_fraction_ * kPoolMicrosecondsPerTick);
       occupancy_.idle_microseconds += static_cast<uint64_t>(idle_fraction_ * kPoolMicrosecondsPerTick);
       ForegroundLatencies latencies{.occupancy = occupancy_};
       histogram_.add_to_counts(latencies.transactions);
@@ -68,17 +73,17 @@ class BulkBudgetTest : public testing::Test {
                           .used_cores = std::min(cores, available_cores_),
                           .paused_threads = cores > available_cores_ ? 0 : std::max(threads - cores, 0.0),
                           .disk_bytes_per_second = machine.usage[Resource::kDisk]};
-    const BulkLimits limits = *governor_.accept_report({machine.node,
-                                                        make_load_usage(usage),
-                                                        64,
-                                                        {machine.usage[Resource::kNetwork], bytes_per_second > 0},
-                                                        {measure_delay(Resource::kCpu, 100),
-                                                         measure_delay(Resource::kDisk, 1000),
-                                                         {},
-                                                         measure_delay(Resource::kNetwork, 500)}},
-                                                       TimePoint());
+    DelayTotal round_trips = measure_delay(Resource::kNetwork, 500);
+    round_trips.microseconds += static_cast<uint64_t>(round_trips.count * machine.unrelated_round_trip_microseconds);
+    const BulkLimits limits = *governor_.accept_report(
+        {machine.node,
+         make_load_usage(usage),
+         64,
+         {machine.usage[Resource::kNetwork], bytes_per_second > machine.usage[Resource::kNetwork]},
+         {measure_delay(Resource::kCpu, 100), measure_delay(Resource::kDisk, 1000), {}, round_trips}},
+        TimePoint());
     machine.usage = {{std::min(threads, limits.cores), std::min(disk_bytes_per_second, limits.disk_bytes_per_second),
-                      std::min(bytes_per_second, limits.network_bytes_per_second)}};
+                      std::min(bytes_per_second, machine.upload_duty_cycle * limits.network_bytes_per_second)}};
     return std::max({get_slowdown(Resource::kCpu), get_slowdown(Resource::kDisk), get_slowdown(Resource::kNetwork)});
   }
 
@@ -105,6 +110,7 @@ class BulkBudgetTest : public testing::Test {
   std::vector<Duration> samples_;     // of the last run_ticks()
   SessionOccupancy occupancy_;
   double idle_fraction_ = 0.5;
+  double round_trip_fraction_ = 0;
   bool shows_delays_ = true;
   bool do_cores_delay_only_the_disk_ = false;
   double available_cores_ = INFINITY;
@@ -215,8 +221,96 @@ TEST_F(BulkBudgetTest, AClosedLoopClientDoesNotStarveBulkWork) {
   run_ticks(50, 0);
   run_ticks(50, 16);
   idle_fraction_ = 0.03;
-  run_ticks(BacklogDetector::kMaximumBacklogTicks + 1, 16);
+  run_ticks(BacklogDetector::kMaximumUnexplainedTicks + 1, 16);
   EXPECT_GT(run_ticks(500, 16), 13);
+}
+
+TEST_F(BulkBudgetTest, AClosedLoopClientBelowTheEarlierRateDoesNotStarveBulkWork) {
+  run_ticks(50, 0);
+  run_ticks(50, 16);
+  idle_fraction_ = 0.03;
+  run_ticks(BacklogDetector::kMaximumBacklogTicks + 1, 16, 100);
+  EXPECT_GT(run_ticks(500, 16, 100), 13);
+}
+
+TEST_F(BulkBudgetTest, YieldsToABacklogOfClientsWithALongRoundTrip) {
+  round_trip_fraction_ = 0.15;
+  run_ticks(50, 0);
+  run_ticks(50, 16);
+  round_trip_fraction_ = 0.35;
+  idle_fraction_ = 0.02;
+  run_ticks(1, 16, 2000);
+  EXPECT_LE(run_ticks(50, 16, 2000), MachineBudget::kMinimumLimits[Resource::kCpu] + 1e-6);
+  EXPECT_EQ(get_metric("bulk_limit_millithreads"), 500);
+}
+
+TEST_F(BulkBudgetTest, StaysAtTheMinimumUntilALongBacklogHasDrained) {
+  run_ticks(50, 0);
+  run_ticks(50, 16);
+  const uint64_t target = get_metric("transaction_latency_target_us");
+  idle_fraction_ = 0.03;
+  unloaded_latency_ = 20ms;
+  run_ticks(1, 16, 500);
+  // Half of the transactions are served for 35 s, with a stall and a tick of idle sessions. They drain in another 35 s.
+  for (const auto& [tick_count, samples_per_tick, idle_fraction] :
+       {std::tuple(200, 500, 0.03), {10, 0, 0}, {50, 500, 0.03}, {1, 500, 0.5}, {90, 500, 0.03}, {350, 1500, 0.03}}) {
+    idle_fraction_ = idle_fraction;
+    EXPECT_LE(run_ticks(tick_count, 16, samples_per_tick), MachineBudget::kMinimumLimits[Resource::kCpu] + 1e-6);
+  }
+  EXPECT_EQ(get_metric("transaction_latency_target_us"), target);
+  idle_fraction_ = 0.5;
+  unloaded_latency_ = 1ms;
+  EXPECT_GT(run_ticks(20, 16), 8);
+}
+
+TEST_F(BulkBudgetTest, ASuspectDoesNotProtectTheOtherLimits) {
+  for (SimulatedMachine& machine : machines_) machine.capacities = {{INFINITY, INFINITY, INFINITY}};
+  run_ticks(50, 0);
+  for (SimulatedMachine& machine : machines_) machine.demands[Resource::kNetwork] = 400e6;
+  run_ticks(95, 0);
+  // The second machine's delay grows so fast that it remains the suspect.
+  unloaded_latency_ = 10ms;
+  for (int tick = 0; tick < 30; ++tick) {
+    machines_[1].unrelated_round_trip_microseconds = 1000 * (tick + 1);
+    machines_[1].upload_duty_cycle = 0.05;
+    run_ticks(1, 0);
+  }
+  EXPECT_LE(machines_[0].usage[Resource::kNetwork], MachineBudget::kMinimumLimits[Resource::kNetwork]);
+}
+
+TEST_F(BulkBudgetTest, OneSlowRoundTripDoesNotSingleOutAMachine) {
+  for (SimulatedMachine& machine : machines_) machine.capacities = {{INFINITY, INFINITY, INFINITY}};
+  run_ticks(50, 0);
+  for (SimulatedMachine& machine : machines_) machine.demands[Resource::kNetwork] = 400e6;
+  run_ticks(80, 0);
+  unloaded_latency_ = 3ms;
+  machines_[1].unrelated_round_trip_microseconds = 50'000;
+  run_ticks(1, 0);
+  machines_[1].unrelated_round_trip_microseconds = 0;
+  run_ticks(6, 0);
+  EXPECT_NEAR(machines_[1].usage[Resource::kNetwork] / machines_[0].usage[Resource::kNetwork], 1, 0.01);
+}
+
+TEST_F(BulkBudgetTest, StopsLoweringALimitThatDoesNotReduceItsDelay) {
+  // The first machine's cores slow transactions, but only the second machine reports a delay.
+  shows_delays_ = false;
+  machines_[1].capacities = {{INFINITY, INFINITY, INFINITY}};
+  run_ticks(50, 0);
+  machines_[1].demands[Resource::kNetwork] = 400e6;
+  run_ticks(20, 16);
+  machines_[1].unrelated_round_trip_microseconds = 5000;
+  run_ticks(40, 48);
+  run_ticks(30, 48);
+  EXPECT_GT(machines_[1].mean_usage[Resource::kNetwork], 60e6);
+}
+
+TEST_F(BulkBudgetTest, ReachesTenTimesTheInitialNetworkLimitInTwoSeconds) {
+  machines_[0].capacities = {{INFINITY, INFINITY, INFINITY}};
+  run_ticks(50, 0);
+  machines_[0].demands[Resource::kNetwork] = 1e9;
+  machines_[0].upload_duty_cycle = 0.5;
+  run_ticks(20, 0);
+  EXPECT_GT(get_metric("bulk_limit_network_bytes_per_second"), 320e6);
 }
 
 TEST_F(BulkBudgetTest, MeasuresTheUnloadedLatencyWhenBulkWorkStartedFirst) {
@@ -263,7 +357,8 @@ TEST_F(BulkBudgetTest, StaysNearTheDemand) {
   run_ticks(150, 20);
   EXPECT_NEAR(get_metric("bulk_limit_millithreads"), 24'000, 1000);
   EXPECT_NEAR(get_metric("bulk_limit_disk_bytes_per_second"), 1.2e9, 0.05e9);
-  EXPECT_NEAR(get_metric("bulk_limit_network_bytes_per_second"), 120e6, 5e6);
+  // The slow start overshoots by the steps of one report's delay.
+  EXPECT_NEAR(get_metric("bulk_limit_network_bytes_per_second"), 130e6, 15e6);
 }
 
 TEST(BulkGovernorTest, ConfinesBulkWorkToTheCoresThatTransactionsDoNotNeed) {

@@ -22,6 +22,35 @@ TEST(DelayTraceTest, DividesTheTimeByCauseAndStartsAgainAfterFinishing) {
   EXPECT_EQ(trace.finish(start + 1s + 2ms).format_causes(), "log 2.0 ms");
 }
 
+TEST(DelayTraceTest, CountsTheWaitForTheEventLoopAsExecution) {
+  DelayTrace trace;
+  const TimePoint start(1h);
+  trace.begin_execution(start, start + 5ms);
+  trace.set_cause(DelayCause::kClient, start + 6ms);
+  trace.begin_execution(start + 8ms, start + 11ms);
+  EXPECT_EQ(trace.finish(start + 12ms).format_causes(), "execution 10.0 ms, client 2.0 ms");
+
+  // The loop's previous poll was before the reply.
+  trace.begin_execution(start + 11ms, start + 20ms);
+  const TransactionDelays delays = trace.finish(start + 21ms);
+  EXPECT_EQ(delays.get_server_time(), 9ms);
+  EXPECT_EQ(delays.preceding_round_trip + delays.preceding_idle_time, 0ms);
+}
+
+TEST(DelayTraceTest, SeparatesTheRoundTripFromTheIdleTime) {
+  DelayTrace trace;
+  TimePoint now(1h);
+  const auto run_transaction = [&](Duration gap) {
+    now += gap;
+    trace.begin_execution(now, now);
+    return trace.finish(now += 5ms);
+  };
+  EXPECT_EQ(run_transaction(0ms).preceding_round_trip, 0ms);
+  EXPECT_EQ(run_transaction(4ms).preceding_idle_time, 0ms);
+  EXPECT_EQ(run_transaction(20ms).preceding_idle_time, 14ms);
+  EXPECT_EQ(run_transaction(5ms).preceding_round_trip, 5ms);
+}
+
 TEST(DelayTraceTest, AWaiterLearnsWhatDelaysTheHolder) {
   for (const auto& [holder_cause, expected_cause] : {std::pair(DelayCause::kExecution, DelayCause::kLockExecution),
                                                      {DelayCause::kClient, DelayCause::kLockClient},
