@@ -41,8 +41,10 @@ def main() -> None:
     trace = read_trace(arguments.directory)
     print_hosts(trace)
     print_time_table(trace, arguments.first_step)
-    if text := next(arguments.directory.rglob("figures.json")).read_text():
-        figures = json.loads(text)
+    paths = [path for name in ("figures.json", "unchecked-figures.json") for path in arguments.directory.rglob(name)]
+    if path := next((path for path in paths if path.stat().st_size > 0), None):
+        print(f"From {path.name}:")
+        figures = json.loads(path.read_text())
         if "timeline" in figures:
             print_summary(figures)
             print_phases(figures["timeline"])

@@ -42,8 +42,10 @@ class Usage:
         self.cpu_ticks += ticks
         self.host_count += 1
         self.core_count += round(ticks.total() / TICKS_PER_SECOND / seconds)
-        interfaces = {name: counters for name, counters in first["network"].items() if name != "lo"}
-        interface = max(interfaces, key=lambda name: interfaces[name]["sent_bytes"], default="lo")
+        packet_counts = {
+            name: last["network"][name]["packets"] - counters["packets"] for name, counters in first["network"].items()
+        }
+        interface = max(packet_counts.keys() - {"lo"}, key=packet_counts.__getitem__, default="lo")
         for before, after in [(first["disk"], last["disk"]), (first["network"][interface], last["network"][interface])]:
             self.rates.update({name: (after[name] - before[name]) / seconds for name in before})
         for before, after in itertools.pairwise(samples):

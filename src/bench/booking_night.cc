@@ -22,6 +22,7 @@ constexpr double kCollectionTimeoutSeconds = 120;
 // kOverloadSeconds.
 constexpr double kOverloadBacklogSeconds = 0.5;
 constexpr double kOverloadSeconds = 10;
+constexpr double kRateReductionFactor = 0.8;
 
 // Prints the current step and the transactions' rate and p99: in place on a terminal, and otherwise as a line every 5
 // s. Each change of the step is then a line too, from which bench/multi_host takes the phases' times.
@@ -102,13 +103,16 @@ class BookingNight {
     std::vector<PublishWindow> publishes;
     publishes.reserve(refreshes.size());
     for (const LoadRecord& refresh : refreshes) publishes.push_back(refresh.publish);
+    measurements_.failed_transactions = summarize_problems(client_.get_failures());
+    measurements_.failed_loads = summarize_problems(loader_.get_failures());
+    measurements_.wrong_answers = summarize_problems(night_.wrong_answers);
+    if (options_.report_before_final_check) options_.report_before_final_check(measurements_);
     SIDEDB_TRY(loader_.verify_published_once());
     progress_.set_step("checking every row");
     SIDEDB_ASSIGN(measurements_.final_row_count,
                   verify_final_state(night_, checker, dispatcher_, measurements_.transactions, publishes,
                                      cluster_.format_scan_url()));
     verify_no_orphans();
-    measurements_.failed_transactions = summarize_problems(client_.get_failures());
     measurements_.wrong_answers = summarize_problems(night_.wrong_answers);
     return std::move(measurements_);
   }
@@ -123,7 +127,7 @@ class BookingNight {
 
   // Transactions keep adding small compactions, so each server needs to have been without any only once.
   // A server that is down is not waited for. A lost machine refuses no connection, and only stays silent.
-  Status wait_for_compaction(const std::string& metric) {
+  Status wait_for_page_servers(const std::function<bool(const NodeStatus&)>& has_finished) {
     const double deadline = night_.get_time() + kCompactionTimeoutSeconds;
     std::map<NodeName, double> answer_times;
     for (std::vector<NodeConfig> busy_servers = page_servers_; !busy_servers.empty();) {
@@ -137,12 +141,32 @@ class BookingNight {
       std::erase_if(busy_servers, [&](const NodeConfig& server) {
         const Result<NodeStatus>& status = statuses.at(server.name);
         if (status || !answer_times.contains(server.name)) answer_times[server.name] = night_.get_time();
-        if (status) return status->get_metric(metric) == 0;
+        if (status) return has_finished(*status);
         return status.has_error(ErrorCode::kUnavailable) ||
                night_.get_time() - answer_times[server.name] > kServerSilenceSeconds;
       });
     }
     return Ok{};
+  }
+
+  Status wait_for_compaction() {
+    return wait_for_page_servers(
+        [](const NodeStatus& status) { return status.get_metric("pending_compactions") == 0; });
+  }
+
+  // A server does not count a merge as pending while an old read lease defers it, and a lease outlasts its query. So
+  // its history horizon must have passed the last publish too, unless a snapshot from before the night holds it back.
+  Status wait_for_refresh_merges() {
+    const Lsn publish_lsn = measurements_.refreshes.back().publish_lsn;
+    Lsn night_begin_lsn;
+    for (const auto& [node, status] : measurements_.first_idle.begin.statuses) {
+      if (status) night_begin_lsn = std::max(night_begin_lsn, Lsn(status->get_metric("applied_lsn")));
+    }
+    return wait_for_page_servers([&](const NodeStatus& status) {
+      const Lsn horizon(status.get_metric("history_horizon_lsn"));
+      return (horizon >= publish_lsn || horizon < night_begin_lsn) &&
+             status.get_metric("pending_load_compactions") == 0;
+    });
   }
 
   // Returns false after timeout_seconds.
@@ -169,20 +193,41 @@ class BookingNight {
     if (!wait_until(kCollectionTimeoutSeconds, is_collected)) night_.wrong_answers.add_problem(orphan);
   }
 
-  Status measure_transactions(const ScanChecker& checker) {
-    const FaultMonitor fault_monitor(night_, cluster_, loop_);
+  void stop_client() { std::ranges::copy(client_.stop(), std::back_inserter(measurements_.transactions)); }
+
+  Status measure_first_idle_period(std::optional<TimelineSampler>& sampler) {
     const std::string url =
         options_.uses_gateway ? cluster_.format_stable_primary_url() : cluster_.format_primary_url();
-    SIDEDB_TRY(client_.start({url, options_.rate, options_.connection_count, options_.is_interactive}));
-    progress_.set_step("warming up");
+    progress_.set_step(fmt::format("warming up at {:.0f} transactions/s", measurements_.offered_rate));
+    SIDEDB_TRY(client_.start({url, measurements_.offered_rate, options_.connection_count, options_.is_interactive}));
     SIDEDB_TRY(run_without_bulk_work(options_.idle_seconds / 2));
-    SIDEDB_TRY(wait_for_compaction("pending_compactions"));
-    TimelineSampler sampler(night_, cluster_, loop_);
+    SIDEDB_TRY(wait_for_compaction());
+    sampler.emplace(night_, cluster_, loop_);
     SIDEDB_ASSIGN(measurements_.first_idle, measure_idle_period("idle, before the refreshes"));
+    return Ok{};
+  }
+
+  // The first failure may have a passing cause, such as a failover, so the rate falls only from the second on.
+  Status repeat_first_idle_period_until_valid(std::optional<TimelineSampler>& sampler) {
+    measurements_.offered_rate = options_.rate;
+    for (size_t attempt = 1;; ++attempt) {
+      const Status status = measure_first_idle_period(sampler);
+      if (status || !options_.minimum_rate) return status;
+      if (attempt > 1) measurements_.offered_rate *= kRateReductionFactor;
+      if (measurements_.offered_rate < *options_.minimum_rate) return status;
+      progress_.set_step(fmt::format("repeating the idle period: {}", status.get_error().message));
+      stop_client();
+    }
+  }
+
+  Status measure_transactions(const ScanChecker& checker) {
+    const FaultMonitor fault_monitor(night_, cluster_, loop_);
+    std::optional<TimelineSampler> sampler;
+    SIDEDB_TRY(repeat_first_idle_period_until_valid(sampler));
     SIDEDB_TRY(measure_loaded_period(checker, fault_monitor));
     SIDEDB_ASSIGN(measurements_.second_idle, measure_idle_period("idle, after the refreshes"));
-    measurements_.timeline = sampler.stop();
-    measurements_.transactions = client_.stop();
+    measurements_.timeline = sampler->stop();
+    stop_client();
     measurements_.faults = fault_monitor.list_faults();
     return Ok{};
   }
@@ -197,7 +242,7 @@ class BookingNight {
 
   // Lasts until the analysts have run all queries once, on average.
   Status measure_scans_alone(const ScanChecker& checker) {
-    SIDEDB_TRY(wait_for_compaction("pending_compactions"));
+    SIDEDB_TRY(wait_for_compaction());
     progress_.set_step("analysts alone");
     measurements_.scans_alone.begin = sample_cluster();
     AnalystPool analysts(night_, checker, cluster_.format_scan_url(), options_.analyst_count);
@@ -216,7 +261,8 @@ class BookingNight {
   Status run_without_bulk_work(double seconds) {
     double recovery_time = night_.get_time();
     const auto is_overloaded = [&] {
-      if (client_.get_pending_count() <= options_.rate * kOverloadBacklogSeconds + options_.connection_count) {
+      if (client_.get_pending_count() <=
+          measurements_.offered_rate * kOverloadBacklogSeconds + options_.connection_count) {
         recovery_time = night_.get_time();
       }
       return measurements_.refreshes.empty() && night_.get_time() - recovery_time > kOverloadSeconds;
@@ -225,7 +271,8 @@ class BookingNight {
     return make_error(ErrorCode::kInsufficientResources,
                       "overloaded without any bulk work: {} transactions are waiting after {} s of backlog; lower "
                       "--rate ({}) or raise --connections ({})",
-                      client_.get_pending_count(), kOverloadSeconds, options_.rate, options_.connection_count);
+                      client_.get_pending_count(), kOverloadSeconds, measurements_.offered_rate,
+                      options_.connection_count);
   }
 
   Result<NightPeriod> measure_idle_period(const std::string& step) {
@@ -242,11 +289,10 @@ class BookingNight {
     for (uint64_t refresh_id = 1; refresh_id <= options_.refresh_count; ++refresh_id) {
       SIDEDB_ASSIGN(measurements_.refreshes.emplace_back(), loader_.load_refresh(refresh_id));
     }
-    // Page servers do not count a merge that a slow query's snapshot defers, so the night would leave out that work.
     progress_.set_step("waiting for the queries that began before the last publish");
     wait_until(kCompactionTimeoutSeconds,
                [&] { return !analysts.has_query_from_before(measurements_.refreshes.back().publish.end_time); });
-    SIDEDB_TRY(wait_for_compaction("pending_load_compactions"));
+    SIDEDB_TRY(wait_for_refresh_merges());
     progress_.set_step("waiting for the repair of shards");
     wait_until(kRepairTimeoutSeconds, [&] {
       return std::ranges::none_of(fault_monitor.list_faults(), [](const FaultRecord& fault) {
@@ -255,8 +301,8 @@ class BookingNight {
     });
     measurements_.loaded.end = sample_cluster();
     measurements_.queries = stop_analysts(analysts);
-    // A read lease outlasts its query for a moment. A merge that it has deferred must not run in the next idle period.
-    SIDEDB_TRY(wait_for_compaction("pending_load_compactions"));
+    // The copies of a repair can leave further merges, which must not run in the next idle period.
+    SIDEDB_TRY(wait_for_refresh_merges());
     measurements_.after_merges = sample_cluster();
     return Ok{};
   }

@@ -8,9 +8,13 @@
 
 namespace sidedb {
 
+struct NightMeasurements;
+
 struct NightOptions {
   uint64_t table_rows = 10'000'000;
   double rate = 30'000;
+  // If set, an overloaded first idle period is repeated, at rates down to this one, instead of ending the night.
+  std::optional<double> minimum_rate;
   size_t analyst_count = 40;
   uint64_t refresh_count = 3;  // beside transactions; 0 runs no transactions
   size_t connection_count = 256;
@@ -21,6 +25,7 @@ struct NightOptions {
   // Generates each refresh just before its load, so that the input takes the disk space of only one. Off because that
   // work then falls into the loaded period; turn it on if the loaders' disks are small. See journal/real-size-night.md.
   bool limits_input_disk = false;
+  std::function<void(const NightMeasurements&)> report_before_final_check;
 };
 
 // The nodes' counters at one time.
@@ -46,6 +51,7 @@ struct ProblemSummary {
 struct NightMeasurements {
   double start_unix_time = 0;  // the origin of all other times
   double initial_load_seconds = 0;
+  double offered_rate = 0;
   NightPeriod first_idle;
   NightPeriod loaded;
   ClusterSample after_merges;  // of the refreshes, including those that outlasted the loaded period
@@ -62,6 +68,7 @@ struct NightMeasurements {
   uint64_t final_row_count = 0;     // of shipments
   ProblemSummary failed_transactions;
   ProblemSummary failed_queries;
+  ProblemSummary failed_loads;  // attempts, which were repeated
   ProblemSummary wrong_answers;
 };
 

@@ -287,7 +287,7 @@ void add_night_figures(const ClusterConfig& cluster, const NightOptions& options
   const auto committed_count = std::ranges::count_if(night.transactions, [&](const TransactionRecord& record) {
     return record.outcome == TransactionOutcome::kCommitted && night.loaded.contains(record.end_time);
   });
-  figures["offered_rate"] = round_figure(options.rate);
+  figures["offered_rate"] = round_figure(night.offered_rate);
   figures["achieved_rate"] = round_figure(committed_count / night.loaded.get_seconds());
   add_latency_figures(cluster, night, figures);
   add_load_figures(night.refreshes, figures);
@@ -343,7 +343,8 @@ NightFigures compute_figures(const ClusterConfig& cluster, const NightOptions& o
                        {"initial_load_rows_per_second", round_figure(options.table_rows / night.initial_load_seconds)}};
   for (const auto& [name, problems] : {std::pair("wrong_answers", &night.wrong_answers),
                                        {"failed_transactions", &night.failed_transactions},
-                                       {"failed_queries", &night.failed_queries}}) {
+                                       {"failed_queries", &night.failed_queries},
+                                       {"failed_loads", &night.failed_loads}}) {
     figures[name] = problems->count;
     if (problems->count > 0) figures[fmt::format("first_of_{}", name)] = problems->first_message;
   }

@@ -1,5 +1,7 @@
 #include "bench/night_loader.h"
 
+#include <thread>
+
 #include "bench/sql_connection.h"
 #include "runtime/system_environment.h"
 
@@ -12,6 +14,8 @@ constexpr const char* kSchema =
 // Its presence shows that the benchmark owns the workload's tables.
 constexpr std::string_view kMarkerSequence = "sidedb_booking_night";
 constexpr uint64_t kBatchRowsPerDisk = 10'000'000;
+constexpr size_t kMaximumLoadAttemptCount = 4;
+constexpr auto kLoadRetryDelay = 3s;
 
 std::string format_refresh_name(uint64_t refresh_id) { return fmt::format("refresh-{}", refresh_id); }
 
@@ -53,6 +57,16 @@ Status NightLoader::write_files(const std::string& name, const ShipmentSet& ship
   return dispatcher_.write_input(shipments, batch);
 }
 
+Result<LoadResult> NightLoader::run_load_with_retries(const LoadOptions& options) {
+  for (size_t attempt = 1;; ++attempt) {
+    Result<LoadResult> result = run_synchronously(loop_, [&] { return driver_.run_load(options); });
+    if (result || attempt == kMaximumLoadAttemptCount || !is_retryable(result.get_error().code)) return result;
+    failures_.add_problem(result.get_error().message);
+    show_progress_(fmt::format("repeating the load {}: {}", options.label, result.get_error().message), "");
+    std::this_thread::sleep_for(kLoadRetryDelay);
+  }
+}
+
 Result<LoadRecord> NightLoader::load_files(const std::string& name, const std::optional<ShipmentSet>& shipments) {
   const uint64_t refresh_id = shipments ? shipments->refresh_id : 0;
   LoadRecord record{.begin_time = night_.get_time()};
@@ -79,7 +93,7 @@ Result<LoadRecord> NightLoader::load_files(const std::string& name, const std::o
     show_progress_(fmt::format("loading {}: {}", name, kPhaseNames.lower_bound(progress.phase)->second),
                    fmt::format("{}% {}", std::min<uint64_t>(done_percent, 100), progress.delay_reason));
   };
-  SIDEDB_ASSIGN(const LoadResult result, run_synchronously(loop_, [&] { return driver_.run_load(options); }));
+  SIDEDB_ASSIGN(const LoadResult result, run_load_with_retries(options));
   record.publish.end_time = night_.get_time();
   night_.acknowledged_writes.set_refresh_count(refresh_id);
   enter_phase(phase);

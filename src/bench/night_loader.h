@@ -47,8 +47,12 @@ class NightLoader {
   // first publish.
   Status verify_published_once();
 
+  const ProblemLog& get_failures() const { return failures_; }
+
  private:
   Status write_files(const std::string& name, const ShipmentSet& shipments, Part batch);
+  // Repeats the load under its label after a retryable error, as its user would.
+  Result<LoadResult> run_load_with_retries(const LoadOptions& options);
   // Loads the files of shipments, or of voyages if that is nullopt. name is unique in the night.
   Result<LoadRecord> load_files(const std::string& name, const std::optional<ShipmentSet>& shipments);
 
@@ -59,6 +63,7 @@ class NightLoader {
   TaskDispatcher& dispatcher_;
   const bool limits_input_disk_;
   ShowProgress show_progress_;
+  ProblemLog failures_;
   std::string run_name_;
   std::map<uint64_t, Lsn> unverified_publish_lsns_;  // by refresh id
   bool has_input_files_ = false;

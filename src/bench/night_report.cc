@@ -132,8 +132,9 @@ std::string format_text_report(const NightFigures& figures) {
   std::string report = fmt::format("Booking night: {} rows, {} analysts, {} refreshes\n\n", get("table_rows"),
                                    get("analysts"), get("refreshes"));
   report += format_line("Wrong answers", get("wrong_answers"));
-  report += format_line("Failures",
-                        fmt::format("{} transactions, {} queries", get("failed_transactions"), get("failed_queries")));
+  report +=
+      format_line("Failures", fmt::format("{} transactions, {} queries, {} attempts of loads",
+                                          get("failed_transactions"), get("failed_queries"), get("failed_loads")));
   for (const auto& [key, value] : figures.items()) {
     if (key.starts_with("first_of_"))
       report += fmt::format("{}: {}\n", absl::StrReplaceAll(key, {{"_", " "}}), format_figure(value));

@@ -14,6 +14,7 @@ struct NightArguments {
   std::string report_path = "booking-night.html";
   std::string plot_path;
   std::string transaction_log_path;
+  std::string unchecked_figures_path;
   bool is_json = false;
 };
 
@@ -27,16 +28,28 @@ std::string format_transaction_log(const NightMeasurements& night) {
   return text;
 }
 
+std::string format_json(const NightFigures& figures) {
+  return figures.dump(2, ' ', false, NightFigures::error_handler_t::replace);
+}
+
 Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) {
   if (arguments.options.refresh_count == 0 && !arguments.options.measures_alone) {
     return make_error(ErrorCode::kInvalidParameterValue, "--refreshes 0 requires --alone");
   }
   LoadDriver* driver =
       run_synchronously(get_main_loop(), [&]() -> Task<LoadDriver*> { co_return &get_load_driver(cluster); });
-  SIDEDB_ASSIGN(const NightMeasurements night, run_booking_night(cluster, arguments.options, get_main_loop(), *driver));
+  NightOptions options = arguments.options;
+  if (!arguments.unchecked_figures_path.empty()) {
+    options.report_before_final_check = [&](const NightMeasurements& night) {
+      const Status status =
+          replace_file(get_system_file_system(), std::filesystem::absolute(arguments.unchecked_figures_path),
+                       format_json(compute_figures(cluster, arguments.options, night)));
+      if (!status) print_diagnostic("cannot write --unchecked-figures: {}\n", status.get_error().message);
+    };
+  }
+  SIDEDB_ASSIGN(const NightMeasurements night, run_booking_night(cluster, options, get_main_loop(), *driver));
   const NightFigures figures = compute_figures(cluster, arguments.options, night);
-  print_output("{}\n", arguments.is_json ? figures.dump(2, ' ', false, NightFigures::error_handler_t::replace)
-                                         : format_text_report(figures));
+  print_output("{}\n", arguments.is_json ? format_json(figures) : format_text_report(figures));
   const std::string report_path = std::filesystem::absolute(arguments.report_path);
   SIDEDB_TRY(replace_file(get_system_file_system(), report_path, format_html_report(figures, night)));
   if (!arguments.plot_path.empty()) {
@@ -63,6 +76,10 @@ void add_night_command(CLI::App& bench) {
   command->add_option("--table-rows", options.table_rows, "Initial rows of shipments")
       ->check(CLI::Range(uint64_t{1000}, kMaximumTableRows));
   command->add_option("--rate", options.rate, "Transactions per second")->check(CLI::Range(1.0, 1e7));
+  command
+      ->add_option("--minimum-rate", options.minimum_rate,
+                   "Repeat an overloaded idle period, at rates down to this one")
+      ->check(CLI::Range(1.0, 1e7));
   command->add_option("--analysts", options.analyst_count, "Concurrent analysts")->check(CLI::Range(0, 1000));
   command->add_option("--refreshes", options.refresh_count, "Consecutive refreshes; 0 runs only the part of --alone")
       ->check(CLI::Range(kMaximumRefreshId - 1));
@@ -75,6 +92,10 @@ void add_night_command(CLI::App& bench) {
   command
       ->add_option("--transaction-log", arguments->transaction_log_path,
                    "Also write each transaction's scheduled Unix time, seconds of latency and outcome")
+      ->type_name("FILE");
+  command
+      ->add_option("--unchecked-figures", arguments->unchecked_figures_path,
+                   "Also write the figures as JSON before the final check")
       ->type_name("FILE");
   command->add_flag("--limit-input-disk", options.limits_input_disk,
                     "Generate each refresh just before its load, and remove the previous one");

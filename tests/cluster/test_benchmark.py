@@ -1,5 +1,9 @@
+import contextlib
 import hashlib
 import json
+import os
+import re
+import signal
 import subprocess
 import threading
 
@@ -71,6 +75,85 @@ def test_booking_night_stops_if_the_bookings_alone_overload_the_cluster(create_c
     options = ["--table-rows=100000", "--rate=100000", "--connections=1", "--idle-seconds=600"]
     result = cluster.run_command("bench booking-night", *options, "--report", tmp_path / "report.html", check=False)
     assert result.returncode != 0 and "overloaded without any bulk work" in result.stderr
+
+
+@contextlib.contextmanager
+def start_night(cluster, tmp_path, *options):
+    command = cluster.build_command("bench booking-night", *options, "--report", tmp_path / "report.html")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as night:
+        try:
+            yield night
+        finally:
+            night.kill()
+
+
+def read_progress_until(night, pattern):
+    lines = []
+    for line in night.stderr:
+        lines.append(line)
+        if re.search(pattern, line):
+            return "".join(lines)
+    pytest.fail(f"the night ended before {pattern!r}:\n{''.join(lines)}")
+
+
+def count_events(connection):
+    return connection.execute("SELECT count(*) FROM booking_events").fetchone()[0]
+
+
+def test_booking_night_repeats_an_overloaded_idle_period_and_then_lowers_the_rate(create_cluster, tmp_path):
+    cluster = create_cluster(settings=FAST_SETTINGS)
+    options = ["--table-rows=100000", "--rate=300", "--minimum-rate=200", "--connections=8", "--idle-seconds=600"]
+    with start_night(cluster, tmp_path, *options) as night, cluster.connect_primary() as connection:
+        read_progress_until(night, "step: warming up at 300")
+        for expected_rate in (300, 240):
+            event_count = count_events(connection)
+            wait_until(lambda count=event_count: count_events(connection) > count, "bookings are running")
+            with connection.transaction():
+                connection.execute("LOCK TABLE booking_events")
+                read_progress_until(night, "step: repeating the idle period: overloaded")
+            assert f"at {expected_rate} transactions/s" in read_progress_until(night, "step: warming up")
+
+
+def test_loaded_period_includes_the_merges_that_an_old_read_lease_defers(create_cluster, tmp_path):
+    cluster = create_cluster("--loaders=1", settings=FAST_SETTINGS)
+    loader_pid = cluster.get_node("loader-1")["pid"]
+
+    def list_page_server_metrics(name):
+        return [node["metrics"][name] for node in cluster.list_nodes("page_server")]
+
+    options = [*SMALL_NIGHT, "--refreshes=1", "--unchecked-figures", tmp_path / "unchecked.json"]
+    with start_night(cluster, tmp_path, *options) as night:
+        read_progress_until(night, "step: warming up")
+        os.kill(loader_pid, signal.SIGSTOP)
+        read_progress_until(night, "step: loading refresh-1")
+        applied_lsn = max(list_page_server_metrics("applied_lsn"))
+        wait_until(lambda: min(list_page_server_metrics("history_horizon_lsn")) >= applied_lsn, "the horizon advances")
+        with cluster.connect_scan() as connection:
+            connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            refresh_id = connection.execute("SELECT max(refresh_id) FROM shipments").fetchone()[0]
+            os.kill(loader_pid, signal.SIGCONT)
+            if refresh_id > 0:
+                pytest.skip("the refresh was published before its loader was paused")
+            read_progress_until(night, "step: waiting for compaction")
+            # These lines are 5 s apart, and a server stops counting the merges when the lease is 7 s old.
+            for _ in range(3):
+                assert "step:" not in read_progress_until(night, "transactions/s")
+        figures = json.loads(night.communicate()[0])
+    assert figures["wrong_answers"] == 0
+    assert figures["merged_bytes"] > 100_000 * figures["stored_bytes_per_row"]
+    assert json.loads((tmp_path / "unchecked.json").read_text())["merged_bytes"] == figures["merged_bytes"]
+
+
+def test_booking_night_repeats_a_load_that_has_lost_its_loaders(create_cluster, tmp_path):
+    cluster = create_cluster("--loaders=1", settings=FAST_SETTINGS)
+    with start_night(cluster, tmp_path, *SMALL_NIGHT, "--refreshes=1") as night:
+        read_progress_until(night, "step: warming up")
+        cluster.kill_node("loader-1")
+        if "repeating" not in read_progress_until(night, "step: (repeating the load|waiting for the queries)"):
+            pytest.skip("the refresh was built before its loader was killed")
+        cluster.start_node("loader-1")
+        figures = json.loads(night.communicate()[0])
+    assert figures["failed_loads"] > 0 and figures["wrong_answers"] == 0
 
 
 @pytest.mark.parametrize(
