@@ -26,9 +26,8 @@ START_TIMEOUT_SECONDS = 120
 
 def create_plan(arguments: argparse.Namespace) -> None:
     shape = Shape(**{field.name: getattr(arguments, field.name) for field in dataclasses.fields(Shape)})
-    hosts = {
-        arguments.host_format.format(index): host for index, host in enumerate(list_hosts(shape), arguments.first_host)
-    }
+    numbers = itertools.chain(arguments.leading_hosts, itertools.count(arguments.first_host))
+    hosts = {arguments.host_format.format(next(numbers)): host for host in list_hosts(shape)}
     overrides = {name: int(value) for name, value in (setting.split("=") for setting in arguments.set)}
     arguments.plan.mkdir(parents=True)
     cluster_file = arguments.plan / "cluster.toml"
@@ -173,6 +172,7 @@ def main() -> None:
         command.add_argument("--node", action="append", help="only this node")
     plan.add_argument("--host-format", required=True, help="an address with {} for the host's number")
     plan.add_argument("--first-host", type=int, default=1, help="the number of the first host")
+    plan.add_argument("--leading-hosts", type=int, nargs="*", default=[], help="numbers that precede --first-host")
     plan.add_argument("--data-directory", type=Path, required=True, help="the same on each host")
     plan.add_argument("--set", action="append", default=[], metavar="[ROLE.]NAME=VALUE")
     for field in dataclasses.fields(Shape):
