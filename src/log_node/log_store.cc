@@ -314,6 +314,11 @@ Task<Status> LogStore::install_checkpoint(LogCheckpoint checkpoint) {
   SIDEDB_CO_TRY(co_await directory_.write_metadata(kCheckpointFileName, checkpoint));
   {
     const std::scoped_lock lock(mutex_);
+    if (!history_.contains(position) && committed_.lsn > position.lsn) {
+      // An operator has accepted the loss of these commits. Only a restart lowers the commit position.
+      get_environment().restart_node("the peers have continued without entries that were committed");
+      co_return make_error(ErrorCode::kUnavailable, "the log node is restarting");
+    }
     if (!history_.contains(position)) {
       cache_ = {};
       extents_ = {};

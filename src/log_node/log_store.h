@@ -76,7 +76,7 @@ class LogStore {
   // A position at or before limit_lsn at which a checkpoint would make a file obsolete.
   std::optional<LogPosition> find_checkpoint_position(Lsn limit_lsn) const;
   // Durably makes checkpoint, which is committed, the start of the log, unless the log starts later. A log that does
-  // not contain its position is discarded.
+  // not contain its position is discarded. If that log is committed beyond the position, the node restarts.
   Task<Status> install_checkpoint(LogCheckpoint checkpoint);
   // Stores checkpoint, which may precede the current one and replace committed entries, and restarts the node. After an
   // empty one, the node copies the log from its peers.

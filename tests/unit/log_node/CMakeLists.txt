@@ -1,1 +1,1 @@
-sidedb_add_test(log_node sidedb_log_node)
+sidedb_add_test(log_node sidedb_log_node sidedb_simulator)
