@@ -42,22 +42,24 @@ def test_load_succeeds_beside_a_full_loader(create_cluster):
         assert result.returncode == 0, result.stderr
 
 
-# A grouping that spills can give 53200 before it reaches the full worker, which is another known issue.
-@pytest.mark.xfail(
-    strict=True,
-    raises=(errors.DiskFull, errors.OutOfMemory),
-    reason="StageRun takes a worker's kDiskFull as the query's",
-)
-def test_distributed_query_succeeds_beside_a_full_worker(create_cluster):
+@pytest.mark.parametrize("coordinator", ["scan-1", "scan-2"])
+def test_distributed_query_succeeds_beside_a_full_worker(create_cluster, coordinator):
     row_count = 60_000
     settings = ["scan_worker.thread_count=1", f"scan_worker.memory_bytes={96 << 20}"]
     cluster = create_cluster(*OPTIONS, "--loaders=1", "--scan-workers=2", settings=settings)
     reserve_whole_disk(cluster, "scan-2")
     with cluster.connect_primary() as primary:
         primary.execute(f"CREATE TABLE items AS SELECT generate_series(1, {row_count}) AS id")
-    keys = "SELECT lpad(id::text, 100 + copy) FROM items, generate_series(1, 32) copy GROUP BY 1"
-    sql_port = int(cluster.get_node("scan-1")["address"].rpartition(":")[2]) + 2
+    # The first stage has about 60 MB of output, and a worker keeps a quarter of memory_bytes of outputs in memory.
+    noise = " || ".join(["gen_random_uuid()::text"] * 28)
+    query = f"""SELECT sum(n), sum(length(noise)) FROM (SELECT noise, count(*) OVER (PARTITION BY id + 1) AS n
+                FROM (SELECT id, {noise} AS noise FROM items) s) w"""
+    sql_port = int(cluster.get_node(coordinator)["address"].rpartition(":")[2]) + 2
     with cluster.connect_scan(host="127.0.0.1", port=sql_port) as scan:
         scan.execute("SET sidedb.distribution = always")
-        for _ in range(RUN_COUNT):
-            assert scan.execute(f"SELECT count(*) FROM ({keys}) keys").fetchone() == (32 * row_count,)
+        assert scan.execute(query).fetchone() == (row_count, row_count * 28 * 36)
+        assert cluster.get_node(coordinator)["metrics"]["abandoned_fragments"] > 0
+    reserve_whole_disk(cluster, "scan-1")
+    with cluster.connect_scan() as scan, pytest.raises(errors.DiskFull, match="reserved_disk_bytes"):
+        scan.execute("SET sidedb.distribution = always")
+        scan.execute(query)

@@ -5,6 +5,13 @@
 #include "duckdb_adapter/errors.h"
 
 namespace sidedb {
+namespace {
+
+// This share of the memory limit is reserved for outputs of up to kSmallOutputBytes, so that the large outputs of other
+// queries do not make a small query depend on the disk.
+constexpr uint64_t kSmallOutputMemoryDivisor = 8;
+
+}  // namespace
 
 ExchangeBuffer::ExchangeBuffer(ExchangeStorage& storage) : storage_(storage) {}
 
@@ -22,7 +29,9 @@ ExchangeBuffer::~ExchangeBuffer() {
 
 bool ExchangeBuffer::try_add_segment(const ExchangeSegment& segment) {
   const uint64_t size_bytes = segment.bytes->size();
-  if (storage_.memory_bytes.fetch_add(size_bytes) + size_bytes > storage_.memory_limit_bytes) {
+  uint64_t limit_bytes = storage_.memory_limit_bytes;
+  if (memory_bytes_ + size_bytes > kSmallOutputBytes) limit_bytes -= limit_bytes / kSmallOutputMemoryDivisor;
+  if (storage_.memory_bytes.fetch_add(size_bytes) + size_bytes > limit_bytes) {
     storage_.memory_bytes -= size_bytes;
     return false;
   }

@@ -18,6 +18,8 @@ namespace sidedb {
 constexpr uint32_t kMaximumBucketCount = 64;
 using BucketSet = uint64_t;  // bit i stands for bucket i
 constexpr BucketSet kAllBuckets = ~BucketSet{0};
+// An output of up to this size returns with the reply to its fragment.
+constexpr uint64_t kSmallOutputBytes = uint64_t{128} << 10;
 
 // Encoded rows of one bucket; see chunk_codec.h.
 struct ExchangeSegment {

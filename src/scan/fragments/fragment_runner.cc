@@ -3,7 +3,6 @@
 namespace sidedb {
 namespace {
 
-constexpr uint64_t kMaximumInlineOutputBytes = uint64_t{128} << 10;
 constexpr Duration kLeaseCheckInterval = 2s;
 constexpr size_t kMaximumMemoryRetryCount = 3;
 
@@ -52,7 +51,7 @@ Task<FragmentResult> FragmentRunner::serve_fragment(RunFragment request) {
   lease_ends_[id] = get_monotonic_time() + kFragmentLease;
   FragmentResult result = co_await run_fragment(std::move(request), nullptr);
   const ExchangeBuffer* output = outputs_.find_output(id);
-  if (output != nullptr && result.summary.size_bytes <= kMaximumInlineOutputBytes && !output->has_spilled())
+  if (output != nullptr && result.summary.size_bytes <= kSmallOutputBytes && !output->has_spilled())
     result.segments = output->read_segments(kAllBuckets, 0, UINT64_MAX)->segments;
   if (output == nullptr || result.segments) release_fragment(id);
   co_return result;

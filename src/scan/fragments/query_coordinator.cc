@@ -93,7 +93,9 @@ class QueryCoordinator : public std::enable_shared_from_this<QueryCoordinator> {
     if (std::exchange(stage.input_discard_count, discard_count) != discard_count)
       stage.discard_outputs(query_->workers, [](const FragmentOutput&) { return true; });
     const TimePoint start_time = get_monotonic_time();
-    if (!stage.items && stage.stage.divided_tables.empty()) stage.items = divide_buckets(stage);
+    if (!stage.items && stage.stage.divided_tables.empty()) {
+      SIDEDB_CO_ASSIGN(stage.items, divide_buckets(stage));
+    }
     if (!stage.items) stage.items = co_await divide_tables(stage);
     Status status = co_await run_stage_items(query_, stage, item_count);
     stage.statistics.duration += get_monotonic_time() - start_time;
@@ -140,7 +142,7 @@ class QueryCoordinator : public std::enable_shared_from_this<QueryCoordinator> {
   }
 
   // The size of the inputs is known by now. A single fragment runs here, where the small outputs already are.
-  std::vector<WorkItem> divide_buckets(const StageProgress& stage) const {
+  Result<std::vector<WorkItem>> divide_buckets(const StageProgress& stage) const {
     uint32_t bucket_count = 1;
     uint64_t row_count = 0;
     for (const size_t index : std::views::values(stage.stage.inputs)) {
@@ -149,7 +151,7 @@ class QueryCoordinator : public std::enable_shared_from_this<QueryCoordinator> {
       bucket_count = input.stage.bucket_count;
       for (const FragmentOutput& output : input.outputs) row_count += output.summary.row_count;
     }
-    const std::vector<WorkerIndex> workers = query_->workers.list_usable_workers();
+    SIDEDB_ASSIGN(const std::vector<WorkerIndex> workers, query_->workers.list_accepting_workers());
     const size_t item_count =
         is_forced_ ? bucket_count : std::clamp<uint64_t>(row_count / kInputRowsPerFragment, 1, bucket_count);
     std::vector<WorkItem> items(item_count);

@@ -36,11 +36,13 @@ bool QueryWorkers::is_usable(WorkerIndex worker) {
   return worker == own_index_ || !has_failed_[worker];
 }
 
-std::vector<WorkerIndex> QueryWorkers::list_usable_workers() {
+Result<std::vector<WorkerIndex>> QueryWorkers::list_accepting_workers() {
   std::vector<WorkerIndex> workers;
   for (WorkerIndex offset = 0; offset < get_count(); ++offset) {
-    if (const WorkerIndex worker = (own_index_ + offset) % get_count(); is_usable(worker)) workers.push_back(worker);
+    if (const WorkerIndex worker = (own_index_ + offset) % get_count(); accepts_fragments(worker))
+      workers.push_back(worker);
   }
+  if (workers.empty()) return disk_errors_.at(own_index_);
   return workers;
 }
 
@@ -69,6 +71,12 @@ Task<QueryWorkers::Completion> QueryWorkers::run_fragment(WorkerIndex worker, Ru
     completion = co_await run_remote_fragment(worker, std::move(request), is_collected);
   }
   FragmentResult& result = completion.result;
+  // With another holder, the error is from this worker's copy of the output, which no other worker can take over.
+  if (result.outcome == FragmentOutcome::kFailed && result.error.code == ErrorCode::kDiskFull &&
+      completion.holder == worker) {
+    disk_errors_.emplace(worker, result.error);
+    result.outcome = FragmentOutcome::kDropped;
+  }
   if (result.outcome != FragmentOutcome::kInputLost) co_return completion;
   // If the worker cannot reach this one, it is the one to do without.
   const auto unreachable = std::ranges::find(links_, result.unreachable_worker, &WorkerLink::get_name) - links_.begin();

@@ -32,15 +32,18 @@ class QueryWorkers {
 
   // A worker that has failed once is not used for the rest of the query. This worker is always usable.
   bool is_usable(WorkerIndex worker);
-  // This worker is the first.
-  std::vector<WorkerIndex> list_usable_workers();
+  // Whether the worker is usable, and has not lacked the disk space for a fragment of this query.
+  bool accepts_fragments(WorkerIndex worker) { return is_usable(worker) && !disk_errors_.contains(worker); }
+  // Those that accept fragments, starting from this worker. If there is none, the result is the error of a full disk.
+  Result<std::vector<WorkerIndex>> list_accepting_workers();
   void probe_worker(WorkerIndex worker) const;
   void probe_for_crash(WorkerIndex worker) const;
   // Fails if too many workers have crashed after they got a fragment of this query.
   Status check_crashes() const;
 
   // A finished fragment's output is held by `holder`, which is this worker if the output is small or is_collected. The
-  // outcome is never kInputLost: it is kDropped, and the worker at fault is no longer usable.
+  // outcome is never kInputLost: it is kDropped, and the worker at fault is no longer usable. It is also kDropped if
+  // the disk of `worker` is full, which then accepts no more fragments.
   struct Completion {
     FragmentResult result;
     WorkerIndex holder = 0;
@@ -60,6 +63,7 @@ class QueryWorkers {
   const SnapshotPointer snapshot_;
   std::vector<WorkerLink*> links_;
   std::vector<bool> has_failed_;
+  std::map<WorkerIndex, Error> disk_errors_;
   std::map<WorkerIndex, TimePoint> first_fragment_times_;
   size_t member_count_ = 0;
   WorkerIndex own_index_ = 0;

@@ -45,10 +45,10 @@ class StageRun {
       stage_.discard_lost_outputs(workers_);
       if (!stage_.has_unfinished_items(items_.size()) || has_lost_input()) co_return Ok{};
       SIDEDB_CO_TRY(workers_.check_crashes());
-      start_attempts(list_idle_items(), /*is_backup=*/false);
+      SIDEDB_CO_TRY(start_attempts(list_idle_items(), /*is_backup=*/false));
       probe_for_crashes();
       const bool is_ending = has_few_attempts_left();
-      if (is_ending) check_stragglers();
+      if (is_ending) SIDEDB_CO_TRY(check_stragglers());
       co_await stage_.attempt_ended.wait_for(is_ending ? compute_check_interval() : kMaximumCheckInterval);
     }
     co_return Error{ErrorCode::kQueryCanceled, "the query no longer needs the stage"};
@@ -73,20 +73,21 @@ class StageRun {
     return idle_items;
   }
 
-  WorkerIndex choose_worker(const WorkItem& item) {
+  Result<WorkerIndex> choose_worker(const WorkItem& item) {
     const size_t worker_count = item.unit != nullptr ? item.unit->workers.size() : workers_.get_count();
     for (size_t rank = 0; rank < worker_count; ++rank) {
       const WorkerIndex worker =
           item.unit != nullptr ? item.unit->workers[rank] : (item.preferred_worker + rank) % worker_count;
-      if (worker != item.slow_worker && workers_.is_usable(worker)) return worker;
+      if (worker != item.slow_worker && workers_.accepts_fragments(worker)) return worker;
     }
-    return workers_.get_own_index();
+    SIDEDB_ASSIGN(const std::vector<WorkerIndex> workers, workers_.list_accepting_workers());
+    return workers.front();
   }
 
-  void start_attempts(const std::vector<size_t>& items, bool is_backup) {
+  Status start_attempts(const std::vector<size_t>& items, bool is_backup) {
     std::map<WorkerIndex, std::vector<size_t>> items_by_worker;
     for (const size_t item : items) {
-      const WorkerIndex worker = choose_worker(items_[item]);
+      SIDEDB_ASSIGN(const WorkerIndex worker, choose_worker(items_[item]));
       if (!is_backup || worker != items_[item].slow_worker) items_by_worker[worker].push_back(item);
     }
     for (auto& [worker, its_items] : items_by_worker) {
@@ -100,6 +101,7 @@ class StageRun {
       attempts_.push_back({request.id, worker, std::move(its_items), is_backup, now, now});
       spawn(run_attempt(query_, stage_, worker, std::move(request), attempts_.back().completion));
     }
+    return Ok{};
   }
 
   static Task<> run_attempt(std::shared_ptr<QueryProgress> query, StageProgress& stage, WorkerIndex worker,
@@ -178,7 +180,7 @@ class StageRun {
     return std::clamp(slowest_duration_ / 16, WorkerLink::kCheckInterval, kMaximumCheckInterval);
   }
 
-  void check_stragglers() {
+  Status check_stragglers() {
     const TimePoint now = get_monotonic_time();
     const auto backup_delay =
         std::chrono::duration_cast<Duration>(slowest_duration_ * kStragglerFactor) + kStragglerMargin;
@@ -191,7 +193,7 @@ class StageRun {
       for (const size_t item : attempt.items) items_[late_items.emplace_back(item)].slow_worker = attempt.worker;
     }
     std::ranges::sort(late_items);
-    start_attempts(late_items, /*is_backup=*/true);
+    return start_attempts(late_items, /*is_backup=*/true);
   }
 
   bool has_backup(const Attempt& original) const {
