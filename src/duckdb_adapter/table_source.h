@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "catalog/catalog.h"
 #include "runtime/environment.h"
@@ -17,6 +18,17 @@ struct TableStatistics;
 using ScanBatchPointer = std::shared_ptr<const ScanBatch>;
 using ByteCounter = std::shared_ptr<std::atomic<uint64_t>>;
 
+// The keys of a scan whose batches no reader has taken. The ranges of each list are disjoint, in any order.
+class UnreadKeys {
+ public:
+  virtual ~UnreadKeys() = default;
+
+  virtual std::vector<KeyRange> list_ranges() = 0;
+  // Returns the ranges whose rows the scan will now omit: the unread keys of `ranges`, and the other keys of the
+  // batches that it has fetched for them.
+  virtual std::vector<KeyRange> remove_ranges(std::span<const KeyRange> ranges) = 0;
+};
+
 // The batches of one scan, in any order. Thread-safe. Destroying it abandons the scan.
 class BatchStream {
  public:
@@ -24,6 +36,9 @@ class BatchStream {
 
   // Blocks for the next batch, which is null after the last. Returns nullopt if none arrives within timeout.
   virtual std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) = 0;
+  // Null if the scan cannot omit keys. The result belongs to the loop that fetches the batches, and may outlive the
+  // stream.
+  virtual std::shared_ptr<UnreadKeys> find_unread_keys() { return nullptr; }
 };
 
 // The entries of a secondary index among which is one for every row within a scan's bounds.

@@ -83,6 +83,7 @@ struct Step {
     UnreadRange unread;  // taken from the scan's schedule
     bool counts_as_own = false;
     bool has_started = false;
+    bool is_canceled = false;  // its keys have returned to the schedule, so its batch is dropped
   };
 
   KeyRange range;
@@ -123,6 +124,58 @@ class SharingBatchFetcher final : public BatchFetcher {
   }
 
  private:
+  class ScanKeys final : public UnreadKeys {
+   public:
+    ScanKeys(SharingBatchFetcher& fetcher, ScanPointer scan) : fetcher_(fetcher), scan_(std::move(scan)) {}
+
+    std::vector<KeyRange> list_ranges() override {
+      if (scan_->has_ended) return {};
+      const KeyRange all_keys;
+      std::vector<KeyRange> ranges = scan_->schedule.list_unread_parts({&all_keys, 1}, SIZE_MAX);
+      for (const Step::Member* member : list_members()) ranges.push_back(member->unread.range);
+      scan_->forget_taken_batches();
+      ranges.insert(ranges.end(), scan_->queued_ranges.begin(), scan_->queued_ranges.end());
+      return ranges;
+    }
+
+    std::vector<KeyRange> remove_ranges(std::span<const KeyRange> ranges) override {
+      if (scan_->has_ended) return {};
+      const auto is_affected = [&](const KeyRange& range) {
+        return std::ranges::any_of(ranges, [&](const KeyRange& other) { return other.overlaps(range); });
+      };
+      for (Step::Member* member : list_members()) {
+        member->is_canceled = is_affected(member->unread.range);
+        if (member->is_canceled) scan_->schedule.return_range(member->unread);
+      }
+      std::vector<KeyRange> removed_ranges = scan_->schedule.list_unread_parts(ranges, SIZE_MAX);
+      for (const KeyRange& range : removed_ranges) scan_->schedule.take_range(range);
+      // Readers take batches from the front meanwhile, so only the ends of the two lists correspond.
+      auto queued_range = scan_->queued_ranges.end();
+      scan_->queue.remove_batches([&] {
+        if (!is_affected(*--queued_range)) return false;
+        removed_ranges.push_back(std::move(*queued_range));
+        queued_range = scan_->queued_ranges.erase(queued_range);
+        return true;
+      });
+      fetcher_.advance_scan(scan_);
+      return removed_ranges;
+    }
+
+   private:
+    std::vector<Step::Member*> list_members() const {
+      std::vector<Step::Member*> members;
+      for (const StepPointer& step : fetcher_.steps_) {
+        for (Step::Member& member : step->members) {
+          if (member.scan == scan_ && !member.is_canceled) members.push_back(&member);
+        }
+      }
+      return members;
+    }
+
+    SharingBatchFetcher& fetcher_;
+    ScanPointer scan_;
+  };
+
   class Reader final : public BatchStream {
    public:
     Reader(SharingBatchFetcher& fetcher, ScanPointer scan) : fetcher_(fetcher), scan_(std::move(scan)) {}
@@ -141,6 +194,8 @@ class SharingBatchFetcher final : public BatchFetcher {
         fetcher_.loop_.post([&fetcher = fetcher_, scan = scan_] { fetcher.advance_scan(scan); });
       return batch;
     }
+
+    std::shared_ptr<UnreadKeys> find_unread_keys() override { return std::make_shared<ScanKeys>(fetcher_, scan_); }
 
    private:
     SharingBatchFetcher& fetcher_;
@@ -287,7 +342,8 @@ class SharingBatchFetcher final : public BatchFetcher {
   static void shorten_range(Step::Member& member, const std::string& end_key) {
     KeyRange& range = member.unread.range;
     if (end_key.empty() || !range.contains(end_key)) return;
-    member.scan->schedule.return_range({{end_key, std::exchange(range.end, end_key)}, member.unread.shard});
+    KeyRange remainder{end_key, std::exchange(range.end, end_key)};
+    if (!member.is_canceled) member.scan->schedule.return_range({std::move(remainder), member.unread.shard});
   }
 
   void deliver_batch(Step& step, Step::Member& member, const FetchedBatch& fetched) const {
@@ -296,7 +352,7 @@ class SharingBatchFetcher final : public BatchFetcher {
       step.range.end = member.unread.range.end;
       for (Step::Member& other : step.members) shorten_range(other, step.range.end);
     }
-    if (fetched.row_count == 0) return;
+    if (fetched.row_count == 0 || member.is_canceled) return;
     uint64_t chunk_bytes = 0;
     uint64_t referenced_bytes = 0;  // with the chunks that other members share
     for (const ChunkSpanPointer& span : fetched.batch->get_segment_spans()) {

@@ -1,6 +1,8 @@
 // Passes the batches of one scan from the loop that fetches them to the threads that decode them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <condition_variable>
 #include <deque>
 
@@ -39,6 +41,15 @@ class BatchQueue {
     if (!error_) error_ = std::move(error);
     batches_.clear();
     changed_.notify_all();
+  }
+
+  // Calls predicate for each batch, from the last to the first, and removes those for which it is true.
+  void remove_batches(absl::FunctionRef<bool()> predicate) {
+    const std::scoped_lock lock(mutex_);
+    for (auto batch = batches_.end(); batch != batches_.begin();) {
+      --batch;
+      if (predicate()) batch = batches_.erase(batch);
+    }
   }
 
   // As BatchStream::read_batch(). Batches leave in the order in which they were added.

@@ -133,7 +133,8 @@ class UnitAssignment {
     const auto owner = workers.begin() + static_cast<ptrdiff_t>(owner_rank);
     loads_[*owner] += node.row_count;
     std::rotate(workers.begin(), owner, owner + 1);
-    units_.push_back({{node.begin_key, ""}, node.row_count, std::move(workers)});
+    units_.push_back(
+        {{node.begin_key, ""}, node.row_count, std::move(workers), {node.buckets.begin(), node.buckets.end()}});
   }
 
   std::vector<uint64_t> worker_hashes_;

@@ -28,6 +28,7 @@ struct ScanUnit {
   KeyRange range;
   uint64_t row_count = 0;         // an estimate
   std::vector<uint32_t> workers;  // all indexes of the worker list: the owner, then the others in order of preference
+  KeyHistogram buckets;           // those whose first keys are in range
 };
 
 // Returns ascending units that cover all keys: 4 to 8 per worker, or fewer if they would have less than about

@@ -27,9 +27,10 @@ std::string format_stages(const DistributedPlan& plan, const StageExecution* exe
                         describe_output(plan, index));
     if (execution != nullptr) {
       const StageStatistics& actual = statistics[index];
-      text += fmt::format(" (workers={} fragments={} abandoned={} rows={} bytes={} time={:.1f} ms)",
-                          actual.worker_count, actual.fragment_count, actual.abandoned_fragment_count, actual.row_count,
-                          actual.size_bytes, std::chrono::duration<double, std::milli>(actual.duration).count());
+      text += fmt::format(" (workers={} fragments={} abandoned={} moved={} rows={} bytes={} time={:.1f} ms)",
+                          actual.worker_count, actual.fragment_count, actual.abandoned_fragment_count,
+                          actual.moved_row_count, actual.row_count, actual.size_bytes,
+                          std::chrono::duration<double, std::milli>(actual.duration).count());
     }
     text += '\n' + plan.stage_texts[index];
   }

@@ -47,6 +47,7 @@ struct StageStatistics {
   uint64_t fragment_count = 0;  // whose output was accepted
   uint64_t worker_count = 0;
   uint64_t abandoned_fragment_count = 0;  // on a worker that failed or was slow
+  uint64_t moved_row_count = 0;           // an estimate of those that slow fragments gave up
   uint64_t row_count = 0;
   uint64_t size_bytes = 0;
   Duration duration{};

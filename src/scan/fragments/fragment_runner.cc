@@ -12,6 +12,8 @@ void FragmentRunner::add_handlers(RpcServer& server) {
   server.add_handler<RunFragment>([this](RunFragment request) -> Task<Result<FragmentResult>> {
     co_return co_await serve_fragment(std::move(request));
   });
+  server.add_handler<ShrinkFragment>(
+      [this](ShrinkFragment request) -> Task<Result<ShrinkFragment::Response>> { co_return shrink_fragment(request); });
   server.add_handler<ReadFragmentOutput>(std::bind_front(&OutputStore::read_local_output, &outputs_));
   server.add_handler<RenewFragments>([this](RenewFragments request) -> Task<Status> {
     for (const FragmentId id : request.ids) {
@@ -34,6 +36,15 @@ Task<> FragmentRunner::drop_expired_fragments() {
     }
     for (const FragmentId id : expired_ids) release_fragment(id);
   }
+}
+
+ShrinkFragment::Response FragmentRunner::shrink_fragment(const ShrinkFragment& request) {
+  const auto entry = executions_.find(request.id);
+  if (entry == executions_.end() || !entry->second->scan) return {};
+  Execution& execution = *entry->second;
+  std::vector<KeyRange> removed_ranges = execution.scan->remove_ranges(request.ranges);
+  execution.scan_ranges[0] = subtract_ranges(std::move(execution.scan_ranges[0]), removed_ranges);
+  return {std::move(removed_ranges), execution.scan->list_ranges()};
 }
 
 void FragmentRunner::release_fragment(FragmentId id) {
@@ -60,6 +71,7 @@ Task<FragmentResult> FragmentRunner::serve_fragment(RunFragment request) {
 Task<FragmentResult> FragmentRunner::run_fragment(RunFragment request, SnapshotPointer snapshot) {
   if (request.is_backup && executions_.size() > thread_count_) co_return FragmentResult{FragmentOutcome::kDropped};
   const auto execution = executions_[request.id] = std::make_shared<Execution>();
+  execution->scan_ranges = std::move(request.scan_ranges);
   ++metrics_.active_fragments;
   Status status = co_await execute_plan(request, snapshot, execution, /*spills_early=*/false);
   // Which of several fragments finds the memory exhausted is chance, so those that did try again one after the other.
@@ -86,11 +98,13 @@ Task<Status> FragmentRunner::execute_plan(const RunFragment& request, SnapshotPo
   if (!snapshot && request.lsn) {
     SIDEDB_CO_ASSIGN(snapshot, co_await snapshots_.borrow_snapshot(request.lsn, request.catalog_lsn));
   }
+  if (request.is_shrinkable)
+    snapshot = execution->scan = std::make_shared<ShrinkableScan>(std::move(snapshot), execution->scan_ranges[0]);
   const Semaphore::Permit thread = co_await threads_.acquire();
   if (execution->early_result) co_return Ok{};
   const auto queues = std::make_shared<ExchangeInputs>();
   for (const FragmentInput& input : request.inputs) queues->add_reader(input.reader, input.expected_bytes, input.bound);
-  execution->fragment = engine_.create_fragment({request.plan, std::move(snapshot), request.scan_ranges, queues,
+  execution->fragment = engine_.create_fragment({request.plan, std::move(snapshot), execution->scan_ranges, queues,
                                                  outputs_.create_output(request.id), spills_early});
   for (const FragmentInput& input : request.inputs) spawn(feed_fragment(queues, input, execution));
   const Status status =

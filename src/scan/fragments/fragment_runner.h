@@ -5,6 +5,7 @@
 #pragma once
 
 #include "scan/fragments/output_store.h"
+#include "scan/fragments/shrinkable_scan.h"
 #include "scan/snapshot_source.h"
 
 namespace sidedb {
@@ -33,12 +34,15 @@ class FragmentRunner {
 
   // For this worker's own queries: the fragment needs no lease, and its output stays in the OutputStore.
   Task<FragmentResult> run_fragment(RunFragment request, SnapshotPointer snapshot);
+  ShrinkFragment::Response shrink_fragment(const ShrinkFragment& request);
   void release_fragment(FragmentId id);
 
  private:
   struct Execution {
-    std::unique_ptr<PlanFragment> fragment;      // while it runs
-    std::optional<FragmentResult> early_result;  // why it was interrupted
+    std::unique_ptr<PlanFragment> fragment;          // while it runs
+    std::optional<FragmentResult> early_result;      // why it was interrupted
+    std::vector<std::vector<KeyRange>> scan_ranges;  // without the removed ones
+    std::shared_ptr<ShrinkableScan> scan;            // of the current try, if the fragment is shrinkable
   };
 
   Task<FragmentResult> serve_fragment(RunFragment request);

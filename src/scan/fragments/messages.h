@@ -54,7 +54,21 @@ struct RunFragment {
   Lsn catalog_lsn;  // Catalog::lsn at lsn
   std::vector<std::vector<KeyRange>> scan_ranges;
   std::vector<FragmentInput> inputs;
-  bool is_backup = false;  // another worker has the same work, so a busy one refuses it
+  bool is_backup = false;      // another worker has the same work, so a busy one refuses it
+  bool is_shrinkable = false;  // the plan has exactly one table scan
+};
+
+// Makes a shrinkable fragment omit the keys of `ranges` that it has not read; see UnreadKeys. Without ranges, it only
+// asks for the progress. A caller that sends ranges and gets no response cannot use the fragment's output.
+struct ShrinkFragment {
+  static constexpr std::string_view kMethod = "scan_worker.shrink_fragment";
+  // Both are empty if the fragment is not running.
+  struct Response {
+    std::vector<KeyRange> removed_ranges;
+    std::vector<KeyRange> unread_ranges;  // afterwards
+  };
+  FragmentId id = 0;
+  std::vector<KeyRange> ranges;
 };
 
 // The receiver asks for each part of an output when it has room, which is the exchange's flow control.

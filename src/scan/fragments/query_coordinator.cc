@@ -135,7 +135,7 @@ class QueryCoordinator : public std::enable_shared_from_this<QueryCoordinator> {
           *query_->snapshot, table.table, query_->workers.list_member_names(), is_forced_ ? 1 : kMinimumUnitRowCount));
       for (const ScanUnit& unit : *stage.units.back()) {
         const auto is_needed = [&](const KeyRange& range) { return !intersect_ranges(range, unit.range).is_empty(); };
-        if (std::ranges::any_of(table.ranges, is_needed)) items.push_back({&unit, index});
+        if (std::ranges::any_of(table.ranges, is_needed)) items.push_back({&unit, index, {unit.range}, unit.row_count});
       }
     }
     co_return items;

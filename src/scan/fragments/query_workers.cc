@@ -43,6 +43,8 @@ Result<std::vector<WorkerIndex>> QueryWorkers::list_accepting_workers() {
       workers.push_back(worker);
   }
   if (workers.empty()) return disk_errors_.at(own_index_);
+  const auto is_slow = [this](WorkerIndex worker) { return slow_workers_.contains(worker); };
+  if (!std::ranges::all_of(workers, is_slow)) std::erase_if(workers, is_slow);
   return workers;
 }
 
@@ -104,6 +106,11 @@ Task<QueryWorkers::Completion> QueryWorkers::run_remote_fragment(WorkerIndex wor
   if (held_fragments_.erase({id, worker}) == 0) co_return Completion{{FragmentOutcome::kDropped}};
   if (!is_inline) release_on_worker(worker, {id});
   co_return completion;
+}
+
+Task<Result<ShrinkFragment::Response>> QueryWorkers::shrink_fragment(WorkerIndex worker, ShrinkFragment request) {
+  if (worker == own_index_) co_return services_.runner.shrink_fragment(request);
+  co_return co_await links_[worker]->get_channel().call(request, kFragmentTimeout);
 }
 
 void QueryWorkers::release_on_worker(WorkerIndex worker, std::vector<FragmentId> ids) const {

@@ -34,8 +34,11 @@ class QueryWorkers {
   bool is_usable(WorkerIndex worker);
   // Whether the worker is usable, and has not lacked the disk space for a fragment of this query.
   bool accepts_fragments(WorkerIndex worker) { return is_usable(worker) && !disk_errors_.contains(worker); }
-  // Those that accept fragments, starting from this worker. If there is none, the result is the error of a full disk.
+  // Those that accept fragments, starting from this worker, and without the slow ones unless all are. If there is none,
+  // the result is the error of a full disk.
   Result<std::vector<WorkerIndex>> list_accepting_workers();
+  // Call it if other workers have done most of the worker's share of a stage.
+  void mark_slow_worker(WorkerIndex worker) { slow_workers_.insert(worker); }
   void probe_worker(WorkerIndex worker) const;
   void probe_for_crash(WorkerIndex worker) const;
   // Fails if too many workers have crashed after they got a fragment of this query.
@@ -49,6 +52,7 @@ class QueryWorkers {
     WorkerIndex holder = 0;
   };
   Task<Completion> run_fragment(WorkerIndex worker, RunFragment request, bool is_collected);
+  Task<Result<ShrinkFragment::Response>> shrink_fragment(WorkerIndex worker, ShrinkFragment request);
   // Cancels the fragment, and drops its output, wherever they are.
   void release_fragment(FragmentId id);
   void release_all_fragments();
@@ -64,6 +68,7 @@ class QueryWorkers {
   std::vector<WorkerLink*> links_;
   std::vector<bool> has_failed_;
   std::map<WorkerIndex, Error> disk_errors_;
+  std::set<WorkerIndex> slow_workers_;
   std::map<WorkerIndex, TimePoint> first_fragment_times_;
   size_t member_count_ = 0;
   WorkerIndex own_index_ = 0;

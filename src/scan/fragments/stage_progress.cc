@@ -62,12 +62,12 @@ bool StageProgress::discard_lost_outputs(QueryWorkers& workers) {
 RunFragment build_fragment_request(const StageProgress& stage, std::span<const size_t> items,
                                    const std::deque<StageProgress>& inputs, const QueryWorkers& workers,
                                    WorkerIndex target, const OutputStore& local_outputs) {
-  RunFragment request{.plan = stage.stage.plan};
+  RunFragment request{.plan = stage.stage.plan, .is_shrinkable = stage.is_shrinkable()};
   request.scan_ranges.resize(stage.stage.divided_tables.size());
   BucketSet buckets = 0;
   for (const size_t index : items) {
     const WorkItem& item = (*stage.items)[index];
-    if (item.unit != nullptr) request.scan_ranges[item.table_index].push_back(item.unit->range);
+    for (const KeyRange& range : item.ranges) request.scan_ranges[item.table_index].push_back(range);
     buckets |= item.buckets;
   }
   for (const auto& [reader, stage_index] : stage.stage.inputs)

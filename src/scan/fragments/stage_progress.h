@@ -6,10 +6,12 @@
 
 namespace sidedb {
 
-// The smallest part of a stage that can move to another worker: a unit of a table, or some buckets of the inputs.
+// The smallest part of a stage that a fragment gets: keys of one unit of a table, or some buckets of the inputs.
 struct WorkItem {
   const ScanUnit* unit = nullptr;
   uint32_t table_index = 0;          // in Stage::divided_tables
+  std::vector<KeyRange> ranges;      // of unit; those that move to another worker become a new item
+  uint64_t row_count = 0;            // an estimate for ranges
   BucketSet buckets = 0;             // without a unit
   WorkerIndex preferred_worker = 0;  // without a unit
   std::optional<WorkerIndex> slow_worker;
@@ -27,6 +29,10 @@ struct FragmentOutput {
 struct StageProgress {
   explicit StageProgress(Stage planned_stage) : stage(std::move(planned_stage)) {}
 
+  // Whether keys can move from a running fragment to a new one.
+  bool is_shrinkable() const {
+    return !stage.is_streamed && stage.divided_tables.size() == 1 && stage.divided_tables[0].ranges.size() == 1;
+  }
   // Those among the first item_count.
   bool has_unfinished_items(size_t item_count) const;
   // Releases the outputs for which predicate is true, so that their items are done again.

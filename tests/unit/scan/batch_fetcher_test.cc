@@ -139,6 +139,39 @@ class BatchFetcherTest : public StorageTest {
   std::map<int64_t, int64_t> model;
 };
 
+TEST_F(BatchFetcherTest, ScanOmitsExactlyTheRemovedRanges) {
+  create_fetcher(0);
+  publish_load(5);
+  size_t omitted_row_count = 0;
+  for (int round = 0; round < 5; ++round) {
+    std::vector<RunningScan> scans;
+    for (int i = 0; i < 3; ++i) {
+      commit_changes();
+      scans.push_back(start_scan());
+    }
+    while (!scans.empty()) {
+      RunningScan& scan = scans[random() % scans.size()];
+      const std::shared_ptr<UnreadKeys> unread_keys = scan.stream->find_unread_keys();
+      // A removal makes room for new requests, which are in flight during the next one.
+      run_synchronously(loop, [&]() -> Task<Ok> {
+        for (uint64_t count = random() % 4; count > 0; --count) {
+          const uint64_t begin = random() % kKeyCount;
+          const KeyRange range{make_integer_key(begin), make_integer_key(begin + 1 + random() % 9000)};
+          for (const KeyRange& removed : unread_keys->remove_ranges({&range, 1})) {
+            omitted_row_count += std::erase_if(
+                scan.expected_rows, [&](const auto& row) { return removed.contains(make_integer_key(row.first)); });
+          }
+          for (const KeyRange& unread : unread_keys->list_ranges()) EXPECT_FALSE(unread.overlaps(range));
+          for (uint64_t yield_count = random() % 3; yield_count > 0; --yield_count) co_await yield_to_loop();
+        }
+        co_return Ok{};
+      });
+      if (!read_next_batch(scan)) scans.erase(scans.begin() + (&scan - scans.data()));
+    }
+  }
+  EXPECT_GT(omitted_row_count, kKeyCount);
+}
+
 TEST_F(BatchFetcherTest, StaggeredScansAtDifferentPositionsShareOnePass) {
   create_fetcher(0);
   const uint64_t single_bytes = run_scan();
