@@ -24,6 +24,8 @@ class UnreadKeys {
   virtual ~UnreadKeys() = default;
 
   virtual std::vector<KeyRange> list_ranges() = 0;
+  // Whether the readers are slower than the page servers.
+  virtual bool has_backlog() = 0;
   // Returns the ranges whose rows the scan will now omit: the unread keys of `ranges`, and the other keys of the
   // batches that it has fetched for them.
   virtual std::vector<KeyRange> remove_ranges(std::span<const KeyRange> ranges) = 0;

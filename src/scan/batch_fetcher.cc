@@ -5,7 +5,6 @@
 #include <list>
 
 #include "scan/batch_queue.h"
-#include "scan/scan_schedule.h"
 #include "storage/cache/chunk_cache.h"
 
 namespace sidedb {
@@ -82,12 +81,15 @@ struct Step {
     ScanPointer scan;
     UnreadRange unread;  // taken from the scan's schedule
     bool counts_as_own = false;
-    bool has_started = false;
-    bool is_canceled = false;  // its keys have returned to the schedule, so its batch is dropped
+    std::optional<TimePoint> start_time;  // of its request
+    bool is_canceled = false;             // its keys have returned to the schedule, so its batch is dropped
   };
+
+  const NodeName& get_server() const { return shard->replicas[replica_index]; }
 
   KeyRange range;
   std::shared_ptr<const ScannedShard> shard;
+  uint32_t replica_index = 0;
   ScanPointer first_scan;
   std::list<Member> members;  // those without a response
   bool has_end = false;       // a response has decided where the step ends
@@ -109,8 +111,12 @@ struct FetchedBatch {
 
 class SharingBatchFetcher final : public BatchFetcher {
  public:
-  SharingBatchFetcher(PageClient& page_client, ScanMetrics& metrics, const FetchLimits& limits)
-      : page_client_(page_client), metrics_(metrics), limits_(limits), cache_(limits.cache_bytes) {}
+  SharingBatchFetcher(PageClient& page_client, ScanMetrics& metrics, const FetchLimits& limits, HostLookup get_host)
+      : page_client_(page_client),
+        metrics_(metrics),
+        limits_(limits),
+        cache_(limits.cache_bytes),
+        servers_(std::move(get_host)) {}
 
   std::unique_ptr<BatchStream> start_scan(const ShardMap& shards, const TableScan& table_scan) override {
     std::vector<KeyRange> ranges = table_scan.ranges;
@@ -136,6 +142,11 @@ class SharingBatchFetcher final : public BatchFetcher {
       scan_->forget_taken_batches();
       ranges.insert(ranges.end(), scan_->queued_ranges.begin(), scan_->queued_ranges.end());
       return ranges;
+    }
+
+    bool has_backlog() override {
+      scan_->forget_taken_batches();
+      return scan_->queued_ranges.size() >= fetcher_.limits_.request_count;
     }
 
     std::vector<KeyRange> remove_ranges(std::span<const KeyRange> ranges) override {
@@ -254,7 +265,7 @@ class SharingBatchFetcher final : public BatchFetcher {
     }
     if (candidates.empty()) candidates = scan.schedule.list_unread_parts({&all_keys, 1}, kMaximumCandidateRanges);
     return std::ranges::min(candidates, {}, [&](const KeyRange& range) {
-      return request_counts_[scan.schedule.find_range(range.begin)->shard->server];
+      return servers_.count_requests(scan.schedule.find_range(range.begin)->shard->get_server());
     });
   }
 
@@ -265,6 +276,7 @@ class SharingBatchFetcher final : public BatchFetcher {
     });
     const auto step = std::make_shared<Step>(choose_range(*scan, related_scans));
     step->shard = scan->schedule.find_range(step->range.begin)->shard;
+    step->replica_index = servers_.choose_replica(*step->shard, get_monotonic_time());
     step->first_scan = scan;
     step->reservation = std::make_shared<BufferReservation>(metrics_);
     add_member(*step, scan);
@@ -285,7 +297,7 @@ class SharingBatchFetcher final : public BatchFetcher {
   void start_requests(const StepPointer& step) {
     for (auto member = step->members.begin(); member != step->members.end(); ++member) {
       if (!step->has_end && member != step->members.begin()) return;
-      if (member->has_started) continue;
+      if (member->start_time) continue;
       const Scan& scan = *member->scan;
       if (!scan.is_filtered) {
         const auto is_in_flight = [&](ColumnId column) {
@@ -294,8 +306,8 @@ class SharingBatchFetcher final : public BatchFetcher {
         if (std::ranges::any_of(scan.request.columns, is_in_flight)) continue;
         step->requested_columns.insert(scan.request.columns.begin(), scan.request.columns.end());
       }
-      member->has_started = true;
-      ++request_counts_[step->shard->server];
+      member->start_time = get_monotonic_time();
+      servers_.record_start(step->get_server(), *member->start_time);
       // Posted, because a request may end without suspending, and then changes the members.
       spawn_on(loop_, [this, step, member] { return run_member(step, member); });
     }
@@ -306,7 +318,7 @@ class SharingBatchFetcher final : public BatchFetcher {
     ScanRange message{.map = scan.table,
                       .request = scan.request,
                       .has_sparse_matches = scan.has_sparse_matches,
-                      .replica_index = step.shard->replica_index};
+                      .replica_index = step.replica_index};
     ScanRequest& request = message.request;
     request.range = range;
     request.target_bytes *= (scan.is_filtered ? kFilteredBatchFactor : 1) * (step.has_end ? kJoinedBatchFactor : 1);
@@ -375,7 +387,7 @@ class SharingBatchFetcher final : public BatchFetcher {
   Task<> run_member(StepPointer step, MemberIterator member) {
     const ScanPointer scan = member->scan;
     const Result<FetchedBatch> fetched = co_await fetch_batch(*scan, member->unread.range, *step);
-    --request_counts_[step->shard->server];
+    servers_.record_end(step->get_server(), *member->start_time, get_monotonic_time());
     if (fetched) {
       deliver_batch(*step, *member, *fetched);
     } else {
@@ -398,16 +410,16 @@ class SharingBatchFetcher final : public BatchFetcher {
   ScanMetrics& metrics_;
   const FetchLimits limits_;
   ChunkCache cache_;
-  std::map<NodeName, size_t> request_counts_;  // in flight, by page server
-  std::vector<ScanPointer> scans_;             // oldest first
-  std::vector<StepPointer> steps_;             // those that have members
+  ServerDelays servers_;
+  std::vector<ScanPointer> scans_;  // oldest first
+  std::vector<StepPointer> steps_;  // those that have members
 };
 
 }  // namespace
 
 std::unique_ptr<BatchFetcher> BatchFetcher::create(PageClient& page_client, ScanMetrics& metrics,
-                                                   const FetchLimits& limits) {
-  return std::make_unique<SharingBatchFetcher>(page_client, metrics, limits);
+                                                   const FetchLimits& limits, HostLookup get_host) {
+  return std::make_unique<SharingBatchFetcher>(page_client, metrics, limits, std::move(get_host));
 }
 
 Error describe_read_failure(Error error) {

@@ -9,6 +9,7 @@
 #include "duckdb_adapter/table_source.h"
 #include "page_client/page_client.h"
 #include "protocol/scan_metrics.h"
+#include "scan/server_delays.h"
 
 namespace sidedb {
 
@@ -23,7 +24,8 @@ class BatchFetcher {
  public:
   virtual ~BatchFetcher() = default;
   // Call it on page_client's event loop.
-  static std::unique_ptr<BatchFetcher> create(PageClient& page_client, ScanMetrics& metrics, const FetchLimits& limits);
+  static std::unique_ptr<BatchFetcher> create(PageClient& page_client, ScanMetrics& metrics, const FetchLimits& limits,
+                                              HostLookup get_host);
 
   // Thread-safe. scan.request.lsn is set.
   virtual std::unique_ptr<BatchStream> start_scan(const ShardMap& shards, const TableScan& scan) = 0;

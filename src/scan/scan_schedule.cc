@@ -68,7 +68,7 @@ ScanSchedule::ScanSchedule(const ShardMap& shards, const std::vector<KeyRange>& 
     for (size_t index = overlapping_shards.begin() - shards.shards.begin(); const Shard& shard : overlapping_shards) {
       std::shared_ptr<const ScannedShard>& scanned = scanned_shards[index];
       const uint32_t replica_index = assignment.get_replica_index(index);
-      if (!scanned) scanned = std::make_shared<const ScannedShard>(shard.replicas[replica_index], replica_index);
+      if (!scanned) scanned = std::make_shared<const ScannedShard>(shard.replicas, replica_index);
       return_range({intersect_ranges(shard.range, range), scanned});
       ++index;
     }

@@ -7,10 +7,11 @@
 
 namespace sidedb {
 
-// The replica that scans prefer.
 struct ScannedShard {
-  NodeName server;
-  uint32_t replica_index = 0;  // in Shard::replicas
+  const NodeName& get_server() const { return replicas[replica_index]; }
+
+  std::vector<NodeName> replicas;  // Shard::replicas
+  uint32_t replica_index = 0;      // the one that scans prefer
 };
 
 // A part of one shard.

@@ -60,7 +60,11 @@ SnapshotSource::SnapshotSource(const ClusterConfig& cluster, const Settings& set
       fetcher_(BatchFetcher::create(*page_client_, metrics,
                                     {.cache_bytes = settings.chunk_cache_bytes,
                                      .buffer_bytes = settings.memory_bytes / kBufferMemoryDivisor,
-                                     .request_count = settings.thread_count + 1})),
+                                     .request_count = settings.thread_count + 1},
+                                    [&cluster](const NodeName& server) {
+                                      const NodeConfig* node = cluster.find_node(server);
+                                      return node == nullptr ? server : node->host;
+                                    })),
       index_context_{get_current_loop(), *page_client_, unit_cache_, *fetcher_, metrics},
       copy_budget_{settings.memory_bytes / 4} {}
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kLeaseCheckInterval = 2s;
 constexpr size_t kMaximumMemoryRetryCount = 3;
+// A loop that is runnable for more of the time receives batches more slowly than the page servers send them.
+constexpr double kSaturatedLoopShare = 0.75;
 
 }  // namespace
 
@@ -44,7 +46,8 @@ ShrinkFragment::Response FragmentRunner::shrink_fragment(const ShrinkFragment& r
   Execution& execution = *entry->second;
   std::vector<KeyRange> removed_ranges = execution.scan->remove_ranges(request.ranges);
   execution.scan_ranges[0] = subtract_ranges(std::move(execution.scan_ranges[0]), removed_ranges);
-  return {std::move(removed_ranges), execution.scan->list_ranges()};
+  return {std::move(removed_ranges), execution.scan->list_ranges(),
+          loop_load_.measure_runnable_share() < kSaturatedLoopShare && !execution.scan->has_backlog()};
 }
 
 void FragmentRunner::release_fragment(FragmentId id) {

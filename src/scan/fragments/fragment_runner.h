@@ -6,6 +6,7 @@
 
 #include "scan/fragments/output_store.h"
 #include "scan/fragments/shrinkable_scan.h"
+#include "scan/fragments/thread_load.h"
 #include "scan/snapshot_source.h"
 
 namespace sidedb {
@@ -59,6 +60,7 @@ class FragmentRunner {
   const uint64_t thread_count_;
   Semaphore threads_{kMaximumRunningFragments};
   Semaphore memory_retry_{1};
+  ThreadLoad loop_load_;
   absl::flat_hash_map<FragmentId, std::shared_ptr<Execution>> executions_;
   absl::flat_hash_map<FragmentId, TimePoint> lease_ends_;
 };

@@ -62,10 +62,11 @@ struct RunFragment {
 // asks for the progress. A caller that sends ranges and gets no response cannot use the fragment's output.
 struct ShrinkFragment {
   static constexpr std::string_view kMethod = "scan_worker.shrink_fragment";
-  // Both are empty if the fragment is not running.
+  // The lists are empty if the fragment is not running.
   struct Response {
     std::vector<KeyRange> removed_ranges;
     std::vector<KeyRange> unread_ranges;  // afterwards
+    bool waits_for_page_servers = false;  // so another worker would be no faster
   };
   FragmentId id = 0;
   std::vector<KeyRange> ranges;

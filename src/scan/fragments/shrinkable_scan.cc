@@ -32,6 +32,11 @@ std::vector<KeyRange> ShrinkableScan::list_ranges() {
   return unread_keys_ ? unread_keys_->list_ranges() : std::vector<KeyRange>();
 }
 
+bool ShrinkableScan::has_backlog() {
+  const std::scoped_lock lock(mutex_);
+  return !unread_keys_ || unread_keys_->has_backlog();
+}
+
 std::vector<KeyRange> ShrinkableScan::remove_ranges(std::span<const KeyRange> ranges) {
   const std::scoped_lock lock(mutex_);
   if (has_started_) return unread_keys_ ? unread_keys_->remove_ranges(ranges) : std::vector<KeyRange>();

@@ -26,6 +26,7 @@ class ShrinkableScan final : public TableSource, public UnreadKeys {
   std::unique_ptr<BatchStream> start_scan(TableScan scan) const override;
 
   std::vector<KeyRange> list_ranges() override;
+  bool has_backlog() override;
   std::vector<KeyRange> remove_ranges(std::span<const KeyRange> ranges) override;
 
  private:

@@ -31,6 +31,7 @@ struct Attempt {
   uint64_t moved_row_count = 0;
   std::optional<std::vector<UnitSlice>> unread_slices;  // at progress_time; nullopt before the first request
   TimePoint progress_time;
+  bool waits_for_page_servers = false;
   std::optional<Future<Result<ShrinkFragment::Response>>> shrink_response;  // while a request is outstanding
   // The idle workers that will get the keys which that request removes. Until then the output cannot be accepted.
   std::vector<WorkerIndex> receivers;
@@ -283,7 +284,9 @@ class StageRun {
   }
 
   void request_moves(std::vector<Attempt*> attempts, std::span<const WorkerIndex> idle_workers) {
-    std::erase_if(attempts, [](const Attempt* each) { return !each->unread_slices || each->shrink_response; });
+    std::erase_if(attempts, [](const Attempt* each) {
+      return !each->unread_slices || each->shrink_response || each->waits_for_page_servers;
+    });
     const TimePoint now = get_monotonic_time();
     std::vector<FragmentProgress> progress;
     for (const Attempt* attempt : attempts) {
@@ -331,6 +334,7 @@ class StageRun {
       } else if (response) {
         if (!response->removed_ranges.empty()) move_ranges(attempt, response->removed_ranges, receivers);
         attempt.unread_slices = list_slices(attempt, response->unread_ranges);
+        attempt.waits_for_page_servers = response->waits_for_page_servers;
         attempt.progress_time = get_monotonic_time();
       }
     }

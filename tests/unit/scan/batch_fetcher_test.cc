@@ -47,7 +47,7 @@ class BatchFetcherTest : public StorageTest {
 
   void create_fetcher(uint64_t cache_bytes, uint64_t buffer_bytes = 1 << 30) {
     run_synchronously(loop, [&]() -> Task<Ok> {
-      fetcher = BatchFetcher::create(client, metrics, {cache_bytes, buffer_bytes, kReadAhead / 2});
+      fetcher = BatchFetcher::create(client, metrics, {cache_bytes, buffer_bytes, kReadAhead / 2}, std::identity());
       co_return Ok{};
     });
   }
