@@ -1,5 +1,6 @@
 #include "log_client/log_reader.h"
 
+#include "log_client/batch_interval.h"
 #include "log_client/cluster_identity.h"
 #include "log_client/history_guard.h"
 #include "runtime/log_locations.h"
@@ -15,7 +16,7 @@ constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryInterval = 20ms;
 // Long enough to assemble the largest record.
 constexpr Duration kBatchTimeout = 30s;
-constexpr Duration kProbeInterval = 40ms;
+constexpr int kBatchIntervalsPerProbe = 8;
 
 uint32_t convert_to_milliseconds(Duration duration) { return static_cast<uint32_t>(duration / 1ms); }
 
@@ -110,6 +111,7 @@ class ReplicatedLogReader : public LogReader {
       co_await sleep_for(kRetryInterval);
       co_return LogBatch{.end_lsn = from_lsn};
     }
+    refresh_batch_interval();
     probe_other_nodes(from_lsn);
     refresh_read_channels();
     const size_t first_index = current_index_;
@@ -119,7 +121,9 @@ class ReplicatedLogReader : public LogReader {
     std::map<ErrorCode, std::vector<Error>> permanent_errors;
     for (;;) {
       if (started_count < node_count_) request_batch(calls, (first_index + started_count++) % node_count_, from_lsn);
-      auto response = co_await calls.wait_for_response(started_count < node_count_ ? kHedgeDelay : kAttemptTimeout);
+      // The first node may hold the request for the batch interval.
+      const Duration hedge_delay = started_count == 1 ? get_delivery_timeout() : kHedgeDelay;
+      auto response = co_await calls.wait_for_response(started_count < node_count_ ? hedge_delay : kAttemptTimeout);
       while (response && response->result.has_error(ErrorCode::kUndefinedObject)) {
         sent_filter_versions_[response->node_index] = 0;
         request_batch(calls, response->node_index, from_lsn);
@@ -153,6 +157,16 @@ class ReplicatedLogReader : public LogReader {
   }
 
  private:
+  // Any log node may have all page servers as its readers.
+  void refresh_batch_interval() {
+    const Lsn version = cluster_.members.get_version();
+    if (std::exchange(membership_version_, version) == version) return;
+    batch_interval_ = compute_batch_interval(std::ssize(cluster_.list_nodes(Role::kPageServer)));
+  }
+
+  // The time in which a healthy node delivers a committed record. kHedgeDelay includes the least batch interval.
+  Duration get_delivery_timeout() const { return kHedgeDelay + batch_interval_ - kMinimumBatchInterval; }
+
   void refresh_read_channels() {
     if (!read_channels_.refresh_configuration()) return;
     member_indexes_ = read_channels_.get_configuration().list_member_indexes();
@@ -282,14 +296,14 @@ class ReplicatedLogReader : public LogReader {
     const TimePoint now = get_monotonic_time();
     if (const auto response = probes_.take_response(); response && response->result) {
       if (response->node_index == home_index_ && response->result->lsn >= probe_lsn_) current_index_ = home_index_;
-      alternative_ = {response->node_index, response->result->lsn, now + kHedgeDelay};
+      alternative_ = {response->node_index, response->result->lsn, now + get_delivery_timeout()};
     }
     if (alternative_ && now >= alternative_->deadline) {
       if (from_lsn < alternative_->commit_lsn) current_index_ = alternative_->node_index;
       alternative_.reset();
     }
     if (node_count_ == 1 || now < next_probe_time_ || probes_.get_pending_count() > 0) return;
-    next_probe_time_ = now + kProbeInterval;
+    next_probe_time_ = now + kBatchIntervalsPerProbe * batch_interval_;
     probe_lsn_ = from_lsn;
     const size_t index = (current_index_ + 1 + probe_count_++ % (node_count_ - 1)) % node_count_;
     probes_.add_call(index, get_read_channel(index).call(WaitForCommit{}, kHedgeDelay));
@@ -315,6 +329,8 @@ class ReplicatedLogReader : public LogReader {
   std::vector<MapRange> filter_;
   uint64_t filter_version_ = 1;
   std::map<size_t, uint64_t> sent_filter_versions_;  // by node
+  Lsn membership_version_ = Lsn::get_maximum();      // of batch_interval_
+  Duration batch_interval_ = kMinimumBatchInterval;
   ConcurrentCalls<LogPosition> probes_;
   size_t probe_count_ = 0;
   Lsn probe_lsn_;  // the reader's position when the last probe was sent

@@ -1,17 +1,13 @@
 #include "log_node/subscription_table.h"
 
+#include "log_client/batch_interval.h"
+
 namespace sidedb {
 namespace {
 
 constexpr Duration kPollTimeout = 500ms;
 constexpr Duration kSubscriptionTimeout = 5s;
 constexpr size_t kMaximumSubscriptions = 4096;
-// A reader that has caught up gets at most one batch per interval. Transactions never wait for a page server to apply
-// the log, and each batch costs both sides several wake-ups.
-constexpr Duration kMinimumBatchInterval = 5ms;
-constexpr Duration kMaximumBatchInterval = 20ms;
-// Between those bounds, a log node sends 2,500 batches per second to all readers of rows together.
-constexpr Duration kBatchIntervalPerReader = 400us;
 // A repair changes many filters per second. A reader with a new one is served by itself until the next update.
 constexpr Duration kRouteUpdateInterval = 500ms;
 
@@ -100,9 +96,7 @@ void SubscriptionTable::delay_next_batch(uint64_t reader_id) {
   const std::scoped_lock lock(mutex_);
   const auto subscription = subscriptions_.find(reader_id);
   if (subscription == subscriptions_.end()) return;
-  subscription->second.next_batch_time =
-      get_monotonic_time() +
-      std::clamp(row_reader_count_ * kBatchIntervalPerReader, kMinimumBatchInterval, kMaximumBatchInterval);
+  subscription->second.next_batch_time = get_monotonic_time() + compute_batch_interval(row_reader_count_);
 }
 
 Task<Result<LogBatch>> SubscriptionTable::filter_records(const Filter& filter, Lsn from_lsn) {
