@@ -79,7 +79,7 @@ Task<> wait_until_hedge_starts(RequestClass& request_class, const NodeName& serv
 class RoutingPageClient final : public PageClient {
  public:
   RoutingPageClient(const ClusterConfig& cluster, RoutingCatalogSource catalog_source, ReadCoalescer* coalescer)
-      : cluster_(cluster), catalog_source_(std::move(catalog_source)) {
+      : cluster_(cluster), catalog_source_(std::move(catalog_source)), coalescer_(coalescer) {
     row_batcher_.set_coalescer(coalescer);
   }
 
@@ -323,7 +323,12 @@ class RoutingPageClient final : public PageClient {
         });
         spawn(watch_server(*node->second, deadline, probe_handler));
       }
-      result = co_await send_request(channel, *request, request_class.attempt_timeout);
+      if constexpr (std::same_as<Request, ReadRange>) {
+        if (coalescer_ != nullptr && coalescer_->should_send_range_read(*node->second, *request)) {
+          result = co_await coalescer_->read_range(*node->second, *request, request_class.attempt_timeout);
+        }
+      }
+      if (!result) result = co_await send_request(channel, *request, request_class.attempt_timeout);
     } else {
       result = make_error(ErrorCode::kUnavailable, "page server {} is not a known member", server);
     }
@@ -414,6 +419,7 @@ class RoutingPageClient final : public PageClient {
 
   const ClusterConfig& cluster_;
   RoutingCatalogSource catalog_source_;
+  ReadCoalescer* coalescer_;  // may be null
   PageServers page_servers_;  // as of membership_version_
   Lsn membership_version_ = Lsn::get_maximum();
   RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms, /*latency_margin=*/1ms)};

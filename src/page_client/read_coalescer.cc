@@ -1,5 +1,7 @@
 #include "page_client/read_coalescer.h"
 
+#include "protocol/forwarded_read_messages.h"
+
 namespace sidedb {
 namespace {
 
@@ -11,13 +13,24 @@ constexpr Duration kMaximumSendInterval = 2ms;
 constexpr Duration kIntervalPerMessage = 170us;
 constexpr Duration kMaximumLatencySample = 10ms;
 constexpr int kLatencySmoothingSamples = 64;
+// Forwarding costs a read one more round trip, so it starts only when it saves most of the packets. These are mean
+// numbers of messages in a send, which are great only if the read rate and the latency both are.
+constexpr double kForwardingStartMessageCount = 2.5 * ForwarderSelector::kGroupCount;
+constexpr double kForwardingEndMessageCount = 1.75 * ForwarderSelector::kGroupCount;
+constexpr int kMessageCountSmoothingSamples = 64;
+constexpr uint32_t kMaximumForwardedRangeRows = 32;
 
 }  // namespace
+
+bool ReadCoalescer::should_send_range_read(const NodeConfig& server, const ReadRange& request) const {
+  return is_forwarding_ && is_remote(server) && request.row_limit > 0 &&
+         request.row_limit <= kMaximumForwardedRangeRows;
+}
 
 Future<ReadCoalescer::Response> ReadCoalescer::read_rows(const NodeConfig& server, const ReadRows& request,
                                                          Duration timeout) {
   const std::scoped_lock lock(mutex_);
-  if (queued_messages_.empty()) spawn_on(loop_, [this] { return send_queued_messages(); });
+  schedule_send();
   auto message = std::ranges::find_if(queued_messages_, [&](const Message& queued) {
     return queued.server == &server && queued.request.reads.size() + request.reads.size() <= kMaximumReadsPerMessage;
   });
@@ -26,27 +39,74 @@ Future<ReadCoalescer::Response> ReadCoalescer::read_rows(const NodeConfig& serve
   return message->callers.emplace_back(request.reads.size(), Future<Response>()).second;
 }
 
+Future<Result<RangeReadResult>> ReadCoalescer::read_range(const NodeConfig& server, ReadRange request,
+                                                          Duration timeout) {
+  const std::scoped_lock lock(mutex_);
+  schedule_send();
+  return queued_range_messages_.emplace_back(&server, timeout, std::move(request)).caller;
+}
+
+void ReadCoalescer::schedule_send() {
+  if (queued_messages_.empty() && queued_range_messages_.empty()) {
+    spawn_on(loop_, [this] { return send_queued_messages(); });
+  }
+}
+
 Task<> ReadCoalescer::send_queued_messages() {
-  if (const Duration delay = next_send_time_ - get_monotonic_time(); delay > 0s) co_await sleep_for(delay);
+  if (const Duration delay = send_time_ + send_interval_ - get_monotonic_time(); delay > 0s) co_await sleep_for(delay);
   std::vector<Message> messages;
+  std::vector<RangeMessage> range_messages;
   {
     const std::scoped_lock lock(mutex_);
     messages.swap(queued_messages_);
+    range_messages.swap(queued_range_messages_);
   }
-  next_send_time_ = get_monotonic_time() + std::min({mean_latency_ / kSendsPerRoundTrip, kMaximumSendInterval,
-                                                     std::ssize(messages) * kIntervalPerMessage});
+  send_time_ = get_monotonic_time();
+  send_interval_ =
+      std::min({mean_latency_ / kSendsPerRoundTrip, kMaximumSendInterval, std::ssize(messages) * kIntervalPerMessage});
+  update_forwarding(messages.size());
   for (Message& message : messages) spawn(send_message(std::move(message)));
+  for (RangeMessage& message : range_messages) spawn(send_message(std::move(message)));
+}
+
+void ReadCoalescer::update_forwarding(size_t message_count) {
+  mean_message_count_ += (static_cast<double>(message_count) - mean_message_count_) / kMessageCountSmoothingSamples;
+  is_forwarding_ = mean_message_count_ > (is_forwarding_ ? kForwardingEndMessageCount : kForwardingStartMessageCount);
+}
+
+template <typename Read>
+Task<Result<typename Read::Response>> ReadCoalescer::call_server(const NodeConfig& server, Read read,
+                                                                 Duration timeout) {
+  if (const NodeConfig* forwarder = is_forwarding_ ? forwarders_.choose_forwarder(server, send_time_) : nullptr) {
+    ForwardRead<Read> request{server.name, get_environment().log_identity.get_identity(),
+                              static_cast<uint32_t>(send_interval_ / 1us), std::move(read)};
+    const TimePoint start_time = send_time_;
+    forwarders_.get_statistics().record_start(forwarder->name, start_time);
+    auto response =
+        co_await channels_.get_channel(forwarder->get_rpc_address()).call(request, 2 * kForwardedReadTimeout);
+    forwarders_.get_statistics().record_end(forwarder->name, start_time, get_monotonic_time(), !response);
+    if (response && *response) {
+      ++forwarded_message_count_;
+      co_return **std::move(response);
+    }
+    read = std::move(request.read);
+  }
+  co_return co_await channels_.get_channel(server.get_rpc_address()).call(read, timeout);
+}
+
+Task<> ReadCoalescer::send_message(RangeMessage message) {
+  message.caller.set_value(co_await call_server(*message.server, std::move(message.request), message.timeout));
 }
 
 Task<> ReadCoalescer::send_message(Message message) {
   const TimePoint start_time = get_monotonic_time();
-  Response response =
-      co_await channels_.get_channel(message.server->get_rpc_address()).call(message.request, message.timeout);
+  const size_t total_read_count = message.request.reads.size();
+  Response response = co_await call_server(*message.server, std::move(message.request), message.timeout);
   mean_latency_ +=
       (std::min(get_monotonic_time() - start_time, kMaximumLatencySample) - mean_latency_) / kLatencySmoothingSamples;
-  if (response && response->size() != message.request.reads.size()) {
+  if (response && response->size() != total_read_count) {
     response = make_error(ErrorCode::kProtocolViolation, "{} answered {} row reads with {} results",
-                          message.server->name, message.request.reads.size(), response->size());
+                          message.server->name, total_read_count, response->size());
   }
   size_t offset = 0;
   for (const auto& [read_count, caller] : message.callers) {

@@ -24,6 +24,7 @@
 #include "page_server/loads/load_confirmation.h"
 #include "page_server/loads/load_staging.h"
 #include "page_server/persistence/outline_file.h"
+#include "page_server/reads/read_forwarder.h"
 #include "page_server/reads/row_service.h"
 #include "page_server/reads/scan_service.h"
 #include "page_server/repair/replica_copier.h"
@@ -199,6 +200,7 @@ class PageServer : public Node {
                  executors.load_pool),
         confirmation_service_(store_, *directory_, prepared_loads_, executors.range_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),
+        read_forwarder_(cluster, config, binding_, row_service_),
         scan_service_(store_, prepared_loads_, executors.scan_pool, executors.probe_pool),
         metadata_service_(store_, *directory_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
 
@@ -231,6 +233,7 @@ class PageServer : public Node {
     add_method(foreground_server_, row_service_, &RowService::read_rows);
     add_method(foreground_server_, row_service_, &RowService::read_range);
     add_method(foreground_server_, row_service_, &RowService::preview_load);
+    read_forwarder_.add_handlers(foreground_server_, executors_.read_loops);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::renew_read_lease);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_catalog_at);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_server_report);
@@ -440,6 +443,7 @@ class PageServer : public Node {
   LoadStaging staging_;
   LoadConfirmationService confirmation_service_;
   RowService row_service_;
+  ReadForwarder read_forwarder_;
   ScanService scan_service_;
   MetadataService metadata_service_;
   std::set<LoadId> recovered_loads_;  // that had staged files at the start

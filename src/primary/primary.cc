@@ -137,6 +137,7 @@ class Primary final : public PrimaryNode {
     add_error_counts(status.metrics);
     status.metrics["connections"] = wire_server_.get_connection_count();
     status.metrics["session_memory_bytes"] = wire_server_.get_memory_bytes();
+    status.metrics["forwarded_read_messages"] = read_coalescer_.get_forwarded_message_count();
     governor_.add_to_metrics(status.metrics);
     co_return status;
   }
@@ -149,7 +150,8 @@ class Primary final : public PrimaryNode {
 
   const ClusterConfig& cluster_;
   const NodeConfig& config_;
-  ReadCoalescer read_coalescer_{get_environment().create_event_loop("page-read", Priority::kInteractive), config_.host};
+  ReadCoalescer read_coalescer_{get_environment().create_event_loop("page-read", Priority::kInteractive), cluster_,
+                                config_.host};
   BulkGovernor governor_;
   Lsn governed_membership_;  // the version of the members that governor_ knows
   Lsn controller_epoch_;     // the latest that has sent a heartbeat

@@ -44,9 +44,11 @@ std::string encode_row(const Cell& key, const Cell& value) {
   return row;
 }
 
-ClusterConfig make_cluster_config(const Settings& settings) {
+ClusterConfig make_cluster_config(const Settings& settings, size_t server_count) {
+  std::vector<NodeName> names = {kServerA, kServerB, kServerC};
+  while (names.size() < server_count) names.push_back(std::to_string(names.size()));
   ClusterConfig config;
-  for (const NodeName& name : {kServerA, kServerB, kServerC}) {
+  for (const NodeName& name : names) {
     config.nodes.push_back({name, Role::kPageServer, name, 7000, "/data", {}, settings});
   }
   return config;
@@ -66,8 +68,8 @@ Settings make_test_settings() {
           .reserved_disk_bytes = 1 << 20};
 }
 
-PageServerCluster::PageServerCluster(uint64_t seed, const Settings& settings)
-    : config(make_cluster_config(settings)), simulation(seed), client_(simulation.add_machine("client")) {
+PageServerCluster::PageServerCluster(uint64_t seed, const Settings& settings, size_t server_count)
+    : config(make_cluster_config(settings, server_count)), simulation(seed), client_(simulation.add_machine("client")) {
   for (const NodeConfig& node : config.nodes) {
     simulation.add_machine(node.name, [this, &node] {
       return start_page_server_with_log(config, node, [this, &node] { return log.create_reader(node.name); });

@@ -29,8 +29,9 @@ struct TestLoad {
 
 class PageServerCluster {
  public:
-  // Creates kTable with kIndex, on kServerA and kServerB.
-  explicit PageServerCluster(uint64_t seed = 1, const Settings& settings = make_test_settings());
+  // Creates kTable with kIndex, on kServerA and kServerB. Servers beyond the third are named by their index.
+  explicit PageServerCluster(uint64_t seed = 1, const Settings& settings = make_test_settings(),
+                             size_t server_count = 3);
 
   ClusterConfig config;
   FakeLog log;
