@@ -1,4 +1,4 @@
-"""A large write waits like any statement of its session, and blocks no other. These are known bugs."""
+"""A large write waits like any statement of its session, and blocks no other."""
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +9,7 @@ from support.cluster import run_cluster, wait_until
 from support.sql_results import run_simple_query
 
 LARGE_UPDATE = "UPDATE accounts SET balance = balance + 1"
-HANG_TIMEOUT = 3
+HANG_TIMEOUT = 100
 
 
 @pytest.fixture(scope="module")
@@ -56,28 +56,60 @@ def test_waiting_large_update_holds_no_row_lock(cluster, administrator, pool, se
     administrator.execute("SELECT FROM accounts WHERE id = 5 FOR UPDATE NOWAIT")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the publish has no timer")
-def test_publish_obeys_lock_timeout(cluster, pool, sessions):
+def read_total_balance(connection):
+    return connection.execute("SELECT sum(balance) FROM accounts").fetchone()[0]
+
+
+@pytest.mark.parametrize(
+    ("setting", "sqlstate"), [("lock_timeout = '100ms'", "55P03"), ("statement_timeout = '2s'", "57014")]
+)
+def test_publish_obeys_the_timeouts_of_its_statement(administrator, pool, sessions, setting, sqlstate):
     holder, large = sessions
     holder.execute("SELECT FROM accounts WHERE id = 2999 FOR UPDATE")
-    large.execute("SET lock_timeout = '100ms'")
+    large.execute(f"SET {setting}")
+    assert pool.submit(run_simple_query, large, LARGE_UPDATE).result(HANG_TIMEOUT).sqlstate == sqlstate
+    holder.execute("ROLLBACK")
+    assert read_total_balance(administrator) == 0
+
+
+def test_publish_obeys_transaction_timeout(administrator, pool, sessions):
+    holder, large = sessions
+    holder.execute("SELECT FROM accounts WHERE id = 2999 FOR UPDATE")
+    large.execute("SET transaction_timeout = '2s'")
+    with pytest.raises(errors.Error) as error_info:
+        pool.submit(large.execute, LARGE_UPDATE).result(HANG_TIMEOUT)
+    assert error_info.value.sqlstate == "25P04"
+    holder.execute("ROLLBACK")
+    assert read_total_balance(administrator) == 0
+
+
+def test_blocked_publish_shows_its_blocker_and_ends_after_it(administrator, pool, sessions):
+    holder, large = sessions
+    holder.execute("UPDATE accounts SET balance = 100 WHERE id = 2999")
+    blocker_query = f"SELECT pg_blocking_pids({large.info.backend_pid})"
     update = pool.submit(run_simple_query, large, LARGE_UPDATE)
-    wait_until(lambda: update.done() or has_sealed_load(cluster), "the load is sealed")
-    assert update.result(HANG_TIMEOUT).sqlstate == "55P03"
+    wait_until(lambda: administrator.execute(blocker_query).fetchone()[0] == [holder.info.backend_pid], "it waits")
+    holder.execute("COMMIT")
+    assert update.result(HANG_TIMEOUT).sqlstate is None
+    assert read_total_balance(administrator) == 3100
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the wait graph has no edge to the publish")
-def test_deadlock_with_a_publish_is_detected(pool, sessions):
+@pytest.mark.parametrize(
+    "locking_statement", ["SELECT FROM accounts WHERE id = 2999 FOR UPDATE", "LOCK accounts IN SHARE MODE"]
+)
+def test_deadlock_with_a_publish_is_detected(administrator, pool, sessions, locking_statement):
     holder, large = sessions
-    holder.execute("SELECT FROM accounts WHERE id = 2999 FOR UPDATE")
     large.execute(f"BEGIN; SELECT pg_advisory_xact_lock(1); {LARGE_UPDATE}")
-    requests = [(holder, "SELECT pg_advisory_xact_lock(1)"), (large, "COMMIT")]
-    futures = [pool.submit(run_simple_query, *request) for request in requests]
-    assert "40P01" in [future.result(HANG_TIMEOUT).sqlstate for future in futures]
+    blocker_query = f"SELECT cardinality(pg_blocking_pids({holder.info.backend_pid}))"
+    lock = pool.submit(run_simple_query, holder, f"{locking_statement}; SELECT pg_advisory_xact_lock(1)")
+    wait_until(lambda: administrator.execute(blocker_query).fetchone()[0], "the holder waits")
+    commit = pool.submit(run_simple_query, large, "COMMIT")
+    sqlstates = [future.result(HANG_TIMEOUT).sqlstate for future in (lock, commit)]
+    assert sqlstates in (["40P01", None], [None, "40P01"])
+    assert read_total_balance(administrator) == (0 if sqlstates[1] else 3000)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the idle load reserves its table")
-def test_uncommitted_large_insert_blocks_no_other(pool, sessions):
+def test_uncommitted_large_insert_blocks_no_other(administrator, pool, sessions):
     idle, other = sessions
     # The publish of up to 32,768 rows keeps the seals of others.
     template = "INSERT INTO history SELECT id * 100 + {} + n FROM accounts, generate_series(0, 11) n"
@@ -85,3 +117,5 @@ def test_uncommitted_large_insert_blocks_no_other(pool, sessions):
     other.execute(template.format(12))
     insert = pool.submit(run_simple_query, other, template.format(24))
     assert insert.result(HANG_TIMEOUT).sqlstate is None
+    idle.execute("COMMIT")
+    assert administrator.execute("SELECT count(*) FROM history").fetchone() == (108_000,)

@@ -51,7 +51,7 @@ Task<Status> TableLocks::acquire(LockOwner& owner, LockTarget target, TableLockM
 }
 
 Task<Blockers> TableLocks::acquire_with_low_priority(LockOwner& owner, MapId table, TableLockMode mode,
-                                                     absl::FunctionRef<bool()> should_stop) {
+                                                     absl::FunctionRef<bool(const Blockers&)> should_stop) {
   constexpr Duration kPollInterval = 2ms;
   if (try_acquire_weak(owner, table, mode)) co_return Blockers();
   Queue::iterator request;
@@ -69,7 +69,7 @@ Task<Blockers> TableLocks::acquire_with_low_priority(LockOwner& owner, MapId tab
     return try_grant_request(table, *request);
   };
   for (;; co_await owner.wait_for_notification(kPollInterval)) {
-    if (Blockers blockers = try_grant(); blockers.empty() || should_stop()) co_return blockers;
+    if (Blockers blockers = try_grant(); blockers.empty() || should_stop(blockers)) co_return blockers;
   }
 }
 

@@ -41,9 +41,9 @@ class TableLocks {
   // Returns false where acquire() would wait.
   bool try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode);
   // As acquire() for a weak mode, but later requests pass this one while it is blocked, so it is never part of a
-  // deadlock. Returns no blockers if it has got the lock, and otherwise returns them once should_stop() is true.
+  // deadlock. Returns no blockers if it has got the lock, and otherwise returns them once should_stop is true of them.
   Task<Blockers> acquire_with_low_priority(LockOwner& owner, MapId table, TableLockMode mode,
-                                           absl::FunctionRef<bool()> should_stop);
+                                           absl::FunctionRef<bool(const Blockers&)> should_stop);
   // Waits for the end of the other transactions whose weak locks on table conflict with mode now, and delays none.
   // Fails as acquire() does.
   Task<Status> wait_for_holders(LockOwner& owner, MapId table, TableLockMode mode);

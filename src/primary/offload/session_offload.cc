@@ -2,6 +2,7 @@
 
 #include "bulk_load/load_driver.h"
 #include "primary/ddl/bulk_ddl_client.h"
+#include "primary/offload/publish_wait.h"
 #include "primary/publish/load_corrector.h"
 #include "primary/session.h"
 #include "runtime/detachable_section.h"
@@ -129,7 +130,9 @@ Task<Status> SessionOffload::commit_prepared_load() {
 Task<Status> SessionOffload::publish_load() {
   WorkerConnection& connection = load_->connection;
   const auto response = start_task(connection.channel->call(PublishQueryLoad{load_->label}, kWatchedCallTimeout));
-  const Status status = co_await wait_for_worker(*connection.worker, response);
+  const Future<Status> outcome = start_task(wait_for_worker(*connection.worker, response));
+  PublishWait wait(session_.shared_, session_.owner_, load_->table, load_->label, load_->timeouts);
+  const Status status = co_await wait.wait_for_outcome(outcome, load_->wait_status);
   if (close_load() || status) co_return Ok{};
   if (!is_node_failure(status.get_error())) co_return status;
   co_return Error{ErrorCode::kSerializationFailure, "the scan worker of a large write has failed",
@@ -152,6 +155,7 @@ bool SessionOffload::close_load() {
 }
 
 Status SessionOffload::check_may_wait() const {
+  if (load_) SIDEDB_TRY(load_->wait_status);
   SIDEDB_TRY(session_.owner_.check_interrupt());
   if (session_.get_row_lock_count() == 0 ||
       !session_.shared_.wait_graph.has_row_lock_waiter(session_.owner_.get_transaction()))

@@ -20,6 +20,7 @@ class SessionOffload final : public OffloadService {
   Task<Result<OffloadedRows>> run_query(RunOffloadedQuery request) override;
   Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) override;
   Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) override;
+  void set_publish_timeouts(PublishTimeouts timeouts) override { load_->timeouts = timeouts; }
   Status check_may_prepare_load() const override;
   void discard_writes() override;
   Status begin_row_rechecks(const Plan& plan, const TableReference& target, const ExecutionContext& context) override;
@@ -41,6 +42,8 @@ class SessionOffload final : public OffloadService {
     std::string label;
     MapId table;
     WorkerConnection connection;
+    PublishTimeouts timeouts;
+    Status wait_status = Ok{};  // an error ends the wait for the worker
   };
 
   Task<Status> wait_until_durable(Lsn lsn) const;

@@ -50,6 +50,7 @@ Task<Status> PublishQueue::Ticket::wait_for_turn(TimePoint deadline) const {
 void PublishQueue::reserve_for_outdated_loads(const Catalog& catalog, const OpenLoad& published_load) {
   for (const auto& [id, load] : catalog.open_loads) {
     if (!load.seal_lsn || id == published_load.id) continue;
+    if (load.begin.statement && !requested_loads_.contains(id)) continue;
     // A load whose driver has died keeps its seal, and must not renew its reservation.
     if (reservations_.contains(id) && reservations_.at(id).seal_lsn == load.seal_lsn) continue;
     std::set<MapId> tables;
@@ -67,6 +68,7 @@ void PublishQueue::remove_closed_loads(const Catalog& catalog) {
   const auto is_closed = [&](const auto& entry) { return catalog.find_open_load(entry.first) == nullptr; };
   std::erase_if(reservations_, is_closed);
   std::erase_if(sequence_numbers_, is_closed);
+  std::erase_if(requested_loads_, [&](LoadId load) { return catalog.find_open_load(load) == nullptr; });
 }
 
 Status PublishQueue::check_reservations(const Catalog& catalog, const OpenLoad& load) const {

@@ -36,8 +36,10 @@ class PublishQueue {
     const std::list<Request>::iterator position_;
   };
 
+  void record_request(LoadId load) { requested_loads_.insert(load); }
   // Reserves the checked tables of the sealed loads in catalog that must repeat their whole check because of
-  // published_load. Publishes that would cause that again wait for them, unless they have an older reservation.
+  // published_load. Publishes that would cause that again wait for them, unless they have an older reservation. A
+  // large write gets none before its first request, because its transaction may stay idle.
   void reserve_for_outdated_loads(const Catalog& catalog, const OpenLoad& published_load);
   void cancel_reservation(LoadId load) { reservations_.erase(load); }
   // kLockNotAvailable if such a publish of load must wait.
@@ -56,6 +58,7 @@ class PublishQueue {
   uint64_t last_sequence_number_ = 0;
   std::map<LoadId, uint64_t> sequence_numbers_;  // of the loads that have not got the turn that they asked for
   std::list<Request> requests_;
+  std::set<LoadId> requested_loads_;
   std::map<LoadId, Reservation> reservations_;
 };
 

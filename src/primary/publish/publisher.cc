@@ -50,8 +50,9 @@ Task<Result<Lsn>> Publisher::publish_load(PublishLoad request, DisconnectCheck i
 
 Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& catalog,
                                             const DisconnectCheck& is_disconnected) {
-  SIDEDB_CO_TRY(check_preconditions(request));
+  queue_.record_request(request.load);
   queue_.remove_closed_loads(catalog);
+  SIDEDB_CO_TRY(check_preconditions(request));
   std::erase_if(starvation_detectors_,
                 [&](const auto& entry) { return catalog.find_open_load(entry.first) == nullptr; });
   const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);
@@ -167,7 +168,11 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
     return get_monotonic_time() >= deadline || attempt.is_disconnected() || !confirmer.get_status() ||
            (get_monotonic_time() >= turn_deadline && attempt.ticket->has_waiters());
   };
-  const auto stop_at_once = [] { return true; };
+  const auto report_blockers_and_check_stop = [&](const Blockers& blockers) {
+    publish.set_table_lock_blockers(blockers);
+    return should_stop();
+  };
+  const auto stop_at_once = [](const Blockers&) { return true; };
   const auto release_table_locks = [&] { shared_.table_locks.release_weak_locks(owner); };
 
   SIDEDB_CO_TRY(publish.start_tracking());
@@ -185,7 +190,8 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
       SIDEDB_CO_ASSIGN(has_written, co_await corrections->write_parts());
     }
     // A hold would delay transactions in vain while a table is locked.
-    std::optional<LockConflict> conflict = co_await lock_tables(attempt, owner, should_stop);
+    std::optional<LockConflict> conflict = co_await lock_tables(attempt, owner, report_blockers_and_check_stop);
+    publish.set_table_lock_blockers(conflict ? conflict->blockers : Blockers());
     bool is_closed = false;
     if (!conflict) {
       ScopedTimer release_timer;
@@ -233,8 +239,8 @@ Error Publisher::make_blocked_error(const Attempt& attempt, const StagedPublish&
 }
 
 // DDL reads a table under its exclusive lock, for example to fill an index, and must not miss the loaded rows.
-Task<std::optional<Publisher::LockConflict>> Publisher::lock_tables(const Attempt& attempt, LockOwner& owner,
-                                                                    absl::FunctionRef<bool()> should_stop) {
+Task<std::optional<Publisher::LockConflict>> Publisher::lock_tables(
+    const Attempt& attempt, LockOwner& owner, absl::FunctionRef<bool(const Blockers&)> should_stop) {
   TableLocks& locks = shared_.table_locks;
   const auto get_mode = [&](MapId table) {
     return std::ranges::count(attempt.load.begin.tables, table) > 0 ? TableLockMode::kRowExclusive
@@ -249,7 +255,7 @@ Task<std::optional<Publisher::LockConflict>> Publisher::lock_tables(const Attemp
       co_await locks.acquire_with_low_priority(owner, *contended_table, get_mode(*contended_table), should_stop);
   if (!blockers.empty()) co_return LockConflict{*contended_table, std::move(blockers)};
 
-  const auto is_expired = [deadline = get_monotonic_time() + kTableLockTimeout] {
+  const auto is_expired = [deadline = get_monotonic_time() + kTableLockTimeout](const Blockers&) {
     return get_monotonic_time() >= deadline;
   };
   for (const MapId table : attempt.tables) {

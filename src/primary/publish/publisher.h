@@ -49,7 +49,7 @@ class Publisher {
                                Duration warmup_time, CorrectionWriter* corrections);
   // Takes all table locks of attempt, or none. Until should_stop(), it waits for one of them while it holds no other.
   Task<std::optional<LockConflict>> lock_tables(const Attempt& attempt, LockOwner& owner,
-                                                absl::FunctionRef<bool()> should_stop);
+                                                absl::FunctionRef<bool(const Blockers&)> should_stop);
   Error make_blocked_error(const Attempt& attempt, const StagedPublish& publish, const HolderDrain& drain,
                            const std::optional<LockConflict>& conflict);
   // Returns nullopt if publish has left kClosed. The caller holds the table locks.

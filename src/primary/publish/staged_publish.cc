@@ -98,6 +98,23 @@ void StagedPublish::cancel(const Error& error) {
   release_waiters();
 }
 
+Blockers StagedPublish::list_blockers() const {
+  std::unique_lock lock(mutex_);
+  if (phase_ == PublishPhase::kFinished) return {};
+  Blockers blockers = table_lock_blockers_;
+  lock.unlock();
+  const TimePoint latest_start_time = get_monotonic_time() - kMaximumHold;
+  for (const Holder& holder : list_holders()) {
+    if (holder.is_definite && holder.start_time < latest_start_time) blockers.push_back(holder.transaction);
+  }
+  return blockers;
+}
+
+void StagedPublish::set_table_lock_blockers(Blockers blockers) {
+  const std::scoped_lock lock(mutex_);
+  table_lock_blockers_ = std::move(blockers);
+}
+
 Status StagedPublish::start_tracking() {
   const std::scoped_lock lock(mutex_);
   SIDEDB_TRY(cancellation_);

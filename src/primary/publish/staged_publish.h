@@ -11,6 +11,7 @@
 
 #include "primary/locks/lock_owner.h"
 #include "primary/locks/spinning_mutex.h"
+#include "primary/locks/wait_graph.h"
 #include "primary/publish/load_footprint.h"
 
 namespace sidedb {
@@ -69,6 +70,10 @@ class StagedPublish {
   // Abandons the publish with error, unless it has finished.
   void cancel(const Error& error);
 
+  // The transactions whose end the publisher awaits: those with a conflicting table lock, and then the holders with a
+  // definite claim that are older than a hold, oldest first.
+  Blockers list_blockers() const;
+
   // ---- For the publisher ----
 
   // Leaves kWarming. Returns the error of cancel(), if there was one.
@@ -85,6 +90,7 @@ class StagedPublish {
   // In kClosed: calls append, which must not suspend, and finishes. Returns false in any other phase.
   bool finish_if_closed(absl::FunctionRef<void()> append);
   void finish();
+  void set_table_lock_blockers(Blockers blockers);
 
   // Oldest first, without their unique_values.
   std::vector<Holder> list_holders() const;
@@ -130,6 +136,7 @@ class StagedPublish {
   Holders holders_;
   Waiters waiters_;
   std::set<TransactionId> parent_lockers_;
+  Blockers table_lock_blockers_;
   TransactionId awaited_holder_;  // the oldest one, while a hold is requested and has not started
   std::optional<TimePoint> hold_deadline_;
   std::set<uint32_t> slow_sessions_;  // for a long hold: those whose last holder lasted longer than kMaximumHold

@@ -6,6 +6,7 @@
 #include "sql/offload/query_offloader.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
+#include "types/datetime.h"
 #include "types/text_format.h"
 
 namespace sidedb {
@@ -183,6 +184,19 @@ Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan
   co_return co_await service.prepare_load(std::move(request));
 }
 
+PublishTimeouts compute_publish_timeouts(const SessionState& session, Duration elapsed_statement_time) {
+  const SessionSettings& settings = session.connection.get_settings();
+  PublishTimeouts timeouts;
+  if (const Duration timeout = settings.get_lock_timeout(); timeout > 0s) timeouts.lock_timeout = timeout;
+  if (const Duration timeout = settings.get_statement_timeout(); timeout > 0s)
+    timeouts.remaining_statement_time = timeout - elapsed_statement_time;
+  if (const Duration timeout = settings.get_transaction_timeout(); timeout > 0s) {
+    const int64_t now = convert_wall_time_to_timestamp(get_environment().get_wall_time());
+    timeouts.transaction_deadline = get_monotonic_time() + timeout - (now - session.transaction.start_timestamp) * 1us;
+  }
+  return timeouts;
+}
+
 // After a load, which has drawn values that the session does not know. currval() must not return an older one.
 void forget_sequence_values(SessionState& session, const Plan& plan) {
   const auto forget_value = [&](SequenceId sequence) {
@@ -215,10 +229,12 @@ void discard_inserted_rows(SessionState& session) {
 
 Task<Result<ExecutionResult>> run_as_load(const ParseNode& statement, const Plan& plan, ExecutionContext& context) {
   if (!is_loadable(statement)) co_return make_offload_refusal("it is no INSERT, UPDATE or DELETE");
+  const TimePoint start_time = get_monotonic_time();
   SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await prepare_load(statement, plan, context));
+  OffloadService& service = *context.get_engine().get_offload_service();
+  service.set_publish_timeouts(compute_publish_timeouts(*context.session, get_monotonic_time() - start_time));
   forget_sequence_values(*context.session, plan);
-  co_return ExecutionResult{plan.command_tag, row_count, /*is_suspended=*/false,
-                            context.get_engine().get_offload_service()->get_excluded_row_count()};
+  co_return ExecutionResult{plan.command_tag, row_count, /*is_suspended=*/false, service.get_excluded_row_count()};
 }
 
 void record_insert_start(const Plan& plan, ExecutionContext& context) {

@@ -3,6 +3,7 @@
 
 #include "pgwire/excluded_row_count.h"
 #include "protocol/offload_messages.h"
+#include "runtime/environment.h"
 #include "runtime/task.h"
 
 namespace sidedb {
@@ -10,6 +11,13 @@ namespace sidedb {
 struct ExecutionContext;
 struct Plan;
 struct TableReference;
+
+// The commit of a large write does the rest of its statement, so it inherits the statement's timeouts.
+struct PublishTimeouts {
+  std::optional<Duration> lock_timeout;
+  std::optional<Duration> remaining_statement_time;
+  TimePoint transaction_deadline = TimePoint::max();
+};
 
 // The session's interrupts end its calls. Workers may be throttled, so a call also fails, with kSerializationFailure,
 // when another transaction waits for a row lock of this one.
@@ -26,6 +34,8 @@ class OffloadService {
   virtual Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) = 0;
   // The transaction's commit publishes the load. Until then it can neither use the table nor change anything.
   virtual Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) = 0;
+  // Follows prepare_load().
+  virtual void set_publish_timeouts(PublishTimeouts timeouts) = 0;
   // kFeatureNotSupported with the obstacle, unless one publish can be the whole commit of the transaction.
   virtual Status check_may_prepare_load() const = 0;
   // Undoes all writes and row locks of the transaction. None precedes its last savepoint.
