@@ -207,17 +207,15 @@ struct DuplicateKey {
   RecordOrigin second;
 };
 
-// The task succeeded unless it has a duplicate_key, failed_sources or an upload_error.
+// Unless it has a duplicate_key or failed_sources, FinishBuild tells the outcome of the task.
 struct BuildResult {
-  std::vector<LoadObject> objects;  // in key order; each has at least one holder
   std::optional<DuplicateKey> duplicate_key;
   std::vector<uint32_t> failed_sources;  // indexes into BuildPartition::sources
-  std::optional<Error> upload_error;     // no replica accepted an object
   uint64_t dropped_entry_count = 0;      // those whose key another entry or a later rejected record has too
   std::optional<RecordOrigin> located_record;
 };
 
-// Fetches and sorts one partition, builds its segments and uploads them.
+// Fetches and sorts one partition, and builds its segments. Their uploads continue after the response.
 struct BuildPartition {
   static constexpr std::string_view kMethod = "loader.build_partition";
   using Response = BuildResult;
@@ -238,6 +236,20 @@ struct BuildPartition {
   std::vector<RejectedKey> rejected_keys;  // sorted; with keeps_last_duplicate
   bool deletes_empty_rows = false;
   bool is_coalesced = false;  // see LoadPlan::coalesced_maps
+};
+
+struct UploadedObjects {
+  std::vector<LoadObject> objects;  // in key order; each has at least one holder
+  std::optional<Error> error;       // no replica accepted an object, so objects is incomplete
+};
+
+// Waits for the uploads of a BuildPartition, once. kUnavailable if the loader has restarted since.
+struct FinishBuild {
+  static constexpr std::string_view kMethod = "loader.finish_build";
+  using Response = UploadedObjects;
+  LoadId load;
+  uint32_t task = 0;
+  uint32_t attempt = 0;
 };
 
 // Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or

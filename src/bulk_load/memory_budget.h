@@ -30,6 +30,8 @@ struct MemoryBudget {
   // These leave each thread a task. The partition size has a margin for sampling error.
   uint64_t get_split_bytes() const { return task_bytes / (kMapBytesPerInputByte + 1); }
   uint64_t get_partition_bytes() const { return task_bytes / 5 * 3; }
+  // Each thread then has memory for a task that it builds, one that is being fetched, and segments that are uploaded.
+  uint64_t get_pipelined_partition_bytes() const { return task_bytes / 4; }
   // A map task spills its entries whenever they reach this size. The maximum keeps a block within one message.
   uint64_t get_map_buffer_bytes() const { return std::clamp<uint64_t>(task_bytes / 3, 1 << 20, 256 << 20); }
 

@@ -66,6 +66,7 @@ class Loader : public Node {
     bulk_server_.add_handler<FetchShuffleBlocks>(
         [this](auto request) { return shuffle_store_.read_blocks(std::move(request)); });
     bulk_server_.add_handler<BuildPartition>([this](auto request) { return build_partition(std::move(request)); });
+    bulk_server_.add_handler<FinishBuild>([this](auto request) { return finish_build(request); });
     bulk_server_.add_handler<CheckConstraints>([this](auto request) { return check_constraints(std::move(request)); });
     bulk_server_.add_handler<ArchiveRows>(
         [this](auto request) { return archive_rows(resources_, get_held_position_reader(), std::move(request)); });
@@ -84,7 +85,8 @@ class Loader : public Node {
   // What the tasks of one load share.
   struct LoadState {
     FileTasks files;
-    std::map<uint64_t, TablePlanPointer> plans;  // by hash
+    std::map<uint64_t, TablePlanPointer> plans;                                // by hash
+    std::map<std::pair<uint32_t, uint32_t>, Future<UploadedObjects>> uploads;  // by task and attempt
 
     LoadState(TaskResources& resources, const NodeConfig& config) : files(resources, config.import_directories) {}
   };
@@ -238,11 +240,23 @@ class Loader : public Node {
 
   Task<Result<BuildResult>> build_partition(BuildPartition request) {
     SIDEDB_CO_ASSIGN(const TablePlanPointer plan, find_plan(request.load, request.plan_hash));
-    const std::shared_ptr<RpcChannelPool> channels = channels_;
-    SIDEDB_CO_ASSIGN(BuildResult result,
-                     co_await run_build_task(resources_, *channels, shuffle_store_, *plan, std::move(request)));
-    built_segment_count_ += result.objects.size();
-    co_return result;
+    const std::shared_ptr<LoadState> load = track_load(request.load);
+    const std::pair attempt{request.task, request.attempt};
+    SIDEDB_CO_ASSIGN(BuildOutput output,
+                     co_await run_build_task(resources_, channels_, shuffle_store_, *plan, std::move(request)));
+    load->uploads[attempt] = output.uploads;
+    co_return std::move(output.result);
+  }
+
+  Task<Result<UploadedObjects>> finish_build(FinishBuild request) {
+    const auto uploads = track_load(request.load)->uploads.extract({request.task, request.attempt});
+    if (!uploads) {
+      co_return make_error(ErrorCode::kUnavailable, "{} has not built attempt {} of task {} of load {}", config_.name,
+                           request.attempt, request.task, request.load);
+    }
+    UploadedObjects uploaded = co_await uploads.mapped();
+    built_segment_count_ += uploaded.objects.size();
+    co_return uploaded;
   }
 
   Task<Result<CheckConstraints::Response>> check_constraints(CheckConstraints request) {

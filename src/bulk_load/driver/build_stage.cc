@@ -128,10 +128,8 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
                                                   make_attempt_request, get_plan_distributor(partition_index)));
   Result<BuildResult>& result = outcome.result;
 
-  if (!result) {
-    if (!LoaderPool::is_task_retryable(result.get_error().code)) co_return result.get_error();
-    retry_limit_.record_failure(result.get_error());
-  } else if (const std::optional<DuplicateKey>& duplicate = result->duplicate_key) {
+  if (!result) co_return record_task_error(result.get_error());
+  if (const std::optional<DuplicateKey>& duplicate = result->duplicate_key) {
     const Table& table = *context_.plan.tables[context_.plan.partitions[partition_index].table_index].table;
     const std::string key_text = format_primary_key(table, duplicate->row);
     if (context_.options.statement) co_return make_unique_error(table, table.primary_key_name, key_text);
@@ -140,25 +138,38 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
         map_stage_.format_origin(duplicate->second), key_text, table.name, map_stage_.format_origin(duplicate->first));
     error.hint = "--duplicates last keeps the last record of each key.";
     co_return context_.source->describe_duplicate_key(std::move(error), key_text);
-  } else if (result->upload_error) {
-    const std::optional<Error>& error = result->upload_error;
-    if (error->code == ErrorCode::kLoadAborted || error->code == ErrorCode::kDiskFull) co_return *error;
-    context_.progress.delay_reason = error->message;
-    retry_limit_.record_failure(*error);
-  } else if (!result->failed_sources.empty()) {
+  }
+  if (!result->failed_sources.empty()) {
     for (const uint32_t source : result->failed_sources) {
       if (source < sources->size()) loaders.report_failure((*sources)[source].loader);
     }
     retry_limit_.record_failure(make_error(ErrorCode::kUnavailable, "loaders cannot fetch from each other"));
-  } else {
-    if (context_.options.keeps_last_duplicate)
-      partitions_[partition_index].dropped_entry_count = result->dropped_entry_count;
-    partitions_[partition_index].objects = std::move(result->objects);
-    context_.progress.delay_reason.clear();
-    retry_limit_.record_success();
-    count_built_rows();
+    co_return Ok{};
   }
+
+  // The slot has been released, so the loader builds other partitions while a slow page server receives this one.
+  Result<UploadedObjects> uploaded = co_await loaders.call(
+      outcome.loader, FinishBuild{context_.load, static_cast<uint32_t>(partition_index), outcome.attempt});
+  if (!uploaded) co_return record_task_error(uploaded.get_error());
+  if (const std::optional<Error>& error = uploaded->error) {
+    if (error->code == ErrorCode::kLoadAborted || error->code == ErrorCode::kDiskFull) co_return *error;
+    context_.progress.delay_reason = error->message;
+    retry_limit_.record_failure(*error);
+    co_return Ok{};
+  }
+  if (context_.options.keeps_last_duplicate)
+    partitions_[partition_index].dropped_entry_count = result->dropped_entry_count;
+  partitions_[partition_index].objects = std::move(uploaded->objects);
+  context_.progress.delay_reason.clear();
+  retry_limit_.record_success();
+  count_built_rows();
   co_return Ok{};
+}
+
+Status BuildStage::record_task_error(const Error& error) {
+  if (!LoaderPool::is_task_retryable(error.code)) return error;
+  retry_limit_.record_failure(error);
+  return Ok{};
 }
 
 Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, std::span<const LocatedSource> sources,

@@ -35,6 +35,8 @@ class BuildStage {
   }
   std::vector<size_t> list_unbuilt_partitions() const;
   Task<Status> run_attempt(size_t partition_index, std::optional<size_t> home_index);
+  // Returns error unless the next round may repeat the task.
+  Status record_task_error(const Error& error);
   Task<Result<BuildPartition>> make_request(size_t partition_index, std::span<const LocatedSource> sources,
                                             uint32_t attempt);
   void count_built_rows();

@@ -113,7 +113,9 @@ uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> lo
                                          bytes_per_thread / kTasksPerThread});
     return requested != 0 ? requested : std::max<uint64_t>(std::min(preferred, maximum), 1);
   };
-  plan.partition_bytes = choose_size(options.partition_bytes, kPartitionSizes, budget.get_partition_bytes());
+  const uint64_t maximum_partition_bytes = std::min(
+      budget.get_partition_bytes(), std::max(budget.get_pipelined_partition_bytes(), kPartitionSizes.efficient_bytes));
+  plan.partition_bytes = choose_size(options.partition_bytes, kPartitionSizes, maximum_partition_bytes);
   return choose_size(options.split_bytes, kSplitSizes, budget.get_split_bytes());
 }
 

@@ -179,7 +179,7 @@ Task<> LoaderPool::check_health(std::shared_ptr<LoaderPool> pool, size_t index) 
 Task<> LoaderPool::check_task_connection(std::shared_ptr<LoaderPool> pool, size_t index) {
   const LoaderState& state = pool->loaders_[index];
   for (co_await sleep_for(kHealthCheckInterval); !pool->is_closed_; co_await sleep_for(kHealthCheckInterval)) {
-    if (state.running_task_count == 0) continue;
+    if (state.pending_call_count == 0) continue;
     std::ignore = co_await pool->call({index, state.failure_count}, GetNodeStatus{}, kConnectionCheckTimeout);
   }
 }

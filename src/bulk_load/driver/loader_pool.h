@@ -64,7 +64,9 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     if (!is_current(loader)) co_return make_error(ErrorCode::kUnavailable, "{} has failed", get_name(loader));
     // The request can be large, so it is freed as soon as it has been serialized.
     auto response = loaders_[loader.index].task_channel->call(std::exchange(request, {}), timeout);
+    ++loaders_[loader.index].pending_call_count;
     auto result = co_await response;
+    --loaders_[loader.index].pending_call_count;
     if (!result && is_loader_failure(result.get_error().code)) report_failure(loader);
     // The caller keeps its slot meanwhile, so that the next task is not refused as well.
     if (result.has_error(ErrorCode::kInsufficientResources)) co_await sleep_for(100ms);
@@ -96,6 +98,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     uint64_t failure_count = 0;
     std::optional<TimePoint> failure_time;  // set while it does not respond
     size_t running_task_count = 0;
+    size_t pending_call_count = 0;
     bool is_used = false;
     bool is_full = false;
   };

@@ -4,6 +4,7 @@
 #include "bulk_load/loader_messages.h"
 #include "bulk_load/memory_budget.h"
 #include "bulk_load/spill_file.h"
+#include "loader/worker/segment_uploader.h"
 #include "runtime/memory_quota.h"
 #include "runtime/rpc.h"
 #include "runtime/synchronization.h"
@@ -22,14 +23,21 @@ struct TaskResources {
   std::atomic<uint64_t> shuffled_bytes = 0;  // fetched from other loaders
   Semaphore working_memory{budget.working_bytes};
   MemoryQuota queued_tasks{budget.queue_bytes};
+  std::map<NodeName, UploadWindow> upload_windows;  // by page server
 
   // Waits for working_bytes of working_memory, for a task whose request holds input_bytes of text.
   // kInsufficientResources if the load's share of the queue is full.
   Task<Result<Semaphore::Permit>> admit_task(LoadId load, uint64_t input_bytes, uint64_t working_bytes);
 };
 
+struct BuildOutput {
+  BuildResult result;
+  Future<UploadedObjects> uploads;
+};
+
+// Returns once the last segment is built. The segments keep their part of working_memory until they are uploaded.
 // shuffle_store is that of the same loader.
-Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels,
+Task<Result<BuildOutput>> run_build_task(TaskResources& resources, std::shared_ptr<RpcChannelPool> channels,
                                          ShuffleStore& shuffle_store, const TablePlan& plan, BuildPartition request);
 
 }  // namespace sidedb

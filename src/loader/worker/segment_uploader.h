@@ -1,47 +1,68 @@
-// Uploads a segment to the page servers whose shards it overlaps, while it is being built.
+// Uploads the segments of a build task to the page servers whose shards they overlap, while they are being built.
 #pragma once
 
 #include <deque>
 
-#include "catalog/shard_map.h"
-#include "protocol/load_manifest.h"
+#include "bulk_load/loader_messages.h"
 #include "runtime/rpc.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {
 
-// Belongs to the loader's bulk loop. Each server takes the parts at its own pace. finish() or cancel() must have ended
-// before the object is destroyed.
-class SegmentUpload {
- public:
-  SegmentUpload(const ClusterConfig& cluster, RpcChannelPool& channels, LoadId load, ObjectName name)
-      : cluster_(cluster), channels_(channels), load_(load), name_(name) {}
+constexpr size_t kUploadWindowParts = 4;
 
-  void add_part(std::string part);
-  // Starts the upload to the replicas of shard, unless they have it already.
-  void add_replicas(const Shard& shard);
-  // Returns object with its name, and as holders the servers that stored it durably. Fails if there is none, or with
-  // kLoadAborted or kDiskFull if any server does. The other replicas copy the segment when the load is prepared.
-  Task<Result<LoadObject>> finish(LoadObject object);
-  Task<> cancel();
+// All uploads of a loader to one page server share it, so a part's response time does not grow with their number. It
+// shrinks to one part while responses are late: the other loaders then keep the server busy, and further parts would
+// only lengthen the network's queues until they drop packets.
+struct UploadWindow {
+  Semaphore units{kUploadWindowParts};
+  uint64_t units_per_part = kUploadWindowParts;
+  Duration minimum_response_time = 1h;
+  uint64_t timeout_count = 0;
+
+  void record_response_time(Duration response_time);
+};
+
+// The next part of a segment, or the description that ends it.
+struct SegmentPiece {
+  std::string part;
+  std::optional<LoadObject> object;
+  size_t shard_index = 0;  // of the segment's first key, if segments end at shards
+};
+
+// Belongs to the loader's bulk loop. Each server takes the parts at its own pace. finish() must have ended before the
+// object is destroyed.
+class PartitionUpload {
+ public:
+  // The arguments must outlive the object.
+  PartitionUpload(const ClusterConfig& cluster, RpcChannelPool& channels, std::map<NodeName, UploadWindow>& windows,
+                  const BuildPartition& request);
+  ~PartitionUpload();
+
+  void add_piece(SegmentPiece piece);
+  // Of the complete segments that have not been awaited.
+  uint64_t get_pending_bytes() const { return pending_bytes_; }
+  // Waits until get_pending_bytes() is at most maximum_bytes. Returns false if an upload has failed.
+  Task<bool> wait_for_segments(uint64_t maximum_bytes);
+  // Cancels an incomplete segment, and waits for the others.
+  Task<UploadedObjects> finish();
 
  private:
-  struct Receiver {
-    Notifier has_work;
-    Future<Status> result;
+  class SegmentUpload;
+  struct PendingSegment {
+    uint64_t size_bytes = 0;
+    Future<Result<LoadObject>> object;
   };
-
-  void notify_receivers();
-  Task<Status> upload_to_server(NodeName server, Notifier& has_work);
 
   const ClusterConfig& cluster_;
   RpcChannelPool& channels_;
-  const LoadId load_;
-  const ObjectName name_;
-  std::deque<std::string> parts_;
-  std::optional<LoadObject> object_;  // set once parts_ is complete
-  bool is_canceled_ = false;
-  std::map<NodeName, Receiver> receivers_;
+  std::map<NodeName, UploadWindow>& windows_;
+  const BuildPartition& request_;
+  std::unique_ptr<SegmentUpload> open_segment_;
+  uint32_t segment_count_ = 0;
+  std::deque<PendingSegment> pending_segments_;
+  uint64_t pending_bytes_ = 0;
+  UploadedObjects result_;
 };
 
 }  // namespace sidedb
