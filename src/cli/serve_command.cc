@@ -25,6 +25,7 @@
 #include "primary/primary.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/core_affinity.h"
+#include "runtime/disk_reserve.h"
 #include "runtime/node.h"
 #include "runtime/rpc.h"
 #include "runtime/running_settings.h"
@@ -115,6 +116,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
   set_own_node_name(name);
   const Settings& settings = config->settings;
   set_running_settings(settings);
+  set_disk_reserve_node(*config);
   if (settings.core_count > 0) {
     const auto restrict_thread = [&] { return restrict_current_thread(settings.first_core, settings.core_count); };
     SIDEDB_TRY(restrict_thread());

@@ -211,6 +211,8 @@ void add_status_command(CLI::App& application) {
     const NodeConditions conditions = run_synchronously(get_main_loop(), [&] { return find_node_conditions(summary); });
     const auto cluster_path = command->get_option("--cluster")->as<std::string>();
     Json description = describe_cluster(cluster, summary, conditions, find_node_processes(cluster_path, summary.nodes));
+    for (const std::string& problem : run_synchronously(get_main_loop(), [&] { return describe_full_disks(summary); }))
+      description["problems"].push_back(problem);
     if (*usage) add_process_usage(summary, description["nodes"]);
     if (*json) {
       print_output("{}\n", description.dump(2, ' ', false, Json::error_handler_t::replace));

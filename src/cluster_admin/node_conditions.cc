@@ -4,6 +4,7 @@
 #include "protocol/failover_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/placement_messages.h"
+#include "runtime/disk_reserve.h"
 #include "runtime/log_contact.h"
 #include "runtime/version_marker.h"
 
@@ -82,6 +83,19 @@ Task<NodeConditions> find_node_conditions(const ClusterSummary& summary) {
     std::erase_if(conditions, [&](const auto& entry) { return !later_conditions.contains(entry.first); });
   }
   co_return conditions;
+}
+
+Task<std::vector<std::string>> describe_full_disks(const ClusterSummary& summary) {
+  std::vector<NodeConfig> nodes = summary.nodes;
+  std::erase_if(nodes, [&](const NodeConfig& node) { return !summary.statuses.at(node.name); });
+  std::vector<std::string> descriptions;
+  const auto disks = co_await collect_answers(nodes, GetDiskReserve{});
+  for (const auto& [name, disk] : disks) {
+    if (disk.free_bytes >= disk.reserved_bytes) continue;
+    descriptions.push_back(fmt::format("{} has {} bytes free on its disk; reserved_disk_bytes is {}", name,
+                                       disk.free_bytes, disk.reserved_bytes));
+  }
+  co_return descriptions;
 }
 
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 #include "runtime/rpc.h"
 
 #include "runtime/credential_files.h"
+#include "runtime/disk_reserve.h"
 #include "runtime/frame_connection.h"
 #include "runtime/log_contact.h"
 #include "runtime/log_locations.h"
@@ -177,6 +178,7 @@ RpcServer::RpcServer() {
       [](GetSupportedVersion) -> Task<Result<ClusterVersion>> { co_return get_supported_cluster_version(); });
   add_handler<GetRunningSettings>(
       [](GetRunningSettings) -> Task<Result<SettingNumbers>> { co_return list_running_settings(); });
+  add_handler<GetDiskReserve>([](GetDiskReserve) { return read_disk_reserve(); });
   add_handler<WriteVersionMarker>([](WriteVersionMarker request) { return write_version_marker(request.version); });
   add_handler<ListKeyIdentities>(
       [](ListKeyIdentities) -> Task<Result<ListKeyIdentities::Response>> { co_return list_node_key_identities(); });

@@ -52,7 +52,7 @@ Task<Result<LoaderPool::Slot>> LoaderPool::wait_for_slot(SlotRequest request, st
 LoaderPool::Slot LoaderPool::try_acquire_idle_slot(const std::vector<NodeName>& candidates) {
   if (is_closed_ || std::ranges::any_of(waiters_, [](const auto& entry) { return !entry.second.empty(); })) return {};
   const auto idle = std::ranges::find_if(loaders_, [&](const LoaderState& state) {
-    return state.running_task_count == 0 && !state.failure_time &&
+    return state.running_task_count == 0 && state.accepts_tasks() &&
            (candidates.empty() || std::ranges::count(candidates, state.config->name) > 0);
   });
   return idle == loaders_.end() ? Slot() : Slot(this, SlotReleaser{shared_from_this(), occupy_slot(*idle)});
@@ -64,6 +64,11 @@ void LoaderPool::report_failure(LoaderHandle loader) {
   ++state.failure_count;
   if (!state.failure_time) state.failure_time = get_monotonic_time();
   state.task_channel = std::make_unique<RpcChannel>(state.config->get_bulk_address());
+  assign_slots();
+}
+
+void LoaderPool::exclude_loader(LoaderHandle loader, const Error& disk_error) {
+  loaders_[loader.index].disk_error = disk_error;
   assign_slots();
 }
 
@@ -110,6 +115,7 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& req
   const auto& [sorted_candidates, waits_for_recovery] = request;
   if (is_closed_) return make_error(ErrorCode::kQueryCanceled, "the load has ended");
   LoaderState* least_busy = nullptr;
+  const Error* disk_error = nullptr;
   size_t responsive_count = 0;
   TimePoint last_failure_time = TimePoint::min();
   std::vector<uint64_t> host_thread_counts(host_core_counts_.size());
@@ -119,6 +125,10 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& req
     LoaderState& state = loaders_[is_second_pass ? i - loaders_.size() : i];
     if (state.is_full != is_second_pass) continue;
     if (!sorted_candidates.empty() && !std::ranges::binary_search(sorted_candidates, state.config->name)) continue;
+    if (state.disk_error) {
+      disk_error = &*state.disk_error;
+      continue;
+    }
     if (state.failure_time) {
       last_failure_time = std::max(last_failure_time, *state.failure_time);
       continue;
@@ -134,6 +144,7 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& req
   }
   if (responsive_count == 0 &&
       (!waits_for_recovery || last_failure_time + kUnavailabilityTimeout < get_monotonic_time())) {
+    if (disk_error != nullptr) return *disk_error;
     return make_error(ErrorCode::kUnavailable, "no loader that can run the task has responded for {} s",
                       kUnavailabilityTimeout / 1s);
   }

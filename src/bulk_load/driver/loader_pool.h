@@ -29,8 +29,8 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   LoaderPool(std::vector<const NodeConfig*> loaders, size_t preferred_count);
 
   // Waits for a slot on one of candidates, or on any loader if it is empty. kUnavailable if none of them has responded
-  // for a while; kQueryCanceled after close(). A loader with a free slot first takes the tasks that name it as
-  // home_index, and otherwise any.
+  // for a while; kDiskFull if the disks of those that respond are full; kQueryCanceled after close(). A loader with a
+  // free slot first takes the tasks that name it as home_index, and otherwise any.
   Task<Result<Slot>> acquire_slot(std::vector<NodeName> candidates, std::optional<size_t> home_index = {});
   // Waits for a slot on loader. Null as soon as it does not respond, and after close().
   Task<Slot> acquire_slot_on(LoaderHandle loader);
@@ -68,6 +68,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     auto result = co_await response;
     --loaders_[loader.index].pending_call_count;
     if (!result && is_loader_failure(result.get_error().code)) report_failure(loader);
+    if (result.has_error(ErrorCode::kDiskFull)) exclude_loader(loader, result.get_error());
     // The caller keeps its slot meanwhile, so that the next task is not refused as well.
     if (result.has_error(ErrorCode::kInsufficientResources)) co_await sleep_for(100ms);
     co_return result;
@@ -75,11 +76,11 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
 
   // True if the task may succeed on another loader, or later.
   static bool is_task_retryable(ErrorCode code) {
-    return is_loader_failure(code) || code == ErrorCode::kInsufficientResources;
+    return is_loader_failure(code) || code == ErrorCode::kInsufficientResources || code == ErrorCode::kDiskFull;
   }
 
   bool is_current(LoaderHandle loader) const { return loaders_[loader.index].failure_count == loader.failure_count; }
-  bool is_responsive(LoaderHandle loader) const { return !loaders_[loader.index].failure_time; }
+  bool is_responsive(LoaderHandle loader) const { return loaders_[loader.index].accepts_tasks(); }
   const NodeName& get_name(LoaderHandle loader) const { return loaders_[loader.index].config->name; }
   // Abandons the loader's running tasks and map outputs. It gets tasks again after its next health check.
   void report_failure(LoaderHandle loader);
@@ -101,6 +102,9 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     size_t pending_call_count = 0;
     bool is_used = false;
     bool is_full = false;
+    std::optional<Error> disk_error;  // once set, it gets no further task of this load, but keeps its map outputs
+
+    bool accepts_tasks() const { return !failure_time && !disk_error; }
   };
   struct SlotRequest {
     std::vector<NodeName> sorted_candidates;
@@ -118,6 +122,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
            code == ErrorCode::kDataCorrupted;
   }
 
+  void exclude_loader(LoaderHandle loader, const Error& disk_error);
   LoaderHandle start_health_checks(LoaderState& state);
   Task<Result<Slot>> wait_for_slot(SlotRequest request, std::optional<size_t> home_index = {});
   LoaderHandle occupy_slot(LoaderState& state);

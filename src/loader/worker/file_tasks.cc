@@ -44,7 +44,7 @@ Task<Result<SplitText>> FileTasks::fetch_text(LoadId load, const FileSplit& spli
   constexpr Duration kTimeout = 30min;
   const ReadDecodedSplit request{load, split};
   Result<SplitText> text = co_await call_peer(resources_.cluster, decoder_channels_, split.decoder, request, kTimeout);
-  if (text || !is_retryable(text.get_error().code) || text.has_error(ErrorCode::kDiskFull)) co_return text;
+  if (text || !is_retryable(text.get_error().code)) co_return text;
   // The driver would take any other code for a failure of this loader.
   co_return make_error(ErrorCode::kInsufficientResources, "{} does not send the text of {}: {}", split.decoder,
                        split.file->path, text.get_error().message);
