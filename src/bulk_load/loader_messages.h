@@ -207,11 +207,18 @@ struct DuplicateKey {
   RecordOrigin second;
 };
 
+struct FailedSource {
+  uint32_t index = 0;           // into BuildPartition::sources
+  bool is_unreachable = false;  // otherwise it lacks an output, or has sent a corrupt one
+
+  bool operator==(const FailedSource&) const = default;
+};
+
 // Unless it has a duplicate_key or failed_sources, FinishBuild tells the outcome of the task.
 struct BuildResult {
   std::optional<DuplicateKey> duplicate_key;
-  std::vector<uint32_t> failed_sources;  // indexes into BuildPartition::sources
-  uint64_t dropped_entry_count = 0;      // those whose key another entry or a later rejected record has too
+  std::vector<FailedSource> failed_sources;
+  uint64_t dropped_entry_count = 0;  // those whose key another entry or a later rejected record has too
   std::optional<RecordOrigin> located_record;
 };
 

@@ -4,15 +4,11 @@ import re
 
 import pytest
 from psycopg import errors
-from support.loading import create_items_table, generate_items, write_csv
+from support.loading import create_items_table, generate_items, run_load, write_csv
 
 OPTIONS = ["--log-nodes=1", "--page-servers=1", "--standbys=0"]
 # Every run must succeed, because the scheduler can leave the full node out of a single one.
 RUN_COUNT = 5
-
-
-class LoadDiskFullError(Exception):
-    pass
 
 
 def reserve_whole_disk(cluster, node_name):
@@ -28,7 +24,6 @@ def reserve_whole_disk(cluster, node_name):
     cluster.start()
 
 
-@pytest.mark.xfail(strict=True, raises=LoadDiskFullError, reason="LoaderPool does not retry a task after kDiskFull")
 def test_load_succeeds_beside_a_full_loader(create_cluster):
     cluster = create_cluster(*OPTIONS, "--loaders=2", "--scan-workers=0", settings=["loader.memory_bytes=4194304"])
     reserve_whole_disk(cluster, "loader-1")
@@ -36,10 +31,17 @@ def test_load_succeeds_beside_a_full_loader(create_cluster):
     for index in range(RUN_COUNT):
         with cluster.connect_primary() as connection:
             create_items_table(connection, f"items_{index}")
-        result = cluster.run_command("load", f"--table=items_{index}", path, check=False)
-        if result.returncode != 0 and "reserved_disk_bytes" in result.stderr:
-            raise LoadDiskFullError(result.stderr)
-        assert result.returncode == 0, result.stderr
+        assert run_load(cluster, f"--table=items_{index}", path)["rows"] == 20_000
+        with cluster.connect_primary() as connection:
+            assert connection.execute(f"SELECT count(*) FROM items_{index} WHERE id < 1000").fetchone() == (1000,)
+
+
+def test_status_names_each_node_below_its_reserve(create_cluster):
+    cluster = create_cluster(*OPTIONS, "--loaders=1", "--scan-workers=1", settings=[f"reserved_disk_bytes={1 << 60}"])
+    result = cluster.run_command("status", "--check", check=False)
+    assert result.returncode == 1
+    reported_names = re.findall(r"(\S+) has \d+ bytes free on its disk; reserved_disk_bytes is", result.stderr)
+    assert sorted(reported_names) == sorted(node["name"] for node in cluster.get_status()["nodes"])
 
 
 @pytest.mark.parametrize("coordinator", ["scan-1", "scan-2"])

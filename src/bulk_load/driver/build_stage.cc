@@ -121,6 +121,7 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
   SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await loaders.acquire_slot({}, home_index));
   const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(partition_index);
   if (!sources) co_return Ok{};
+  const TimePoint start_time = get_monotonic_time();
   const auto make_attempt_request =
       std::bind_front(&BuildStage::make_request, this, partition_index, std::span(*sources));
   SIDEDB_CO_ASSIGN(auto outcome,
@@ -139,10 +140,8 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
     error.hint = "--duplicates last keeps the last record of each key.";
     co_return context_.source->describe_duplicate_key(std::move(error), key_text);
   }
+  record_fetches(*sources, result->failed_sources, start_time);
   if (!result->failed_sources.empty()) {
-    for (const uint32_t source : result->failed_sources) {
-      if (source < sources->size()) loaders.report_failure((*sources)[source].loader);
-    }
     retry_limit_.record_failure(make_error(ErrorCode::kUnavailable, "loaders cannot fetch from each other"));
     co_return Ok{};
   }
@@ -164,6 +163,26 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
   retry_limit_.record_success();
   count_built_rows();
   co_return Ok{};
+}
+
+// Mapping a loader's splits again stops the whole build, so a source that some tasks did not reach is given up only if
+// a task that starts afterwards does not reach it either.
+void BuildStage::record_fetches(std::span<const LocatedSource> sources, std::span<const FailedSource> failed_sources,
+                                TimePoint start_time) {
+  const auto has_failed_before = [&](LoaderHandle loader) {
+    const auto entry = unreachable_times_.find(loader.index);
+    return entry != unreachable_times_.end() && entry->second < start_time;
+  };
+  for (const auto [index, is_unreachable] : failed_sources) {
+    if (index >= sources.size()) continue;
+    const LoaderHandle loader = sources[index].loader;
+    if (!is_unreachable || has_failed_before(loader)) context_.loaders->report_lost_outputs(loader);
+    unreachable_times_.try_emplace(loader.index, get_monotonic_time());
+  }
+  if (!failed_sources.empty()) return;
+  for (const LocatedSource& source : sources) {
+    if (has_failed_before(source.loader)) unreachable_times_.erase(source.loader.index);
+  }
 }
 
 Status BuildStage::record_task_error(const Error& error) {

@@ -35,6 +35,8 @@ class BuildStage {
   }
   std::vector<size_t> list_unbuilt_partitions() const;
   Task<Status> run_attempt(size_t partition_index, std::optional<size_t> home_index);
+  void record_fetches(std::span<const LocatedSource> sources, std::span<const FailedSource> failed_sources,
+                      TimePoint start_time);
   // Returns error unless the next round may repeat the task.
   Status record_task_error(const Error& error);
   Task<Result<BuildPartition>> make_request(size_t partition_index, std::span<const LocatedSource> sources,
@@ -45,6 +47,7 @@ class BuildStage {
   LoadContext& context_;
   MapStage map_stage_;
   std::vector<PartitionState> partitions_;
+  std::map<size_t, TimePoint> unreachable_times_;  // by loader index: its first failure since a successful fetch
   RetryLimit retry_limit_;
   TaskRunner<BuildPartition> task_runner_;
 };

@@ -58,9 +58,25 @@ LoaderPool::Slot LoaderPool::try_acquire_idle_slot(const std::vector<NodeName>& 
   return idle == loaders_.end() ? Slot() : Slot(this, SlotReleaser{shared_from_this(), occupy_slot(*idle)});
 }
 
-void LoaderPool::report_failure(LoaderHandle loader) {
-  if (!is_current(loader)) return;
+bool LoaderPool::has_map_outputs(LoaderHandle loader) const {
+  const LoaderState& state = loaders_[loader.index];
+  return !is_closed_ && !state.failure_time && loader.failure_count >= state.first_intact_period &&
+         loader.failure_count <= state.failure_count;
+}
+
+void LoaderPool::report_lost_outputs(LoaderHandle loader) {
   LoaderState& state = loaders_[loader.index];
+  if (is_closed_ || loader.failure_count < state.first_intact_period) return;
+  state.first_intact_period = state.failure_count + 1;
+  abandon_tasks(state);
+}
+
+void LoaderPool::report_failure(LoaderHandle loader, const Error& error) {
+  if (!is_current(loader)) return;
+  error.code == ErrorCode::kTimeout ? abandon_tasks(loaders_[loader.index]) : report_lost_outputs(loader);
+}
+
+void LoaderPool::abandon_tasks(LoaderState& state) {
   ++state.failure_count;
   if (!state.failure_time) state.failure_time = get_monotonic_time();
   state.task_channel = std::make_unique<RpcChannel>(state.config->get_bulk_address());
@@ -176,8 +192,9 @@ Task<> LoaderPool::check_health(std::shared_ptr<LoaderPool> pool, size_t index) 
   RpcChannel channel(state.config->get_rpc_address());
   for (co_await sleep_for(kHealthCheckInterval); !pool->is_closed_; co_await sleep_for(kHealthCheckInterval)) {
     const LoaderHandle loader{index, state.failure_count};
-    if (!co_await channel.call(GetNodeStatus{}, kHealthCheckTimeout)) {
-      pool->report_failure(loader);
+    const Result<NodeStatus> status = co_await channel.call(GetNodeStatus{}, kHealthCheckTimeout);
+    if (!status) {
+      pool->report_failure(loader, status.get_error());
     } else if (state.failure_time) {
       state.failure_time.reset();
       pool->assign_slots();

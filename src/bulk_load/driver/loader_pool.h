@@ -7,7 +7,7 @@
 
 namespace sidedb {
 
-// A loader during one period without a failure. The map outputs of earlier periods count as lost.
+// A loader during one period without a failure.
 struct LoaderHandle {
   size_t index = 0;
   uint64_t failure_count = 0;
@@ -37,7 +37,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   // A slot on one of candidates that runs no task. Null if there is none, or if tasks wait for slots.
   Slot try_acquire_idle_slot(const std::vector<NodeName>& candidates);
 
-  // For a loader that holds map outputs of an earlier driver. The handle of an unknown name is never current.
+  // For a loader that holds map outputs of an earlier driver. The handle of an unknown name never has any.
   LoaderHandle adopt_loader(const NodeName& name);
 
   void set_preferred_count(size_t count) { preferred_count_ = count; }
@@ -67,7 +67,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     ++loaders_[loader.index].pending_call_count;
     auto result = co_await response;
     --loaders_[loader.index].pending_call_count;
-    if (!result && is_loader_failure(result.get_error().code)) report_failure(loader);
+    if (!result && is_loader_failure(result.get_error().code)) report_failure(loader, result.get_error());
     if (result.has_error(ErrorCode::kDiskFull)) exclude_loader(loader, result.get_error());
     // The caller keeps its slot meanwhile, so that the next task is not refused as well.
     if (result.has_error(ErrorCode::kInsufficientResources)) co_await sleep_for(100ms);
@@ -82,8 +82,10 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   bool is_current(LoaderHandle loader) const { return loaders_[loader.index].failure_count == loader.failure_count; }
   bool is_responsive(LoaderHandle loader) const { return loaders_[loader.index].accepts_tasks(); }
   const NodeName& get_name(LoaderHandle loader) const { return loaders_[loader.index].config->name; }
-  // Abandons the loader's running tasks and map outputs. It gets tasks again after its next health check.
-  void report_failure(LoaderHandle loader);
+  // Whether the outputs of the map tasks that ran during loader's period can be fetched.
+  bool has_map_outputs(LoaderHandle loader) const;
+  // Abandons the loader's running tasks and map outputs, unless those of that period are known to be lost already.
+  void report_lost_outputs(LoaderHandle loader);
 
   // Fails all pending and later calls. Returns the loaders that were given tasks.
   std::vector<const NodeConfig*> close();
@@ -97,6 +99,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     std::unique_ptr<RpcChannel> task_channel;
     size_t host_index = 0;
     uint64_t failure_count = 0;
+    uint64_t first_intact_period = 0;       // the map outputs of handles with a smaller failure_count are lost
     std::optional<TimePoint> failure_time;  // set while it does not respond
     size_t running_task_count = 0;
     size_t pending_call_count = 0;
@@ -122,6 +125,10 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
            code == ErrorCode::kDataCorrupted;
   }
 
+  // A loader that only timed out, such as one without CPU time, has its map outputs again once it responds.
+  void report_failure(LoaderHandle loader, const Error& error);
+  // It gets tasks again after its next health check.
+  void abandon_tasks(LoaderState& state);
   void exclude_loader(LoaderHandle loader, const Error& disk_error);
   LoaderHandle start_health_checks(LoaderState& state);
   Task<Result<Slot>> wait_for_slot(SlotRequest request, std::optional<size_t> home_index = {});

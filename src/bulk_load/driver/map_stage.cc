@@ -153,7 +153,7 @@ std::optional<std::vector<LocatedSource>> MapStage::locate_sources(size_t partit
   for (uint32_t i = 0; i < splits_.size(); ++i) {
     const SplitState& split = splits_[i];
     if (!split.partitions.contains(partition_index)) continue;
-    if (!context_.loaders->is_current(split.loader)) return std::nullopt;
+    if (!context_.loaders->has_map_outputs(split.loader)) return std::nullopt;
     if (sources.size() <= split.loader.index) sources.resize(split.loader.index + 1);
     LocatedSource& source = sources[split.loader.index];
     source.loader = split.loader;
@@ -173,7 +173,7 @@ std::string MapStage::format_origin(const RecordOrigin& origin) const {
 bool MapStage::needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const {
   const SplitState& split = splits_[split_index];
   if (!split.input_checksum) return !split.unverified_attempt;
-  return !context_.loaders->is_current(split.loader) &&
+  return !context_.loaders->has_map_outputs(split.loader) &&
          std::ranges::any_of(split.partitions.ranges, [&](PartitionCover::Range range) {
            const auto needed = std::ranges::lower_bound(needed_partitions, range.begin);
            return needed != needed_partitions.end() && *needed < range.end;

@@ -31,7 +31,7 @@ class PartitionFetch {
     std::ranges::shuffle(waiting_fetches_, std::minstd_rand(request.task));
   }
 
-  Task<Result<std::vector<uint32_t>>> run(PartitionSorter& sorter) {
+  Task<Result<std::vector<FailedSource>>> run(PartitionSorter& sorter) {
     // The fetches use this object, so they are awaited after a failure too.
     for (start_fetches(); buffered_count_ > 0; start_fetches()) {
       if (responses_.empty()) {
@@ -40,11 +40,11 @@ class PartitionFetch {
       }
       std::vector<Response> responses = std::exchange(responses_, {});
       if (status_ && failed_sources_.empty()) {
-        std::vector<uint32_t> corrupt_sources;
+        std::vector<FailedSource> corrupt_sources;
         status_ = co_await run_blocking(resources_.compute_pool, [&]() -> Status {
           for (auto& [source, blocks] : responses) {
             SIDEDB_ASSIGN(const bool is_intact, add_blocks(std::move(blocks), sorter));
-            if (!is_intact) corrupt_sources.push_back(source);
+            if (!is_intact) corrupt_sources.push_back({source});
           }
           return Ok{};
         });
@@ -103,15 +103,15 @@ class PartitionFetch {
     has_fetch_ended_.notify();
   }
 
-  // The driver maps all splits of a failed source again, whereas on a congested network a connection attempt or a
-  // health check of a working one can time out.
+  // On a congested network, a connection attempt or a health check of a working source can time out.
   void record_failure(const Fetch& fetch, const Error& error) {
     spdlog::warn("task {} of load {} cannot fetch from {}: {}", request_.task, request_.load,
                  request_.sources[fetch.source].loader, error);
-    if (!fetch.is_retry && (error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnavailable)) {
+    const bool is_unreachable = error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnavailable;
+    if (is_unreachable && !fetch.is_retry) {
       waiting_fetches_.push_front({fetch.source, fetch.outputs, /*is_retry=*/true});
     } else {
-      failed_sources_.push_back(fetch.source);
+      failed_sources_.push_back({fetch.source, is_unreachable});
     }
   }
 
@@ -140,15 +140,15 @@ class PartitionFetch {
   size_t buffered_count_ = 0;  // the running fetches, and the responses that have not been decoded
   std::vector<Response> responses_;
   Notifier has_fetch_ended_;
-  std::vector<uint32_t> failed_sources_;
+  std::vector<FailedSource> failed_sources_;
   Status status_ = Ok{};
 };
 
 }  // namespace
 
-Task<Result<std::vector<uint32_t>>> fetch_partition(TaskResources& resources, RpcChannelPool& channels,
-                                                    ShuffleStore& shuffle_store, const BuildPartition& request,
-                                                    bool fits_in_memory, PartitionSorter& sorter) {
+Task<Result<std::vector<FailedSource>>> fetch_partition(TaskResources& resources, RpcChannelPool& channels,
+                                                        ShuffleStore& shuffle_store, const BuildPartition& request,
+                                                        bool fits_in_memory, PartitionSorter& sorter) {
   PartitionFetch fetch(resources, channels, shuffle_store, request, fits_in_memory);
   co_return co_await fetch.run(sorter);
 }

@@ -6,10 +6,10 @@
 
 namespace sidedb {
 
-// Returns the indexes of the sources that failed or sent a corrupt block; sorter is incomplete unless there are none.
+// Returns the sources that failed; sorter is incomplete unless there are none.
 // Responses may wait for a thread without a limit only if the partition fits_in_memory.
-Task<Result<std::vector<uint32_t>>> fetch_partition(TaskResources& resources, RpcChannelPool& channels,
-                                                    ShuffleStore& shuffle_store, const BuildPartition& request,
-                                                    bool fits_in_memory, PartitionSorter& sorter);
+Task<Result<std::vector<FailedSource>>> fetch_partition(TaskResources& resources, RpcChannelPool& channels,
+                                                        ShuffleStore& shuffle_store, const BuildPartition& request,
+                                                        bool fits_in_memory, PartitionSorter& sorter);
 
 }  // namespace sidedb

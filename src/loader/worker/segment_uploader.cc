@@ -82,21 +82,21 @@ class PartitionUpload::SegmentUpload {
     for (auto& [server, receiver] : receivers_) receiver.has_work.notify();
   }
 
-  // Repeats the part while the server's queue is full. A timeout also fails the parts that wait for the window, which
-  // would otherwise time out one after another.
+  // Repeats the part while the server's queue is full. An unreachable server also fails the parts that wait for the
+  // window, which would otherwise time out one after another.
   Task<Status> upload_part(RpcChannel& channel, UploadWindow& window, uint32_t part_index) {
-    const uint64_t timeout_count = window.timeout_count;
+    const uint64_t failure_count = window.failure_count;
     const Semaphore::Permit permit = co_await window.units.acquire(window.units_per_part);
-    if (window.timeout_count != timeout_count) {
-      co_return make_error(ErrorCode::kTimeout, "{}: no response to an earlier part within {} ms",
-                           channel.get_address(), kUploadTimeout / 1ms);
-    }
+    if (window.failure_count != failure_count) co_return window.last_failure;
     const TimePoint send_time = get_monotonic_time();
     const Status status = co_await retry_with_backoff(kFullQueuePolicy, [&] {
       return channel.call(UploadPart{load_, name_, part_index, parts_[part_index]}, kUploadTimeout);
     });
     if (status) window.record_response_time(get_monotonic_time() - send_time);
-    window.timeout_count += status.has_error(ErrorCode::kTimeout);
+    if (status.has_error(ErrorCode::kTimeout) || status.has_error(ErrorCode::kUnavailable)) {
+      ++window.failure_count;
+      window.last_failure = status;
+    }
     co_return status;
   }
 

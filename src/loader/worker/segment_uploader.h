@@ -18,7 +18,8 @@ struct UploadWindow {
   Semaphore units{kUploadWindowParts};
   uint64_t units_per_part = kUploadWindowParts;
   Duration minimum_response_time = 1h;
-  uint64_t timeout_count = 0;
+  uint64_t failure_count = 0;
+  Status last_failure = Ok{};
 
   void record_response_time(Duration response_time);
 };

@@ -28,14 +28,14 @@ std::string make_name(size_t row_index) {
   return name;
 }
 
-Task<Status> write_input_files() {
+Task<Status> write_input_files(size_t padding_bytes) {
   FileSystem& file_system = get_environment().get_file_system();
   SIDEDB_CO_TRY(file_system.create_directories(std::string(kImportDirectory)));
   for (size_t file_index = 0; file_index < kFileCount; ++file_index) {
     std::string text = "name,note\n";
     for (size_t i = 0; i < kRowCount / kFileCount; ++i) {
       const std::string name = make_name(file_index * (kRowCount / kFileCount) + i);
-      text += fmt::format("\"{}\",\",{}\"\n", name, std::string(i % 200, ','));
+      text += fmt::format("\"{}\",\",{}\"\n", name, std::string(padding_bytes + i % 200, ','));
     }
     const std::string path = fmt::format("{}/{}.csv", kImportDirectory, file_index);
     SIDEDB_CO_ASSIGN(const auto file, file_system.open_file(path, OpenMode::kCreate, Caching::kBuffered));
@@ -70,7 +70,7 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
     simulation.scheduling.maximum_job_delay = 20ms;
     for (const NodeConfig& node : cluster.nodes) {
       SimulatedMachine& machine = simulation.add_machine(node.name, [&] { return start_role(cluster, node); });
-      if (node.role == Role::kLoader) SIDEDB_CHECK(simulation.run_task(machine, write_input_files));
+      if (node.role == Role::kLoader) SIDEDB_CHECK(simulation.run_task(machine, [] { return write_input_files(0); }));
     }
     // The sequence makes the keys depend on the records' order, which every repeated task must reproduce.
     table->columns[0].default_value = {.kind = DefaultKind::kSequence, .sequence = SequenceId(3)};
@@ -130,7 +130,7 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
 
   // Each start of the driver's machine runs the load again, under the same label, until it has a result.
   Task<Result<std::unique_ptr<Node>>> start_driver() {
-    SIDEDB_CO_TRY(co_await write_input_files());
+    SIDEDB_CO_TRY(co_await write_input_files(padding_bytes));
     auto node = std::make_unique<DriverNode>();
     node->driver = LoadDriver::create(cluster);
     spawn(run_load_until_final(*node->driver));
@@ -148,7 +148,8 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
                               .label = "night",
                               .is_on_workers = GetParam() % 2 == 0,
                               .report_progress = std::bind_front(&LoadSimulationTest::record_progress, this),
-                              .partition_bytes = GetParam() % 3 == 0 ? 60'000U : 0};
+                              .split_bytes = split_bytes,
+                              .partition_bytes = partition_bytes};
     while (!result) {
       Result<LoadResult> outcome = co_await driver.run_load(options);
       if (!outcome) spdlog::info("the load failed: {}", outcome.get_error());
@@ -176,15 +177,48 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
     machine.start();
   }
 
-  uint64_t sum_metric(Role role, const std::string& metric) {
+  uint64_t read_metric(const NodeName& node, const std::string& metric) {
     return simulation.run_task(simulation.get_machine("driver"), [&]() -> Task<uint64_t> {
-      uint64_t sum = 0;
-      for (const NodeConfig* node : cluster.list_nodes(role)) {
-        RpcChannel channel(node->get_rpc_address());
-        sum += (co_await channel.call(GetNodeStatus{}, 5s))->metrics.at(metric);
-      }
-      co_return sum;
+      RpcChannel channel(cluster.find_node(node)->get_rpc_address());
+      co_return (co_await channel.call(GetNodeStatus{}, 5s))->metrics.at(metric);
     });
+  }
+
+  uint64_t sum_metric(Role role, const std::string& metric) {
+    uint64_t sum = 0;
+    for (const NodeConfig* node : cluster.list_nodes(role)) sum += read_metric(node->name, metric);
+    return sum;
+  }
+
+  // The load has many more partitions than the loaders have slots, and their memory holds all segments. Without the
+  // controller, the shards stay on the first two page servers.
+  void start_load_of_many_partitions() {
+    simulation.get_machine("controller-0").kill();
+    padding_bytes = 1000;  // two loaders
+    for (NodeConfig& node : cluster.nodes) {
+      if (node.role != Role::kLoader) continue;
+      SimulatedMachine& machine = simulation.get_machine(node.name);
+      machine.kill();
+      node.settings.memory_bytes = 16 << 20;
+      machine.start();
+      SIDEDB_CHECK(simulation.run_task(machine, [&] { return write_input_files(padding_bytes); }));
+    }
+    partition_bytes = split_bytes = 40'000;
+    simulation.add_machine("driver", [&] { return start_driver(); });
+  }
+
+  // Separates the loaders from each other when the build begins, and completes the load.
+  uint64_t count_rows_mapped_again(Duration separation) {
+    EXPECT_TRUE(simulation.run_until([&] { return progress.phase == LoadPhase::kBuilding; }, 180s));
+    for (const NodeConfig* source : cluster.list_nodes(Role::kLoader)) {
+      for (const NodeConfig* destination : cluster.list_nodes(Role::kLoader))
+        simulation.get_network().block_link(source->name, destination->name);
+    }
+    const uint64_t mapped_row_count = sum_metric(Role::kLoader, "mapped_rows");
+    simulation.run_for(separation);
+    simulation.get_network().heal();
+    check_published_load();
+    return sum_metric(Role::kLoader, "mapped_rows") - mapped_row_count;
   }
 
   void check_rows() {
@@ -215,6 +249,9 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
 
   ClusterConfig cluster;
   LoadProgress progress;
+  size_t padding_bytes = 0;
+  uint64_t split_bytes = 0;
+  uint64_t partition_bytes = GetParam() % 3 == 0 ? 60'000 : 0;
   std::shared_ptr<Table> table = make_items_table();
   std::optional<Result<LoadResult>> result;
   Simulation simulation{GetParam()};
@@ -246,16 +283,40 @@ TEST_P(LoadSimulationTest, RebuildsObjectsWhoseOnlyHolderHasFailed) {
   check_published_load();
 }
 
+TEST_P(LoadSimulationTest, BuildsAllPartitionsWhileOneReplicaIsSlow) {
+  start_load_of_many_partitions();
+  ASSERT_TRUE(simulation.run_until([&] { return progress.phase == LoadPhase::kBuilding; }, 180s));
+  simulation.get_machine("page_server-1").pause();
+  simulation.run_for(10s);
+  const uint64_t staged_bytes = read_metric("page_server-0", "staged_bytes");
+  ASSERT_EQ(progress.built_row_count, 0) << "a partition counts as built before both replicas have it";
+
+  simulation.get_machine("page_server-1").resume();
+  ASSERT_TRUE(simulation.run_until([&] { return progress.phase == LoadPhase::kSealing; }, 180s));
+  EXPECT_EQ(read_metric("page_server-0", "staged_bytes"), staged_bytes);
+  check_published_load();
+}
+
+TEST_P(LoadSimulationTest, KeepsMapOutputsThatWereUnreachableOnce) {
+  start_load_of_many_partitions();
+  EXPECT_EQ(count_rows_mapped_again(/*separation=*/5s), 0);
+}
+
+TEST_P(LoadSimulationTest, GivesUpMapOutputsThatStayUnreachable) {
+  start_load_of_many_partitions();
+  EXPECT_GT(count_rows_mapped_again(/*separation=*/30s), 0);
+}
+
 TEST_P(LoadSimulationTest, ALabelOutlivesItsPrimaryAndIsRefusedOnceItHasExpired) {
   SimulatedMachine& machine = simulation.add_machine("driver", [&] { return start_driver(); });
   ASSERT_TRUE(simulation.run_until([&] { return result.has_value(); }, 180s));
-  const auto run_load = [&](const std::string& label, uint64_t split_bytes) {
+  const auto run_load = [&](const std::string& label, uint64_t requested_split_bytes) {
     return simulation.run_task(machine, [&] {
       return static_cast<DriverNode*>(machine.get_node())
           ->driver->run_load({.inputs = {{"items", {fmt::format("{}/*.csv", kImportDirectory)}}},
                               .label = label,
                               .is_on_workers = GetParam() % 2 == 0,
-                              .split_bytes = split_bytes});
+                              .split_bytes = requested_split_bytes});
     });
   };
   const std::string label =

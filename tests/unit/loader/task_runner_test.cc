@@ -129,6 +129,32 @@ TEST_F(TaskRunnerTest, RequestsWaitWhileTheSendQueueIsFull) {
   for (const Result<EchoResponse>& result : results) EXPECT_TRUE(result);
 }
 
+TEST_F(TaskRunnerTest, MapOutputsOutliveAPauseButNoRestart) {
+  SimulatedMachine& driver = simulation.get_machine("loader-0");
+  SimulatedMachine& machine = simulation.get_machine("loader-1");
+  std::shared_ptr<LoaderPool> pool;
+  const LoaderHandle loader = simulation.run_task(driver, [&]() -> Task<LoaderHandle> {
+    pool = std::make_shared<LoaderPool>(std::vector<const NodeConfig*>{&loaders[1]}, 1);
+    co_return pool->adopt_loader("loader-1");
+  });
+  machine.pause();
+  simulation.run_for(6s);
+  EXPECT_FALSE(pool->has_map_outputs(loader));
+  machine.resume();
+  simulation.run_for(2s);
+  EXPECT_TRUE(pool->has_map_outputs(loader));
+  machine.kill();
+  simulation.run_for(2s);
+  machine.start();
+  simulation.run_for(2s);
+  EXPECT_TRUE(pool->is_responsive(loader));
+  EXPECT_FALSE(pool->has_map_outputs(loader));
+  simulation.run_task(driver, [&]() -> Task<Ok> {
+    std::exchange(pool, nullptr)->close();
+    co_return Ok{};
+  });
+}
+
 TEST_F(TaskRunnerTest, LoadersCopyThePlanFromEachOther) {
   distribute_plan();
   EXPECT_EQ(plan_holders.size(), kLoaderCount);
