@@ -14,7 +14,7 @@ constexpr const char* kSchema =
 // Its presence shows that the benchmark owns the workload's tables.
 constexpr std::string_view kMarkerSequence = "sidedb_booking_night";
 constexpr uint64_t kBatchRowsPerDisk = 10'000'000;
-constexpr size_t kMaximumLoadAttemptCount = 4;
+constexpr size_t kMaximumLoadAttemptCount = 7;
 constexpr auto kLoadRetryDelay = 3s;
 
 std::string format_refresh_name(uint64_t refresh_id) { return fmt::format("refresh-{}", refresh_id); }
@@ -63,7 +63,7 @@ Result<LoadResult> NightLoader::run_load_with_retries(const LoadOptions& options
     if (result || attempt == kMaximumLoadAttemptCount || !is_retryable(result.get_error().code)) return result;
     failures_.add_problem(result.get_error().message);
     show_progress_(fmt::format("repeating the load {}: {}", options.label, result.get_error().message), "");
-    std::this_thread::sleep_for(kLoadRetryDelay);
+    std::this_thread::sleep_for(attempt * kLoadRetryDelay);
   }
 }
 

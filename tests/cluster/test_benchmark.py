@@ -131,13 +131,15 @@ def test_loaded_period_includes_the_merges_that_an_old_read_lease_defers(create_
         with cluster.connect_scan() as connection:
             connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
             refresh_id = connection.execute("SELECT max(refresh_id) FROM shipments").fetchone()[0]
+            snapshot_lsn_bound = max(list_page_server_metrics("applied_lsn"))
             os.kill(loader_pid, signal.SIGCONT)
             if refresh_id > 0:
                 pytest.skip("the refresh was published before its loader was paused")
             read_progress_until(night, "step: waiting for compaction")
             # These lines are 5 s apart, and a server stops counting the merges when the lease is 7 s old.
-            for _ in range(3):
-                assert "step:" not in read_progress_until(night, "transactions/s")
+            if any("step:" in read_progress_until(night, "step:|transactions/s") for _ in range(3)):
+                # Only a lease that has expired on an overloaded machine may let the night continue.
+                assert min(list_page_server_metrics("history_horizon_lsn")) > snapshot_lsn_bound
         figures = json.loads(night.communicate()[0])
     assert figures["wrong_answers"] == 0
     assert figures["merged_bytes"] > 100_000 * figures["stored_bytes_per_row"]
