@@ -24,9 +24,6 @@ constexpr double kBlamelessExcessFraction = 0.4;
 constexpr double kBlamelessDecreaseFraction = 0.1;
 // After this many consecutive ticks above the target, the suspects' lower limits have not helped, and all limits fall.
 constexpr uint64_t kBackstopTicks = 8;
-// After this many, the suspects' limits have found their level.
-constexpr uint64_t kSlowStartEndTicks = 4;
-constexpr double kMinimumSuspectBlame = 0.5;
 // When a backlog begins, every limit falls by this much, so that it does not return at once.
 constexpr double kBacklogStep = -0.2;
 // Reports arrive up to a tick after their samples.
@@ -99,11 +96,10 @@ void BulkGovernor::adjust_limits(double excess_ratio) {
           excess_tick_count_ > kBackstopTicks
               ? 1
               : std::min(1.0, (added_microseconds + noise_microseconds) / (greatest_microseconds + noise_microseconds));
-      if (excess_tick_count_ >= kSlowStartEndTicks && blame >= kMinimumSuspectBlame)
-        machine.budget.end_slow_start(resource);
       const double step = kGain * (1 - excess_ratio * std::lerp(kBlamelessExcessFraction, 1.0, blame));
       machine.budget.adjust_limit(
-          resource, std::max(step, -greatest_decrease * std::lerp(kBlamelessDecreaseFraction, 1.0, blame)));
+          resource, std::max(step, -greatest_decrease * std::lerp(kBlamelessDecreaseFraction, 1.0, blame)),
+          added_microseconds < noise_microseconds);
     }
   }
 }

@@ -40,8 +40,8 @@ constexpr double kThrottledReachedFraction = 0.3;
 // Below its initial value or half of its recent peak, a limit grows this much faster. So a stall costs little
 // throughput.
 constexpr double kRecoveryFactor = 4;
-// The same in its slow start. A limit then grows tenfold in under 2 s.
-constexpr double kSlowStartFactor = 6;
+// The same while its resource shows no delay. A limit then grows tenfold in under 2 s.
+constexpr double kHarmlessFactor = 6;
 
 }  // namespace
 
@@ -126,11 +126,7 @@ void MachineBudget::check_effect_of_decrease(Resource resource) {
   }
 }
 
-void MachineBudget::end_slow_start(Resource resource) {
-  if (is_used(resource)) get_state(resource).is_in_slow_start = false;
-}
-
-void MachineBudget::adjust_limit(Resource resource, double step) {
+void MachineBudget::adjust_limit(Resource resource, double step, bool is_harmless) {
   if (!is_used(resource)) return;
   ResourceState& state = get_state(resource);
   const double limit = get_limit(resource);
@@ -144,8 +140,8 @@ void MachineBudget::adjust_limit(Resource resource, double step) {
   }
   if (step > 0 && limit < std::max(get_initial_limit(resource), state.peak_limit / 2)) {
     step *= kRecoveryFactor;
-  } else if (step > 0 && state.is_in_slow_start) {
-    step = std::clamp(std::log(reached_limit / limit), step, kSlowStartFactor * step);
+  } else if (step > 0 && is_harmless) {
+    step = std::clamp(std::log(reached_limit / limit), step, kHarmlessFactor * step);
   }
   state.limit = std::max(limit * std::exp(step), kMinimumLimits[resource]);
 }

@@ -59,9 +59,8 @@ class MachineBudget {
   double estimate_added_microseconds(Resource resource) const;
   // Changes the logarithm of the limit by step. Beyond its initial value it grows only while bulk work reaches it. It
   // does not change while the resource is not used, so each phase of a load finds the limit that it had left.
-  void adjust_limit(Resource resource, double step);
-  // Until this call, and after reset_limits(), the limit grows at its fastest.
-  void end_slow_start(Resource resource);
+  // is_harmless: the resource shows no delay, so its limit may grow faster.
+  void adjust_limit(Resource resource, double step, bool is_harmless = false);
   double get_limit(Resource resource) const;
   // The cores that bulk threads may use: those that transactions do not need. Unlike the limit of kCpu, which is a
   // mean, it bounds bursts.
@@ -80,7 +79,6 @@ class MachineBudget {
     double limit = 0;  // zero for the initial one
     double usage = 0;
     bool is_throttled = false;
-    bool is_in_slow_start = true;
     double peak_limit = 0;  // older ticks weigh less
     DelaySample reference;  // from before the latest decreases of the limit
     // The part of the delay that a lower limit did not remove, such as a hypervisor's. The next probe measures it.

@@ -301,7 +301,21 @@ TEST_F(BulkBudgetTest, StopsLoweringALimitThatDoesNotReduceItsDelay) {
   machines_[1].unrelated_round_trip_microseconds = 5000;
   run_ticks(40, 48);
   run_ticks(30, 48);
-  EXPECT_GT(machines_[1].mean_usage[Resource::kNetwork], 60e6);
+  EXPECT_GT(machines_[1].mean_usage[Resource::kNetwork], 40e6);
+}
+
+TEST_F(BulkBudgetTest, ReturnsToItsDemandWithinTwoSecondsOfASlowdownWithAnotherCause) {
+  machines_[0].capacities = {{INFINITY, INFINITY, INFINITY}};
+  run_ticks(50, 0);
+  machines_[0].demands[Resource::kNetwork] = 400e6;
+  for (int i = 0; i < 5; ++i) {
+    run_ticks(40, 0);
+    unloaded_latency_ = 5ms;
+    run_ticks(8, 0);
+    unloaded_latency_ = 1ms;
+    run_ticks(20, 0);
+    EXPECT_GT(get_metric("bulk_limit_network_bytes_per_second"), 400e6);
+  }
 }
 
 TEST_F(BulkBudgetTest, ReachesTenTimesTheInitialNetworkLimitInTwoSeconds) {
@@ -357,7 +371,7 @@ TEST_F(BulkBudgetTest, StaysNearTheDemand) {
   run_ticks(150, 20);
   EXPECT_NEAR(get_metric("bulk_limit_millithreads"), 24'000, 1000);
   EXPECT_NEAR(get_metric("bulk_limit_disk_bytes_per_second"), 1.2e9, 0.05e9);
-  // The slow start overshoots by the steps of one report's delay.
+  // Its fast growth overshoots by the steps of one report's delay.
   EXPECT_NEAR(get_metric("bulk_limit_network_bytes_per_second"), 130e6, 15e6);
 }
 
