@@ -77,8 +77,9 @@ void RecentVersions::insert_version(std::string_view key, RecentVersion& version
   }
   if (!may_have_empty_ranges_ || !version.row) return;
   const std::scoped_lock lock(empty_ranges_mutex_);
+  unwritten_ranges_.remove_key(key);
   empty_ranges_.remove_key(key);
-  if (empty_ranges_.is_empty()) may_have_empty_ranges_ = false;
+  if (empty_ranges_.is_empty() && unwritten_ranges_.is_empty()) may_have_empty_ranges_ = false;
 }
 
 void RecentVersions::order_keys() {
@@ -192,18 +193,34 @@ RangeSkip RecentVersions::skip_empty_ranges(const KeyRange& range, Direction dir
   return empty_ranges_.skip_ranges(range, direction, snapshot);
 }
 
+Lsn RecentVersions::truncate_at_later_row(KeyRange& keys, Direction direction, Lsn lsn) {
+  Lsn base_lsn;
+  for (Partition& partition : partitions_) {
+    const std::scoped_lock lock(partition.mutex);
+    base_lsn = std::max(base_lsn, partition.base_lsn);
+    const std::string* first_written_key = nullptr;
+    visit_range(partition.order_versions(), keys, direction, kKeysPerChangeCheck,
+                [&](const std::string& key, const RecentVersion* newest) {
+                  if (first_written_key == nullptr && has_later_row(newest, lsn)) first_written_key = &key;
+                });
+    if (first_written_key != nullptr) truncate_range(keys, direction, *first_written_key);
+  }
+  return base_lsn;
+}
+
 void RecentVersions::add_empty_range(EmptyRange range, Direction direction, std::span<const std::string> marks) {
   const std::scoped_lock lock(empty_ranges_mutex_);
   may_have_empty_ranges_ = true;
-  for (Partition& partition : partitions_) {
-    const std::scoped_lock partition_lock(partition.mutex);
-    if (partition.base_lsn > range.snapshot) return;
-    const std::string* first_written_key = nullptr;
-    visit_range(partition.order_versions(), range.keys, direction, kKeysPerChangeCheck,
-                [&](const std::string& key, const RecentVersion* newest) {
-                  if (first_written_key == nullptr && has_later_row(newest, range.snapshot)) first_written_key = &key;
-                });
-    if (first_written_key != nullptr) truncate_range(range.keys, direction, *first_written_key);
+  // After many tombstones, the read's next requests probably pass more of them.
+  if (!marks.empty() && !unwritten_ranges_.covers_last_keys(range.keys, direction)) {
+    KeyRange keys = direction == Direction::kForward ? KeyRange{range.keys.begin, ""} : KeyRange{"", range.keys.end};
+    const Lsn base_lsn = truncate_at_later_row(keys, direction, range.snapshot);
+    unwritten_ranges_.add_range(std::move(keys), std::max(base_lsn, range.snapshot), range.keys.begin);
+  }
+  std::optional<KeyRange> unwritten_keys = unwritten_ranges_.find_unwritten_keys(range.keys, range.snapshot);
+  if (truncate_at_later_row(range.keys, direction, range.snapshot) > range.snapshot) {
+    if (!unwritten_keys) return;
+    range.keys = *std::move(unwritten_keys);
   }
   empty_ranges_.add_range(range, marks);
 }
@@ -241,6 +258,7 @@ void RecentVersions::apply_publish(Lsn publish_lsn, const std::string* key_upper
     }
   }
   std::swap(empty_ranges_, obsolete_ranges);
+  unwritten_ranges_ = {};
 }
 
 }  // namespace sidedb

@@ -12,6 +12,7 @@
 #include "primary/locks/spinning_mutex.h"
 #include "primary/rows/empty_ranges.h"
 #include "primary/rows/range_cache.h"
+#include "primary/rows/unwritten_ranges.h"
 #include "sql/engine.h"
 
 namespace sidedb {
@@ -73,7 +74,7 @@ class RecentVersions {
 
   // See EmptyRanges. Inserted rows and loads keep the stored ranges true.
   RangeSkip skip_empty_ranges(const KeyRange& range, Direction direction, Lsn snapshot) const;
-  // Stores as much of range, from its start in direction, as no commit or load after its snapshot can have written.
+  // Stores a part of range that no commit or load after its snapshot can have written.
   void add_empty_range(EmptyRange range, Direction direction, std::span<const std::string> marks);
 
   // From the first call on, dropped versions and publishes are applied to the result. Versions up to get_base_lsn() may
@@ -114,12 +115,16 @@ class RecentVersions {
 
   static constexpr size_t kPartitionCount = 8;
   static size_t get_partition_index(std::string_view key);
+  // Truncates keys before the first one in direction that has a row after lsn. Returns the greatest base LSN, up to
+  // which such rows may have been dropped.
+  Lsn truncate_at_later_row(KeyRange& keys, Direction direction, Lsn lsn);
 
   std::array<Partition, kPartitionCount> partitions_;
 
   // Locked before a partition's mutex.
   alignas(64) mutable SpinningMutex empty_ranges_mutex_;
   EmptyRanges empty_ranges_;
+  UnwrittenRanges unwritten_ranges_;
   // Set before a range is checked against the partitions, so each inserted row is either seen by the check or sees
   // this.
   std::atomic<bool> may_have_empty_ranges_ = false;

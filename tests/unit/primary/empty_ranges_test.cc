@@ -86,11 +86,11 @@ TEST(EmptyRangesTest, SkipsOnlyKeysThatWereFoundEmptyByTheSnapshotAndNotRemovedS
   EXPECT_GT(skipped_count, 1000);
 }
 
-// Leaves 100 tombstones on the page servers.
-Task<> create_tombstones(EngineFixture& fixture) {
+// Leaves count tombstones on the page servers.
+Task<> create_tombstones(EngineFixture& fixture, uint64_t count = 100) {
   for (const char* const row : {"job", ""}) {
     const SessionPointer writer = fixture.begin_session();
-    for (uint64_t number = 0; number < 100; ++number) co_await write_text(*writer, make_key(number), row);
+    for (uint64_t number = 0; number < count; ++number) co_await write_text(*writer, make_key(number), row);
     co_await commit_durably(*writer);
   }
   co_await fixture.wait_until_versions_dropped();
@@ -111,6 +111,46 @@ TEST(EmptyRangeReadTest, RowThatCommitsAfterTheReadersSnapshotIsNotSkipped) {
       EXPECT_TRUE((co_await read_whole_range(*old_reader, kFirstTable)).empty());
       EXPECT_EQ(co_await read_newest_range(fixture), std::vector{make_key(50) + "=late"});
     });
+  }
+}
+
+// The page servers of the fixture end a response after 16 keys on average, so a pass takes about 125 requests.
+constexpr uint64_t kLongPassKeyCount = 2000;
+
+// Passes the tombstones in direction, while written_key gets a row whose version is dropped. Returns the page reads of
+// a later pass, which must see that row.
+uint64_t count_reads_after_long_pass(Direction direction, const std::string& written_key) {
+  uint64_t read_count = 0;
+  simulate_engine([&](EngineFixture& fixture) -> Task<> {
+    co_await create_tombstones(fixture, kLongPassKeyCount);
+    const KeyRange keys = make_range(0, kLongPassKeyCount);
+    const SessionPointer reader = fixture.begin_session(IsolationLevel::kRepeatableRead);
+    KeyRange remaining = keys;
+    for (int i = 0; i < 10; ++i)
+      remaining = *(co_await reader->read_range(kFirstTable, remaining, direction, 1))->remaining;
+    co_await fixture.commit_row(written_key, "late");
+    co_await fixture.wait_until_versions_dropped();
+    EXPECT_TRUE((co_await read_whole_range(*reader, kFirstTable, remaining, direction)).empty());
+
+    const uint64_t previous_count = fixture.get_metric("range_page_reads");
+    const SessionPointer later_reader = fixture.begin_session();
+    // This limit bypasses the range cache.
+    const auto rows = co_await read_whole_range(*later_reader, kFirstTable, keys, direction, 1000);
+    EXPECT_EQ(rows, std::vector<std::string>(keys.contains(written_key) ? 1 : 0, written_key + "=late"));
+    read_count = fixture.get_metric("range_page_reads") - previous_count;
+  });
+  return read_count;
+}
+
+TEST(EmptyRangeReadTest, LongPassIsRememberedUpToTheFirstKeyThatWasWrittenAhead) {
+  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+    const auto count_reads = [&](uint64_t distance) {
+      const uint64_t number = direction == Direction::kForward ? distance : kLongPassKeyCount - 1 - distance;
+      return count_reads_after_long_pass(direction, make_key(number));
+    };
+    EXPECT_LE(count_reads_after_long_pass(direction, make_key(2 * kLongPassKeyCount)), 10);
+    EXPECT_LE(count_reads(5), 10);
+    EXPECT_LE(count_reads(kLongPassKeyCount - 100), 20);
   }
 }
 
