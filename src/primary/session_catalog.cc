@@ -9,6 +9,9 @@
 namespace sidedb {
 namespace {
 
+// Ids are never reused. The modifier of a row type is its negated OID, and so needs 31 bits.
+constexpr uint32_t kMaximumObjectId = (INT32_MAX - kFirstUserOid) / kOidsPerObject;
+
 // The record also holds the final state of each changed sequence, and the rows of a small transaction.
 constexpr uint64_t kMaximumChangeBytes = kMaximumLogRecordBytes / 4;
 
@@ -100,7 +103,13 @@ Status SessionCatalog::append_change(CatalogChange change) {
     error.hint = "Use several transactions.";
     return error;
   }
-  SIDEDB_ASSIGN(catalog_, apply_privately(*catalog_, std::span(&change, 1)));
+  SIDEDB_ASSIGN(CatalogPointer changed_catalog, apply_privately(*catalog_, std::span(&change, 1)));
+  if (changed_catalog->last_object_id > std::max(kMaximumObjectId, catalog_->last_object_id)) {
+    return Error{ErrorCode::kProgramLimitExceeded,
+                 fmt::format("the cluster has used all {} object ids", kMaximumObjectId), "",
+                 "Copy the data into a new cluster."};
+  }
+  catalog_ = std::move(changed_catalog);
   change_bytes_ = change_bytes;
   if (replaces_previous) changes_.pop_back();
   if (const auto* put = std::get_if<PutSequence>(&change)) {

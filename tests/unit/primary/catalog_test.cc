@@ -19,6 +19,19 @@ Task<> commit_change(EngineFixture& fixture, CatalogChange change) {
   co_await commit_durably(*session);
 }
 
+TEST(ObjectIdTest, TheOidOfEachObjectFitsATypeModifier) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    constexpr MapId kLastMap(536'866'815);
+    static_assert(compute_oid(ObjectId(kLastMap.value), OidKind::kRowType) == INT32_MAX);
+    co_await commit_change(fixture, PutTable{make_table(kLastMap)});
+    const SessionPointer session = fixture.begin_session();
+    EXPECT_TRUE(co_await session->lock_schema());
+    EXPECT_TRUE(session->change_catalog(PutTable{make_table(MapId(kLastMap.value + 1))})
+                    .has_error(ErrorCode::kProgramLimitExceeded));
+    EXPECT_TRUE(session->change_catalog(DropTable{kLastMap}));
+  });
+}
+
 TEST(TableLockTest, SharedRequestsQueueBehindAnExclusiveOne) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     const SessionPointer reader = fixture.begin_session();
