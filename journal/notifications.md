@@ -9,8 +9,8 @@ primary's memory, and `LISTEN` makes a session one that the gateway does not res
 **Who waits for durability.** The sender could publish after its log sync, but senders on different event loops would
 then publish out of order, and a session would not get its own notification before `ReadyForQuery`. Instead it publishes
 at its commit, while it still holds its locks, and the listener's write waits for the log like any reply that shows a
-commit. Transactions without a common lock can swap places between the append and the publish. A mutex over both would
-have covered an asynchronous commit in steps.
+commit. At first, transactions without a common lock could
+[swap places](bug-notifications-out-of-commit-order.md) between the append and the publish.
 
 **A stuck listener.** PostgreSQL keeps one queue and fails the senders when it is full. Here that would fail bookings
 because of one idle transaction, so each listener has its own backlog, and the one that overflows is closed.

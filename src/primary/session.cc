@@ -82,7 +82,7 @@ void Session::set_isolation_level(IsolationLevel level) {
 
 void Session::begin_statement() {
   owner_.get_trace().begin_execution(earliest_event_time, get_monotonic_time());
-  unconfirmed_round_ = shared_.log.get_next_round();
+  require_confirmation();
   // No commit will confirm this statement, so its round can overlap its execution and its cache misses.
   if (is_interactive_) shared_.log.request_confirmation(unconfirmed_round_, Lsn());
   if (std::exchange(may_show_writes_, true)) transaction_.observe_lsn(hidden_lsn_);
@@ -125,6 +125,7 @@ Status Session::enter_statement_view(StatementView* view) {
 
 Task<Status> Session::commit() {
   Status status = Ok{};
+  const bool notifies = notifications_ && notifications_->has_sent_notifications();
   if (offload_ && offload_->has_prepared_load()) {
     status = co_await offload_->commit_prepared_load();
   } else if (transaction_.writes || catalog_.has_changes()) {
@@ -136,7 +137,7 @@ Task<Status> Session::commit() {
       status = co_await wait_for_write_throttle();
     }
     if (status && is_log_backlogged()) status = co_await wait_for_log_backlog();
-    if (status && catalog_.has_changes()) status = co_await lock_catalog_commit();
+    if (status && (catalog_.has_changes() || notifies)) status = co_await lock_catalog_commit();
     if (status && catalog_.has_changes()) status = check_catalog_size();
     if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes || needs_parts())) {
       status = co_await append_commit_record_in_steps();
@@ -146,8 +147,10 @@ Task<Status> Session::commit() {
     if (status && unconfirmed_commit_times_.size() < kMaximumTimedCommits) {
       unconfirmed_commit_times_.push_back(start_time);
     }
+  } else if (notifies) {
+    status = co_await lock_catalog_commit();
   }
-  // The locks are still held, so the notifications of conflicting transactions are in the order of their commits.
+  // kCatalogCommitLockTable is still held, so notifications are in the order of their commits.
   if (status && notifications_) notifications_->commit_actions();
   end_transaction();
   co_return status;
@@ -542,6 +545,8 @@ NotificationAccess* Session::open_notifications() {
   if (!notifications_) notifications_ = std::make_unique<SessionNotifications>(shared_.notifications, *this);
   return notifications_.get();
 }
+
+void Session::require_confirmation() { unconfirmed_round_ = shared_.log.get_next_round(); }
 
 void Session::observe_latest_commit() { transaction_.observe_lsn(shared_.sequencer.get_visible_lsn()); }
 

@@ -116,6 +116,7 @@ class Session final : public EngineSession {
   std::string generate_hidden_key() override;
   Lsn get_current_lsn() override;
   void observe_latest_commit() override;
+  void require_confirmation() override;
 
  private:
   friend class SessionOffload;
@@ -155,6 +156,7 @@ class Session final : public EngineSession {
   Status reserve_transaction_memory();
   Task<Status> lock_sequence(SequenceId sequence);
   // Keeps the roles and grants unchanged from the last run of the transaction's AccessEdits until its end.
+  // It also orders notifications.
   Task<Status> lock_catalog_commit();
   // kProgramLimitExceeded if the transaction's changes make the catalog too large.
   Status check_catalog_size();

@@ -314,6 +314,9 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   // Makes wait_until_durable() cover every commit so far. A commit releases its locks before it is durable, so call it
   // after acquiring a lock that the client asked for: a scan under that lock must see the previous holder's commit.
   virtual void observe_latest_commit() {}
+  // Makes wait_until_durable() confirm that no other primary had been elected by now, as begin_statement() does. Call
+  // it for a reply that may depend on the catalog or the locks without a snapshot.
+  virtual void require_confirmation() {}
 };
 
 }  // namespace sidedb

@@ -83,6 +83,12 @@ class SqlSession final : public BaseSession, public RestorableSession {
     return revalidate_plan(state_, static_cast<SqlStatement&>(*portal.statement));
   }
 
+  // A later primary may have created the table or granted the privilege that error denies.
+  void fail_transaction(const Error& error) override {
+    engine_->require_confirmation();
+    BaseSession::fail_transaction(error);
+  }
+
   bool is_listening() const override {
     const NotificationAccess* access = engine_->find_notifications();
     return access != nullptr && access->is_listening();
@@ -272,6 +278,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
     const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
     if (portal.state) return static_cast<PendingResult&>(*portal.state).write_rows(writer);
     if (statement.plan) return execute_plan(state_, portal, writer, is_in_block());
+    engine_->require_confirmation();
     const ParseNode& node = statement.get_node();
     if (node.node_case == PG_QUERY__NODE__NODE_LISTEN_STMT) has_executed_listen_ = true;
     if (node.node_case == PG_QUERY__NODE__NODE_LISTEN_STMT || node.node_case == PG_QUERY__NODE__NODE_NOTIFY_STMT)
@@ -284,6 +291,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
   Task<Status> start_portal(Portal& portal) override { return start_plan(state_, portal); }
 
   Task<Status> refresh_authorization() override {
+    engine_->require_confirmation();
     get_authorization(state_);
     co_return Ok{};
   }

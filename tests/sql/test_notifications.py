@@ -77,6 +77,16 @@ def test_notifications_of_conflicting_commits_keep_their_order(connect, executor
     assert receive_until_marker(senders[0], listener, received) == [("a", str(value)) for value in range(11, 211)]
 
 
+def test_notification_of_a_large_commit_precedes_that_of_its_reader(connect, executor):
+    listener, received = listen(connect, "a")
+    writer, reader = connect(), connect()
+    writer.execute("BEGIN; INSERT INTO cells SELECT generate_series(3, 60000), 0; NOTIFY a, 'writer'")
+    commit = executor.submit(writer.execute, "COMMIT")
+    while not reader.execute("SELECT pg_notify('a', 'reader') FROM cells WHERE id = 3").rowcount:
+        assert not commit.done() or commit.result()
+    assert receive_until_marker(reader, listener, received) == [("a", "writer"), ("a", "reader")]
+
+
 @pytest.mark.parametrize("arguments", ["'', 'x'", "NULL, 'x'", "repeat('c', 64), 'x'", "'a', repeat('x', 8000)"])
 def test_invalid_notification_is_refused(connect, arguments):
     with pytest.raises(psycopg.errors.InvalidParameterValue):

@@ -28,6 +28,7 @@ class SessionNotifications final : public NotificationAccess {
   Status check_backlog() const override;
 
   size_t get_action_count() const { return actions_.size(); }
+  bool has_sent_notifications() const { return !sent_notifications_.empty(); }
   // Discards the actions since get_action_count() returned kept_count.
   void undo_actions(size_t kept_count);
   // Call it once the commit is visible.

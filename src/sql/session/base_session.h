@@ -22,7 +22,7 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   // A query sees the state at its Bind. Its snapshot is taken only when something else is about to happen.
   Task<Status> start_bound_portals() final;
   Task<Status> end_implicit_transaction() final;
-  void fail_transaction(const Error& error) final;
+  void fail_transaction(const Error& error) override;
   std::optional<int64_t> get_transaction_start() const final { return transaction_.get_start_timestamp(); }
   TransactionStatus get_transaction_status() const final { return transaction_.get_status(); }
 
