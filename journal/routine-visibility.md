@@ -43,8 +43,6 @@ A view makes it safe to write while the input is still read. So a statement with
 - A query with `FOR UPDATE` computes its select list after it has locked the row, and PostgreSQL before. So PostgreSQL omits a row that a function of that list writes.
 - PostgreSQL folds a call of an `IMMUTABLE` function when it plans a statement. That shows only if such a function reads a table, which it must not.
 - A data-modifying `WITH` query whose rows are read runs to its end first. PostgreSQL runs it row by row, which a volatile function in the main query can observe.
-- A `STABLE` `AFTER` trigger of a cascade's table sees the statement's writes, unless the statement has a view for another reason. Knowing better would take a view for
-  every `DELETE` of a parent, and such a trigger can only raise an error.
 
 ## Cost
 

@@ -162,10 +162,10 @@ struct ViewColumn {
   bool is_referenced = false;  // such a column is neither dropped nor given another type while the view exists
 };
 
-// A table, view or sequence that a view's definition names.
+// A table or view that a view's definition names, or of whose row type it selects columns.
 struct ViewRelation {
   std::string written_schema_name;  // empty if the name is not qualified
-  std::string written_name;
+  std::string written_name;         // empty for a row type
   ObjectId object_id;
   std::vector<ViewColumn> columns;
 };
@@ -231,12 +231,16 @@ struct Table {
   std::vector<ViewRelation> view_relations;
   bool is_populated = true;  // false after WITH NO DATA
   ExpressionEnvironment environment;
-  std::vector<Trigger> triggers;  // in name order, in which they fire
-  bool has_disabled_foreign_keys =
-      false;                 // after DISABLE TRIGGER ALL, writes to it are not checked and have no actions
-  bool is_unlogged = false;  // only shown: every table is durable
+  std::vector<Trigger> triggers;           // in name order, in which they fire
+  bool has_disabled_foreign_keys = false;  // after DISABLE TRIGGER ALL; use enforces_foreign_key()
+  bool is_unlogged = false;                // only shown: every table is durable
   ObjectId database;
+  ObjectId first_enabled_foreign_key;  // the first one from or to it since DISABLE TRIGGER ALL; zero if there is none
 
+  // Whether writes to this table are checked against key, which is from or to it, and run its actions.
+  bool enforces_foreign_key(const ForeignKey& key) const {
+    return !has_disabled_foreign_keys || (first_enabled_foreign_key && key.id >= first_enabled_foreign_key);
+  }
   bool is_materialized_view() const { return !view_definition.empty(); }
   // The identity of the table for its whole life.
   ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }

@@ -47,8 +47,6 @@ class SharedMap {
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  // The map is not empty.
-  const Key& get_last_key() const { return chunks_.back()->back().first; }
   Iterator begin() const { return {chunks_.data(), 0}; }
   Iterator end() const { return {chunks_.data() + chunks_.size(), 0}; }
 

@@ -60,10 +60,6 @@ UserObjectPointer find_user_routine(const Catalog& catalog, int64_t oid) {
   return object && object->get_routine() != nullptr ? object : nullptr;
 }
 
-ObjectId find_newest_user_object(const Catalog& catalog) {
-  return catalog.user_objects.empty() ? ObjectId() : catalog.user_objects.get_last_key();
-}
-
 UserObjectPointer find_extension(const Catalog& catalog, std::string_view name) {
   for (const auto& [id, object] : catalog.user_objects) {
     if (object->get_extension() != nullptr && object->name == name) return object;

@@ -13,8 +13,6 @@ UserObjectPointer find_user_object(const Catalog& catalog, int64_t oid);
 // The type itself, or the element type of an array type.
 UserObjectPointer find_user_type(const Catalog& catalog, TypeId type);
 UserObjectPointer find_user_routine(const Catalog& catalog, int64_t oid);
-// Zero if there is none.
-ObjectId find_newest_user_object(const Catalog& catalog);
 UserObjectPointer find_extension(const Catalog& catalog, std::string_view name);
 
 // A name may be qualified with format_oid_qualifier() in place of a schema.

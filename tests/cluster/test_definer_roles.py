@@ -216,7 +216,6 @@ def test_regclass_default_of_a_parameter_follows_a_rename(guest):
     assert guest.execute("SELECT f()").fetchone() == ("renamed",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the binder replaces the call by a built-in function")
 def test_check_needs_execute_on_a_function_of_an_extension(administrator, guest):
     administrator.execute("CREATE EXTENSION pgcrypto")
     guest.execute("CREATE TABLE notes (body text CHECK (digest(body, 'md5') IS NOT NULL))")

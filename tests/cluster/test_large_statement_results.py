@@ -74,6 +74,11 @@ SCRIPTS = {
         ALTER TABLE orders DISABLE TRIGGER ALL; INSERT INTO orders SELECT id, id + 10 FROM accounts;
         UPDATE orders SET account = account + 1; ALTER TABLE accounts DISABLE TRIGGER ALL;
         DELETE FROM accounts WHERE id > 5; SELECT count(*), sum(account) FROM orders""",
+    "foreign_key_added_after_disable": """CREATE TABLE orders (id int PRIMARY KEY,
+          account int REFERENCES accounts, payer int);
+        ALTER TABLE orders DISABLE TRIGGER ALL; ALTER TABLE orders ADD FOREIGN KEY (payer) REFERENCES accounts;
+        INSERT INTO orders SELECT id, -id, id FROM accounts; UPDATE orders SET payer = -id;
+        SELECT count(*), sum(payer) FROM orders""",
     "unchanged_orphans": f"""{ORPHANS}; CREATE INDEX ON orders (account, total); UPDATE orders SET total = 1;
         UPDATE orders SET account = CASE WHEN id < 100 THEN 1 ELSE account END;
         UPDATE orders SET account = account + 1; SELECT sum(account), sum(total) FROM orders""",

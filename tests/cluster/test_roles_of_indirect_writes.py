@@ -1,7 +1,6 @@
 """A foreign key's action runs as the child's owner."""
 
 import pytest
-from psycopg import errors
 
 
 @pytest.fixture(scope="module")
@@ -12,7 +11,6 @@ def guest(cluster):
         yield connection
 
 
-@pytest.mark.xfail(strict=True, raises=errors.CheckViolation, reason="the check runs as the caller")
 def test_cascade_evaluates_current_user_in_a_check_as_the_owner(administrator, guest):
     guest.execute("""
         CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);

@@ -6,7 +6,6 @@ from psycopg import errors
 from support.known_bugs import check_result, mark_known_bug
 
 
-@mark_known_bug("a change of only the collation keeps the entries of expression indexes")
 def test_expression_index_follows_a_changed_collation(administrator):
     administrator.execute("""
         CREATE TABLE cities (name text COLLATE "C");
@@ -18,7 +17,6 @@ def test_expression_index_follows_a_changed_collation(administrator):
     check_result(administrator.execute("TABLE cities").fetchall(), [("Århus",)])
 
 
-@mark_known_bug("one flag of the table disables all its present and future foreign keys")
 def test_foreign_key_added_after_disable_trigger_is_enforced(administrator):
     administrator.execute("""
         CREATE TABLE ports (id int PRIMARY KEY);
@@ -30,7 +28,6 @@ def test_foreign_key_added_after_disable_trigger_is_enforced(administrator):
     check_result(administrator.execute("TABLE routes").fetchall(), [])
 
 
-@mark_known_bug("an enum value contains its label, and a write does not resolve it again")
 def test_enum_variable_follows_a_renamed_label(administrator):
     administrator.execute("CREATE TYPE carrier AS ENUM ('boat'); CREATE TABLE legs (carrier carrier)")
     administrator.execute("""
@@ -41,7 +38,6 @@ def test_enum_variable_follows_a_renamed_label(administrator):
     check_result(administrator.execute("SELECT carrier::text FROM legs").fetchall(), [("ship",)])
 
 
-@mark_known_bug("a view does not record the columns of a function's row type")
 def test_view_over_a_table_function_keeps_its_columns(administrator):
     administrator.execute("""
         CREATE TABLE employees (id int, name text);
@@ -53,7 +49,6 @@ def test_view_over_a_table_function_keeps_its_columns(administrator):
     check_result(administrator.execute("SELECT name FROM employee_names").fetchall(), [("Ada",)])
 
 
-@mark_known_bug("SET SCHEMA of a function does not invalidate the statement cache")
 def test_repeated_statement_calls_a_function_that_was_moved_into_the_search_path(administrator):
     administrator.execute("""
         CREATE SCHEMA overrides;

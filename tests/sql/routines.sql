@@ -137,3 +137,6 @@ CREATE FUNCTION get_category_name(int) RETURNS text STABLE LANGUAGE sql AS 'SELE
 ALTER TABLE categories ALTER parent TYPE text USING get_category_name(parent);
 ALTER TABLE categories ADD last_id int DEFAULT get_last_category();
 SELECT * FROM categories;
+CREATE TABLE canceled_steps (name text);
+DO $$ BEGIN INSERT INTO canceled_steps VALUES ('undone'); PERFORM pg_cancel_backend(pg_backend_pid()); PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN INSERT INTO canceled_steps VALUES ('handled'); END $$;
+TABLE canceled_steps;

@@ -150,8 +150,6 @@ def test_routines_see_the_rows_that_they_see_in_postgres(connections, level, ear
     assert not differences, "\n".join(differences)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the select list is computed after the row is locked")
-@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
 def test_locking_query_omits_a_row_that_its_select_list_writes(connect):
     session = connect()
     session.execute("""BEGIN; CREATE FUNCTION clear_cell(int) RETURNS void LANGUAGE sql

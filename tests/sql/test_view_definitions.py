@@ -19,6 +19,14 @@ QUERIES = [
     "SELECT b, c, d FROM (orders JOIN items USING (id)) j (b, a, c, d)",
     "SELECT c, e, year FROM (orders o (p, q) CROSS JOIN items CROSS JOIN archive.orders) j (a, b, c, d, e)",
     "TABLE ONLY orders ORDER BY total",
+    "SELECT * FROM list_orders()",
+    "SELECT id, total FROM list_orders()",
+    "SELECT list_orders.total, note FROM list_orders() NATURAL JOIN items",
+    "SELECT second, total, ordinality FROM list_orders() WITH ORDINALITY AS o (first, second)",
+    "SELECT c, d, e FROM ROWS FROM (list_orders(), generate_series(1, 2)) WITH ORDINALITY o (a, b, c, d, e)",
+    "SELECT total FROM (SELECT (list_orders()).total) totals",
+    "SELECT (list_orders()).*",
+    "SELECT (o).total + 1 AS next, (o).id FROM orders o",
 ]
 CHANGES = [
     "RESET search_path",
@@ -38,14 +46,20 @@ def test_definition_has_result_of_view(cluster, postgres, query):
             server.execute(f"""CREATE SCHEMA shop; CREATE SCHEMA archive; SET search_path = shop;
                 CREATE TABLE orders (unused int, id int PRIMARY KEY, total int); INSERT INTO orders VALUES (0, 1, 5);
                 CREATE TABLE items AS SELECT 1 AS id, 'a' AS note; CREATE TABLE archive.orders AS SELECT 2020 AS year;
+                CREATE FUNCTION list_orders() RETURNS SETOF orders LANGUAGE sql SET search_path = shop, public
+                    AS 'SELECT * FROM orders';
                 CREATE VIEW report AS {query}""")
         for change in CHANGES:
             for server in (primary, reference):
                 server.execute(change)
+                if change.endswith("sales"):
+                    server.execute("""CREATE OR REPLACE FUNCTION shop.list_orders() RETURNS SETOF sales LANGUAGE sql
+                        AS 'SELECT * FROM sales'""")
             definitions = primary.execute("SELECT definition FROM pg_views WHERE schemaname = 'shop'").fetchall()
             expected = run_simple_query(reference, "SELECT * FROM shop.report")
             assert bool(definitions) == (expected.sqlstate is None), change
             for (definition,) in definitions:
+                assert run_simple_query(primary, "SELECT * FROM shop.report") == expected, change
                 assert run_simple_query(reference, definition) == expected, definition
                 assert run_simple_query(primary, definition) == expected, definition
         for server in (primary, reference):

@@ -64,3 +64,22 @@ SELECT event FROM merged_events;
 SELECT event FROM merged_events WHERE event LIKE '%STATEMENT%' ORDER BY id;
 SELECT * FROM merged_rates;
 DO $$BEGIN PERFORM pg_notify('rates', 'a'); NOTIFY rates; MERGE INTO merged_rates USING (SELECT 7 n) s ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n); END$$;
+-- AFTER triggers and the events of foreign keys run in one order.
+CREATE TABLE convoys (id int PRIMARY KEY, leader int REFERENCES convoys ON DELETE CASCADE);
+CREATE TABLE convoy_ships (id int PRIMARY KEY, convoy int REFERENCES convoys ON DELETE CASCADE ON UPDATE SET NULL);
+CREATE TABLE convoy_events (id serial, name text, ship_count bigint);
+CREATE FUNCTION record_convoy_event() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO convoy_events (name, ship_count) SELECT TG_NAME, count(convoy) FROM convoy_ships; RETURN NULL; END';
+CREATE TRIGGER "Early" AFTER DELETE OR UPDATE ON convoys FOR EACH ROW EXECUTE FUNCTION record_convoy_event();
+CREATE TRIGGER late AFTER DELETE OR UPDATE ON convoys FOR EACH ROW EXECUTE FUNCTION record_convoy_event();
+CREATE TRIGGER whole AFTER DELETE OR UPDATE ON convoys EXECUTE FUNCTION record_convoy_event();
+CREATE TRIGGER ship AFTER DELETE OR UPDATE ON convoy_ships FOR EACH ROW EXECUTE FUNCTION record_convoy_event();
+INSERT INTO convoys VALUES (1, NULL), (2, NULL), (3, 2), (4, 3), (5, NULL), (6, NULL);
+INSERT INTO convoy_ships SELECT id, id FROM convoys;
+DELETE FROM convoys WHERE id <= 2;
+UPDATE convoys SET id = id + 10;
+SELECT name, ship_count FROM convoy_events ORDER BY id;
+CREATE FUNCTION add_next_convoy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO convoys VALUES (NEW.convoy + 1); RETURN NULL; END';
+CREATE TRIGGER add_next_convoy AFTER INSERT ON convoy_ships FOR EACH ROW EXECUTE FUNCTION add_next_convoy();
+INSERT INTO convoy_ships SELECT n, n FROM generate_series(16, 600) n;
+INSERT INTO convoy_ships VALUES (700, 700); -- error 23503
+DROP TABLE convoys, convoy_ships, convoy_events;

@@ -97,7 +97,7 @@ class LoadConstraints::Builder {
   }
 
   void add_foreign_key(const TablePointer& child, const ForeignKey& key, const TablePointer& parent) {
-    const auto is_enforced = [&](const Table& table) { return !load_.statement || !table.has_disabled_foreign_keys; };
+    const auto is_enforced = [&](const Table& table) { return !load_.statement || table.enforces_foreign_key(key); };
     const bool adds_references = is_enforced(*child) && writes_any_column(*child, key.columns);
     const bool removes_values = is_enforced(*parent) && removes_any_value(*parent, key.referenced_columns);
     if (!adds_references && !removes_values) return;

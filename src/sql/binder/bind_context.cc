@@ -9,6 +9,7 @@
 #include "sql/expression/collation.h"
 #include "sql/expression/setting_usage.h"
 #include "sql/functions/enum_functions.h"
+#include "sql/functions/function_records.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/system_relation.h"
 #include "types/array.h"
@@ -140,8 +141,7 @@ void BindContext::add_named_object(const UserObjectPointer& object, const Qualif
 }
 
 void BindContext::add_row_type(SqlType type) {
-  if (!is_row_type(type)) return;
-  const CatalogRelation relation = find_relation(catalog_, ObjectId((-type.modifier - kFirstUserOid) / kOidsPerObject));
+  const CatalogRelation relation = find_row_type_relation(catalog_, type);
   if (relation.table) plan_.row_type_tables.push_back(relation.table);
   if (relation.view) plan_.views.push_back(relation.view);
 }

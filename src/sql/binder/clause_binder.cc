@@ -1,6 +1,7 @@
 #include "sql/binder/clause_binder.h"
 
 #include "pgwire/result_limits.h"
+#include "sql/binder/row_type_binding.h"
 #include "sql/functions/function_records.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/parser/column_name.h"
@@ -33,10 +34,9 @@ Result<ExpressionPointer> ClauseBinder::bind_node(const ParseNode& node) {
   }
   if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION && node.a_indirection->n_indirection == 1 &&
       node.a_indirection->indirection[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
-    SIDEDB_ASSIGN(ExpressionPointer record, bind_expression(*node.a_indirection->arg));
-    context_.add_row_type(record->type);
-    return select_record_field(context_.get_catalog(), std::move(record),
-                               get_string(*node.a_indirection->indirection[0]));
+    SIDEDB_ASSIGN(const ExpressionPointer record, bind_expression(*node.a_indirection->arg));
+    SIDEDB_ASSIGN(const std::vector<Target> fields, bind_record_fields(context_, scope_, record, node));
+    return fields.front().expression;
   }
   if (clause_.allows_set_calls &&
       (node.node_case == PG_QUERY__NODE__NODE_CASE_EXPR || node.node_case == PG_QUERY__NODE__NODE_COALESCE_EXPR)) {
@@ -85,12 +85,8 @@ Result<std::vector<Target>> ClauseBinder::bind_target_list(ParseNodeList nodes) 
       std::ranges::move(columns, std::back_inserter(targets));
     } else if (is_record_expansion(*target.val)) {
       SIDEDB_ASSIGN(const ExpressionPointer record, bind_expression(*target.val->a_indirection->arg));
-      context_.add_row_type(record->type);
-      SIDEDB_ASSIGN(const std::vector<ResultColumn> columns, list_record_columns(context_.get_catalog(), record->type));
-      for (const ResultColumn& column : columns) {
-        SIDEDB_ASSIGN(ExpressionPointer field, select_record_field(context_.get_catalog(), record, column.name));
-        targets.push_back({column.name, std::move(field)});
-      }
+      SIDEDB_ASSIGN(std::vector<Target> fields, bind_record_fields(context_, scope_, record, *target.val));
+      std::ranges::move(fields, std::back_inserter(targets));
     } else {
       SIDEDB_ASSIGN(ExpressionPointer expression, bind_expression(*target.val));
       std::string name =

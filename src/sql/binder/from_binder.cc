@@ -4,6 +4,7 @@
 
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/deferred_columns.h"
+#include "sql/binder/row_type_binding.h"
 #include "sql/binder/select_binder.h"
 #include "sql/functions/function_records.h"
 #include "sql/parser/column_name.h"
@@ -39,8 +40,7 @@ class FromBinder {
  private:
   Result<FromItem> bind_single_item(const ParseNode& node, const NameScope& lateral_scope) {
     if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) return bind_relation(context_, scope_, *node.range_var);
-    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION)
-      return bind_functions(*node.range_function, lateral_scope);
+    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION) return bind_functions(node, lateral_scope);
     if (node.node_case != PG_QUERY__NODE__NODE_RANGE_SUBSELECT) return make_unsupported_error(node);
     const PgQuery__RangeSubselect& subquery = *node.range_subselect;
     SIDEDB_ASSIGN(const QueryBlockPointer query, bind_query(context_, subquery.lateral != 0 ? lateral_scope : scope_,
@@ -84,31 +84,53 @@ class FromBinder {
     return FromItem{std::move(result), std::move(merged.names)};
   }
 
-  Result<FromItem> bind_functions(const PgQuery__RangeFunction& range, const NameScope& scope) {
+  Result<FromItem> bind_functions(const ParseNode& node, const NameScope& scope) {
+    const PgQuery__RangeFunction& range = *node.range_function;
     FunctionSource source;
     FromItem item;
+    RowTypeUse use{&node};
     for (const ParseNode* entry : SIDEDB_NODE_LIST(range, functions)) {
       if (range.n_coldeflist != 0 || entry->list->items[1]->node_case != PG_QUERY__NODE__NODE__NOT_SET) {
         return make_unsupported_error("a column definition list");
       }
-      SIDEDB_TRY(add_function(*entry->list->items[0], scope, source, item.names.columns));
+      SIDEDB_TRY(add_function(*entry->list->items[0], scope, source, item.names.columns, use));
     }
     const bool is_one_scalar = source.calls.size() == 1 && list_named_columns(*source.calls[0].expression).empty();
+    std::optional<SqlType> row_type;  // of a table or view
+    if (const SqlType type = source.calls[0].expression->type;
+        source.calls.size() == 1 && !is_one_scalar && find_row_type_relation(context_.get_catalog(), type))
+      row_type = type;
     if (is_one_scalar && range.alias != nullptr) item.names.columns[0].name = range.alias->aliasname;
     if (range.ordinality != 0) {
       source.ordinality_slot = context_.allocate_slots();
       item.names.columns.push_back({"ordinality", make_slot_reference({TypeId::kBigint}, *source.ordinality_slot)});
+      use.columns.push_back({"ordinality", item.names.columns.back().expression});
     }
     ExpressionList columns;
-    for (const Target& column : item.names.columns) columns.push_back(column.expression);
+    for (const RowTypeUse::Column& column : use.columns) columns.push_back(column.value);
     item.source = make_row_source(std::move(source), std::move(columns));
     SIDEDB_TRY(item.names.apply_alias(range.alias, choose_column_name(*range.functions[0]->list->items[0])));
     item.names.ranges[0].is_scalar = item.names.columns.size() == 1;
+    if (range.ordinality == 0 && row_type) {
+      RangeVariable& variable = item.names.ranges[0];
+      variable.is_scalar = false;
+      variable.row_type = *row_type;
+      variable.row_fields.emplace();
+      for (const RowTypeUse::Column& column : use.columns)
+        variable.row_fields->push_back({column.current_name, column.value});
+    }
+    if (std::vector<RowTypeUse>* uses = scope.get_root().row_type_uses) {
+      for (RowTypeUse::Column& column : use.columns) {
+        const auto known = std::ranges::find(item.names.columns, column.value, &Target::expression);
+        if (known != item.names.columns.end()) column.query_name = known->name;
+      }
+      if (!is_one_scalar) uses->push_back(std::move(use));
+    }
     return item;
   }
 
   Status add_function(const ParseNode& node, const NameScope& scope, FunctionSource& source,
-                      std::vector<Target>& columns) {
+                      std::vector<Target>& columns, RowTypeUse& use) {
     const std::string name = choose_column_name(node);
     if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && name == "unnest" && node.func_call->n_args > 1) {
       // It stands for one call for each argument.
@@ -117,7 +139,7 @@ class FromBinder {
       call_node.func_call = &call;
       call.n_args = 1;
       for (size_t i = 0; i < node.func_call->n_args; ++i, ++call.args)
-        SIDEDB_TRY(add_function(call_node, scope, source, columns));
+        SIDEDB_TRY(add_function(call_node, scope, source, columns, use));
       return Ok{};
     }
     SIDEDB_ASSIGN(const ExpressionPointer call,
@@ -126,8 +148,11 @@ class FromBinder {
     if (results.empty()) results.push_back({name, call->type});
     size_t slot = context_.allocate_slots(results.size());
     source.calls.push_back({call, slot, results.size()});
+    std::vector<Target> current_columns;
     for (const ResultColumn& result : results)
-      columns.push_back({result.name, make_slot_reference(result.type, slot++)});
+      current_columns.push_back({result.name, make_slot_reference(result.type, slot++)});
+    std::ranges::move(expose_function_columns(context_, scope, *call, current_columns, use),
+                      std::back_inserter(columns));
     return Ok{};
   }
 

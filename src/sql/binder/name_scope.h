@@ -19,12 +19,28 @@ struct QueryBindingState {
   Status count_relation();
 };
 
-// A table or view that a query names.
+// A table or view that a query names, or of whose row type it selects columns.
 struct RelationUse {
-  QualifiedName written_name;
+  QualifiedName written_name;  // empty for a row type
   CatalogRelation relation;
   const TableReference* reference = nullptr;  // of a table
   int32_t location = -1;                      // of the name in the query
+  std::optional<size_t> first_slot;           // of the consecutive columns of a function in FROM
+  std::optional<size_t> field_index;          // of a field selection
+};
+
+// The functions of a FROM item with all their current columns, or a field selection with the selected ones.
+struct RowTypeUse {
+  struct Column {
+    std::string current_name;
+    ExpressionPointer value;  // only of a function
+    std::string query_name;   // empty if it was added after the view was created
+  };
+
+  const ParseNode* node = nullptr;  // a RangeFunction or an A_Indirection
+  std::vector<Column> columns;
+  bool has_added_column = false;  // that (record).* does not select
+  bool is_whole_row = false;      // record is the name of a FROM item
 };
 
 // A * in a select list, and the column references that can replace it.
@@ -52,6 +68,7 @@ struct NameScope {
   const View* view = nullptr;  // the one that is being expanded
   std::vector<RelationUse>* relation_uses = nullptr;
   std::vector<StarUse>* star_uses = nullptr;
+  std::vector<RowTypeUse>* row_type_uses = nullptr;
 
   const NameScope& get_root() const { return parent == nullptr ? *this : parent->get_root(); }
 };

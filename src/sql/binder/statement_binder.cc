@@ -13,6 +13,7 @@
 #include "sql/executor/statement_view.h"
 #include "sql/functions/function_records.h"
 #include "sql/offload/offload_nodes.h"
+#include "sql/stack_limit.h"
 #include "sql/system/user_object_names.h"
 
 namespace sidedb {
@@ -39,9 +40,34 @@ bool reads_written_table(const Plan& plan) {
   });
 }
 
-PlanNodePointer add_statement_view(const Plan& plan, PlanNodePointer root) {
-  const bool calls_unnamed_routines = std::ranges::any_of(plan.table_references, [](const TableReference& reference) {
-    return reference.lock_mode == TableLockMode::kRowExclusive && may_call_routines_on_write(*reference.table);
+// Whether an action of a foreign key to table may fire a trigger that is not volatile, and so must not see the writes
+// of the statement. The tables that it examines become dependencies of plan.
+bool may_cascade_to_stable_trigger(const Catalog& catalog, const Table& table, Plan& plan) {
+  const auto writes_children = [&](const ForeignKey& key) {
+    const auto is_write = [](ReferentialAction action) {
+      return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
+    };
+    return key.referenced_table == table.get_object_id() && (is_write(key.on_update) || is_write(key.on_delete));
+  };
+  const auto is_stable = [&](const Trigger& trigger) {
+    const UserObjectPointer function = find_user_routine(catalog, compute_oid(trigger.function));
+    return function && function->get_routine()->volatility != 'v';
+  };
+  return std::ranges::any_of(table.referencing_tables, [&](ObjectId id) {
+    const std::shared_ptr<const Table> child = catalog.find_table(id);
+    if (!child || std::ranges::none_of(child->foreign_keys, writes_children)) return false;
+    if (std::ranges::count(plan.cascade_tables, child) > 0) return false;
+    plan.cascade_tables.push_back(child);
+    return std::ranges::any_of(child->triggers, is_stable) || !check_stack_depth() ||
+           may_cascade_to_stable_trigger(catalog, *child, plan);
+  });
+}
+
+PlanNodePointer add_statement_view(const Catalog& catalog, Plan& plan, PlanNodePointer root) {
+  const bool calls_unnamed_routines = std::ranges::any_of(plan.table_references, [&](const TableReference& reference) {
+    return reference.lock_mode == TableLockMode::kRowExclusive &&
+           (may_call_routines_on_write(*reference.table) ||
+            may_cascade_to_stable_trigger(catalog, *reference.table, plan));
   });
   if (!plan.calls_routines && !calls_unnamed_routines && !reads_written_table(plan)) return root;
   // Triggers and CHECK constraints run after the input of their write, so they do not prevent its prefetching.
@@ -95,7 +121,8 @@ Status fill_call_plan(BindContext& context, const PgQuery__FuncCall& call) {
   const size_t slot_count = std::max<size_t>(plan.columns.size(), 1);
   plan.first_output_slot = context.allocate_slots(slot_count);
   plan.root = make_function_node({{expression, plan.first_output_slot, slot_count}}, std::nullopt);
-  if (plan.routines.size() > 1) plan.root = add_statement_view(plan, std::move(plan.root));  // for the arguments
+  if (plan.routines.size() > 1)
+    plan.root = add_statement_view(context.get_catalog(), plan, std::move(plan.root));  // for the arguments
   return Ok{};
 }
 
@@ -114,7 +141,7 @@ Status fill_plan(BindContext& context, const ParseNode& statement) {
   for (size_t i = 0; i < query.targets.size(); ++i)
     plan.columns.push_back(describe_column(plan, query.targets[i].name, *query.projected_expressions[i]));
   SIDEDB_TRY(state.planner.plan_subqueries());
-  plan.root = make_query_offload_node(add_statement_view(plan, std::move(plan.root)), plan);
+  plan.root = make_query_offload_node(add_statement_view(context.get_catalog(), plan, std::move(plan.root)), plan);
   if (state.planner.needs_restart_node()) {
     FrameLayout output_layout;
     for (size_t i = 0; i < plan.columns.size(); ++i) output_layout.slots.push_back(plan.first_output_slot + i);
@@ -192,7 +219,7 @@ Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, c
                                                    const BindOptions& options) {
   const DetachableSection section;
   auto plan = std::make_shared<Plan>();
-  plan->newest_user_object = find_newest_user_object(catalog);
+  plan->catalog_user_objects = catalog.user_objects;
   BindContext context(catalog, options, *plan);
   const Status status = statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT
                             ? fill_explain_plan(context, *statement.explain_stmt)

@@ -109,11 +109,8 @@ Task<Status> change_children(ExecutionContext& context, const ForeignKeyAccess& 
     child.updated_columns.insert(child.table->get_column_index(column));
   TableWriter writer(child.table->triggers.empty() ? access.get_child() : child, child_context, constraints);
   // As in PostgreSQL, the child's owner runs its defaults, checks and BEFORE triggers.
-  std::optional<DefinerScope> definer;
-  if (writer.has_triggers() || constraints->calls_routines() || action == ReferentialAction::kSetDefault) {
-    const RoleId owner = get_object_access(get_authorization(session).get_access(), child.table->get_object_id()).owner;
-    definer.emplace(session, DefinerRole{owner});
-  }
+  const RoleId owner = get_object_access(get_authorization(session).get_access(), child.table->get_object_id()).owner;
+  const DefinerScope definer(session, DefinerRole{owner});
   if (writer.has_triggers()) SIDEDB_CO_TRY(co_await writer.begin_operation(is_delete ? kOnDelete : kOnUpdate));
   for (size_t i = 0; i < children.size(); ++i) {
     if ((i + 1) % kEventsPerBatch == 0 || is_time_slice_expired())
@@ -141,6 +138,7 @@ size_t ForeignKeyQueue::Event::estimate_memory_bytes() const {
 Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReference& reference, const KeyedRow& old_row,
                                    const KeyedRow& new_row) {
   SIDEDB_CHECK(is_in_statement_);
+  triggers_.key_event_count_before_row = triggers_.key_event_count;
   const Table& table = *reference.table;
   CellList old_cells;
   CellList new_cells;
@@ -155,7 +153,7 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
     const std::shared_ptr<const Table> child = context.get_engine().get_catalog()->find_table(child_id);
     if (!child) continue;  // a routine of the statement has dropped it
     for (const ForeignKey& foreign_key : child->foreign_keys) {
-      if (foreign_key.referenced_table != table.get_object_id()) continue;
+      if (foreign_key.referenced_table != table.get_object_id() || !table.enforces_foreign_key(foreign_key)) continue;
       Event event{new_row.row ? EventKind::kParentUpdated : EventKind::kParentDeleted,
                   child_id,
                   foreign_key.id,
@@ -170,6 +168,7 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
     }
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
+    if (!table.enforces_foreign_key(foreign_key)) continue;
     KeyValues values = extract_values(foreign_key.columns, new_cells);
     const bool keeps_values = values == extract_values(foreign_key.columns, old_cells);
     if (!new_row.row || (keeps_values && old_row.key == new_row.key)) continue;
@@ -189,6 +188,7 @@ Status ForeignKeyQueue::add_event(ExecutionContext& context, std::deque<Event>& 
     statement->add_reached_table(event.child_table);
     statement->add_reached_table(foreign_key.referenced_table);
   }
+  if (&events == &events_) ++triggers_.key_event_count;
   return context.count_buffered_bytes(events.emplace_back(std::move(event)).estimate_memory_bytes());
 }
 
@@ -203,11 +203,10 @@ Task<Status> ForeignKeyQueue::run_statement(const PlanNode& root, ExecutionConte
     moved_child_events_.clear();
     triggers_.events.clear();
     triggers_.operations.clear();
+    triggers_.fired_event_count = triggers_.key_event_count = 0;
   };
   SIDEDB_CO_TRY(co_await root.produce_rows(context, kAllRows, consume_row));
-  SIDEDB_CO_TRY(co_await run_events(context));
-  if (triggers_.events.empty()) co_return Ok{};
-  co_return co_await TableTriggers::fire_events(context, triggers_);
+  co_return co_await run_events(context);
 }
 
 Task<Status> ForeignKeyQueue::run_nested_statement(const PlanNode& root, ExecutionContext& context,
@@ -221,6 +220,9 @@ Task<Status> ForeignKeyQueue::run_nested_statement(const PlanNode& root, Executi
     moved_child_events_.swap(outer_moved_child_events);
     triggers_.events.swap(outer_triggers.events);
     triggers_.operations.swap(outer_triggers.operations);
+    std::swap(triggers_.fired_event_count, outer_triggers.fired_event_count);
+    std::swap(triggers_.key_event_count, outer_triggers.key_event_count);
+    std::swap(triggers_.key_event_count_before_row, outer_triggers.key_event_count_before_row);
     std::swap(statement_, outer_statement);
     is_in_statement_ = !is_in_statement_;
   };
@@ -248,12 +250,29 @@ Task<Result<const ForeignKeyAccess*>> ForeignKeyQueue::find_access(SessionState&
 
 Task<Status> ForeignKeyQueue::run_events(ExecutionContext& context) {
   AccessCache cache;
-  while (!events_.empty() || !moved_child_events_.empty()) {
+  uint64_t finished_count = 0;
+  uint64_t prefetched_count = 0;
+  // The number of events that precede the next trigger.
+  const auto count_ready_events = [&]() -> uint64_t {
+    if (triggers_.fired_event_count == triggers_.events.size()) return UINT64_MAX;
+    const uint64_t count = triggers_.events[triggers_.fired_event_count].preceding_key_event_count;
+    return count - std::min(count, finished_count);
+  };
+  while (true) {
+    if (count_ready_events() == 0) {
+      SIDEDB_CO_TRY(co_await TableTriggers::fire_events(context, triggers_, finished_count));
+      cache.clear();  // a trigger may have written children that were prefetched
+    }
     if (events_.empty()) events_.swap(moved_child_events_);
-    const size_t batch_size = std::min(events_.size(), kEventsPerBatch);
-    for (size_t i = 0; i < batch_size; ++i) {
+    if (events_.empty()) co_return Ok{};
+    const size_t batch_size = std::min({events_.size(), kEventsPerBatch, count_ready_events()});
+    // Parents are prefetched beyond the next trigger, because that only fills the row cache.
+    const bool is_prefetched = finished_count + batch_size <= prefetched_count;
+    const size_t visited_count = is_prefetched ? batch_size : std::min(events_.size(), kEventsPerBatch);
+    if (!is_prefetched) prefetched_count = finished_count + visited_count;
+    for (size_t i = 0; i < visited_count; ++i) {
       SIDEDB_CO_ASSIGN(const ForeignKeyAccess* access, co_await find_access(*context.session, cache, events_[i]));
-      if (access != nullptr && i > 0 && events_[i].kind == EventKind::kChildWritten)
+      if (access != nullptr && !is_prefetched && i > 0 && events_[i].kind == EventKind::kChildWritten)
         access->prefetch_parent(context, events_[i].values);
     }
     for (size_t i = 0; i < batch_size; ++i, events_.pop_front()) {
@@ -264,9 +283,10 @@ Task<Status> ForeignKeyQueue::run_events(ExecutionContext& context) {
       const std::optional<ForeignKeyAccess>& access = cache.at(events_.front().constraint);
       if (access) SIDEDB_CO_TRY(co_await run_or_defer_event(context, *access, events_.front()));
     }
-    if (!events_.empty()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+    finished_count += batch_size;
+    if (!events_.empty() && (finished_count == prefetched_count || is_time_slice_expired()))
+      SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
   }
-  co_return Ok{};
 }
 
 Task<Status> ForeignKeyQueue::prefetch_children(ExecutionContext& context, const AccessCache& cache,

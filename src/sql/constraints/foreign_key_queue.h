@@ -9,7 +9,7 @@
 
 namespace sidedb {
 
-// The queue also fires AFTER triggers, once the events of foreign keys have run.
+// The queue also fires AFTER triggers, each after the events of foreign keys that were queued before it.
 inline bool has_foreign_key_events(const Table& table) {
   return !table.foreign_keys.empty() || !table.referencing_tables.empty() || !table.triggers.empty();
 }
@@ -67,8 +67,7 @@ class ForeignKeyQueue {
   };
   using AccessCache = std::map<ObjectId, std::optional<ForeignKeyAccess>>;
 
-  static Status add_event(ExecutionContext& context, std::deque<Event>& events, const ForeignKey& foreign_key,
-                          Event event);
+  Status add_event(ExecutionContext& context, std::deque<Event>& events, const ForeignKey& foreign_key, Event event);
   bool is_deferred(const ForeignKey& foreign_key) const;
   // For a statement of a routine, whose events are separate from those of the calling statement.
   Task<Status> run_nested_statement(const PlanNode& root, ExecutionContext& context, RowConsumer consume_row);

@@ -56,6 +56,8 @@ TableConstraints::TableConstraints(const std::shared_ptr<const Table>& table) : 
 
 Task<Status> TableConstraints::check_row(ExecutionContext& context, const RowPointer& row) const {
   if (checks_.empty()) co_return Ok{};
+  if (const auto& requirements = expressions_.get_plan().privilege_requirements; !requirements.empty())
+    SIDEDB_CO_TRY(get_authorization(*context.session).check_requirements(requirements));
   ExecutionContext row_context = expressions_.make_context(*context.session);
   SIDEDB_CO_TRY(get_reference().load_row(row_context.frame, {"", row}));
   for (size_t i = 0; i < checks_.size(); ++i) {
@@ -84,7 +86,7 @@ Task<Status> TableConstraints::prepare_write(ExecutionContext& context, const Ke
     SIDEDB_CO_TRY(co_await record_range_read(context, get_table().id, index.definition->id, index.codec.get_key_codec(),
                                              make_prefix_range(value.prefix)));
   }
-  if (!has_foreign_key_events(get_table()) || get_table().has_disabled_foreign_keys) co_return Ok{};
+  if (!has_foreign_key_events(get_table())) co_return Ok{};
   co_return get_foreign_key_queue(*context.session).add_events(context, get_reference(), old_row, new_row);
 }
 

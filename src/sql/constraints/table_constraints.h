@@ -24,8 +24,6 @@ class TableConstraints {
   // Null unless a trigger is enabled.
   const TableTriggers* get_triggers() const { return triggers_.get(); }
 
-  bool calls_routines() const { return expressions_.get_plan().calls_routines; }
-
   // Evaluates the CHECK constraints.
   Task<Status> check_row(ExecutionContext& context, const RowPointer& row) const;
   // Checks the unique indexes and queues the work of foreign keys, before old_row is replaced by new_row. Either row

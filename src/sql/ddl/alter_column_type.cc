@@ -6,6 +6,7 @@
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/object_dropper.h"
+#include "sql/ddl/routine_statements.h"
 #include "sql/ddl/row_validation.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
@@ -145,6 +146,9 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   }
   if (find_dependent_column(original, column.id) != nullptr)
     co_return Error{ErrorCode::kFeatureNotSupported, "cannot alter type of a column used by a generated column"};
+  const auto reads_column = [&](const Trigger& trigger) { return does_trigger_read_column(trigger, column); };
+  if (std::ranges::any_of(original.triggers, reads_column))
+    co_return Error{ErrorCode::kFeatureNotSupported, "cannot alter type of a column used in a trigger definition"};
   if (column.is_generated() && definition.raw_default != nullptr)
     co_return make_unsupported_error("USING in a type change of a generated column");
   RowExpressions expressions(context.get_table(table));
@@ -162,12 +166,15 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
   }
   // A narrower type may have rounded a generated value, and an expression may have other results for the new type.
   bool changes_expression = column.is_generated();
+  const bool keeps_expression_results =
+      column.type.id == new_column.type.id &&
+      column.get_collated_type().collation == new_column.get_collated_type().collation;
   for (Index& index : new_table.indexes) {
     for (KeyColumn& part : index.columns) {
       if (part.column == column.id && get_operator_class_oid(new_column.type.id, part.operator_class) == 0)
         part.operator_class.clear();
     }
-    if (column.type.id == new_column.type.id || std::ranges::count(index.expression_columns, column.id) == 0) continue;
+    if (keeps_expression_results || std::ranges::count(index.expression_columns, column.id) == 0) continue;
     SIDEDB_CO_TRY(update_expression_types(context, new_table, index));
     changes_expression = true;
   }

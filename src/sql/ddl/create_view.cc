@@ -28,9 +28,10 @@ Result<std::string> extract_query_text(std::string_view statement_text) {
   return std::string(statement_text.substr(last_before_keyword[2].begin));
 }
 
-void add_relation(View& view, const RelationUse& use) {
+ViewRelation& add_relation(View& view, const RelationUse& use) {
   auto relation = std::ranges::find_if(view.relations, [&](const ViewRelation& other) {
-    return use.written_name == QualifiedName{other.written_schema_name, other.written_name};
+    return use.written_name == QualifiedName{other.written_schema_name, other.written_name} &&
+           other.object_id == use.relation.get_object_id();
   });
   if (relation == view.relations.end()) {
     relation = view.relations.insert(
@@ -39,9 +40,16 @@ void add_relation(View& view, const RelationUse& use) {
       relation->columns.push_back({column.id, column.name, use.relation.view != nullptr});
     }
   }
+  return *relation;
+}
+
+void mark_referenced_columns(const RelationUse& use, const Planner& planner, std::span<ViewColumn> columns) {
+  if (use.field_index) columns[*use.field_index].is_referenced = true;
+  for (size_t i = 0; use.first_slot && i < columns.size(); ++i)
+    columns[i].is_referenced |= planner.is_referenced(*use.first_slot + i);
   if (use.reference == nullptr) return;
   for (const ColumnSlot& column : use.reference->column_slots)
-    relation->columns[column.column_index].is_referenced |= !column.is_only_row_field;
+    columns[column.column_index].is_referenced |= !column.is_only_row_field;
 }
 
 // As in PostgreSQL, a regclass literal keeps denoting the relation that it names now.
@@ -72,7 +80,8 @@ Status bind_definition(const DdlContext& context, const ParseNode& query_node, P
   if (std::ranges::count(plan.views, view.id, &View::id) != 0) {
     return make_unsupported_error(fmt::format("view \"{}\", which would depend on itself,", view.name));
   }
-  for (const RelationUse& use : uses) add_relation(view, use);
+  for (const RelationUse& use : uses)
+    mark_referenced_columns(use, binding.get_query_state().planner, add_relation(view, use).columns);
   SIDEDB_TRY(add_regclass_relations(context, plan, view));
   std::vector<ResultColumn> columns = list_result_columns(*query);
   if (!rename_columns(columns, column_names, view.name)) {

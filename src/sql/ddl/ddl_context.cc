@@ -39,21 +39,30 @@ Error make_in_use_error(const Table& table) {
                     table.name);
 }
 
-Status check_no_statement_uses(const SessionState& session, const Table& table) {
-  if (session.running_statement == nullptr || !session.running_statement->uses_table(table)) return Ok{};
+Status check_no_statement_uses(const SessionState& session, const Table& table,
+                               TableLockMode minimum_mode = TableLockMode::kAccessShare) {
+  if (session.running_statement == nullptr || !session.running_statement->uses_table(table, minimum_mode)) return Ok{};
   return add_reason(make_in_use_error(table), kOwnRestriction);  // PostgreSQL allows some changes
 }
 
-// The present definition of the table that change replaces or drops; null if there is none. A statement
-// does not depend on the list of referencing tables being current, so a change of that alone does not count.
-std::shared_ptr<const Table> find_changed_table(const Catalog& catalog, const CatalogChange& change) {
-  if (const auto* drop = std::get_if<DropTable>(&change)) return catalog.find_table(drop->table);
+// A statement does not depend on the list of referencing tables being current, nor on the triggers of a table that it
+// does not write.
+Status check_no_statement_depends(const SessionState& session, const Catalog& catalog, const CatalogChange& change) {
+  const auto* drop = std::get_if<DropTable>(&change);
   const auto* put = std::get_if<PutTable>(&change);
-  std::shared_ptr<const Table> table = put != nullptr ? catalog.find_table(put->table.get_object_id()) : nullptr;
-  if (!table) return nullptr;
+  const std::shared_ptr<const Table> table = drop != nullptr  ? catalog.find_table(drop->table)
+                                             : put != nullptr ? catalog.find_table(put->table.get_object_id())
+                                                              : nullptr;
+  if (!table) return Ok{};
+  if (drop != nullptr) return check_no_statement_uses(session, *table);
+  const std::string old_definition = serialize(*table);
   Table definition = put->table;
   definition.referencing_tables = table->referencing_tables;
-  return serialize(definition) == serialize(*table) ? nullptr : table;
+  if (serialize(definition) == old_definition) return Ok{};
+  definition.triggers = table->triggers;
+  const bool changes_only_triggers = serialize(definition) == old_definition;
+  return check_no_statement_uses(session, *table,
+                                 changes_only_triggers ? TableLockMode::kRowExclusive : TableLockMode::kAccessShare);
 }
 
 }  // namespace
@@ -205,9 +214,7 @@ std::shared_ptr<const Table> DdlContext::get_table(ObjectId table) const {
 }
 
 Status DdlContext::change_catalog(CatalogChange change) const {
-  if (const std::shared_ptr<const Table> table =
-          session_.call_depth > 0 ? find_changed_table(*get_catalog(), change) : nullptr)
-    SIDEDB_TRY(check_no_statement_uses(session_, *table));
+  if (session_.call_depth > 0) SIDEDB_TRY(check_no_statement_depends(session_, *get_catalog(), change));
   if (auto* put = std::get_if<PutTable>(&change)) {
     update_environment(*get_catalog(), put->table);
     if (!put->table.triggers.empty()) follow_column_renames(*get_table(put->table.get_object_id()), put->table);

@@ -111,8 +111,15 @@ Task<Status> add_foreign_key(DdlContext& context, ObjectId table, const Constrai
       co_await context.lock_table(*declaration.node->pktable, TableLockMode::kShareRowExclusive, kReferencesPrivilege));
   SIDEDB_CO_ASSIGN(const ForeignKey foreign_key,
                    build_foreign_key(context, *context.get_table(table), *context.get_table(parent), declaration));
-  SIDEDB_CO_TRY(context.edit_table(table, [&](Table& child) { child.foreign_keys.push_back(foreign_key); }));
+  const auto enable_key = [&](Table& definition) {
+    if (!definition.enforces_foreign_key(foreign_key)) definition.first_enabled_foreign_key = foreign_key.id;
+  };
+  SIDEDB_CO_TRY(context.edit_table(table, [&](Table& child) {
+    child.foreign_keys.push_back(foreign_key);
+    enable_key(child);
+  }));
   SIDEDB_CO_TRY(context.edit_table(parent, [&](Table& definition) {
+    enable_key(definition);
     if (std::ranges::count(definition.referencing_tables, table) == 0) definition.referencing_tables.push_back(table);
   }));
   if (!foreign_key.is_validated) co_return Ok{};

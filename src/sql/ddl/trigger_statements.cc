@@ -90,7 +90,6 @@ Task<Status> edit_trigger(DdlContext& context, QualifiedName table_name, std::st
   SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await context.lock_relation(table_name));
   if (!relation) co_return context.fail_unless_skipped(context.make_missing_error(table_name), is_optional);
   SIDEDB_CO_TRY(check_relation_kind(relation, RelationKind::kTable));
-  SIDEDB_CO_TRY(context.check_table_not_in_use(*relation.table));
   Table table = *relation.table;
   const auto trigger = std::ranges::find(table.triggers, name, &Trigger::name);
   if (trigger == table.triggers.end())
@@ -108,7 +107,6 @@ Task<Status> create_trigger(DdlContext& context, const PgQuery__CreateTrigStmt& 
   SIDEDB_CO_ASSIGN(const ObjectId id, co_await context.lock_table(*statement.relation, TableLockMode::kAccessExclusive,
                                                                   kTriggerPrivilege));
   Table table = *context.get_table(id);
-  SIDEDB_CO_TRY(context.check_table_not_in_use(table));
   Trigger trigger{
       .id = ObjectId(context.get_next_id()),
       .name = statement.trigname,
@@ -193,6 +191,7 @@ Status set_triggers_enabled(const DdlContext& context, ObjectId table, const PgQ
       return Error{ErrorCode::kInsufficientPrivilege,
                    "permission denied: the trigger of a foreign key is a system trigger"};
     definition.has_disabled_foreign_keys = has_foreign_keys && !enables;
+    definition.first_enabled_foreign_key = {};
   }
   return context.change_catalog(PutTable{std::move(definition)});
 }

@@ -253,7 +253,34 @@ class LockNode : public PlanNode {
   Recheck recheck_;
 };
 
+class WrittenRowFilter : public PlanNode {
+ public:
+  WrittenRowFilter(PlanNodePointer input, std::vector<RowLockRequest> locks)
+      : input_(std::move(input)), locks_(std::move(locks)) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    const auto is_written = [&](const RowLockRequest& lock) {
+      const std::string& key = context.frame.rows[lock.reference->row_index].key;
+      return context.get_engine().find_later_write(lock.reference->table->id, key) != LaterWrite::kNone;
+    };
+    const auto filter_row = [&]() -> Task<Result<Flow>> {
+      if (std::ranges::any_of(locks_, is_written)) co_return Flow::kContinue;
+      co_return co_await consume_row();
+    };
+    co_return co_await input_->produce_rows(context, expected_row_count, filter_row);
+  }
+
+ private:
+  PlanNodePointer input_;
+  std::vector<RowLockRequest> locks_;
+};
+
 }  // namespace
+
+PlanNodePointer make_written_row_filter(PlanNodePointer input, std::vector<RowLockRequest> locks) {
+  return std::make_unique<WrittenRowFilter>(std::move(input), std::move(locks));
+}
 
 PlanNodePointer make_lock_node(PlanNodePointer input, std::vector<RowLockRequest> locks, Recheck recheck) {
   return std::make_unique<LockNode>(std::move(input), std::move(locks), std::move(recheck));

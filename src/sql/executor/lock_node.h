@@ -27,5 +27,8 @@ struct Recheck {
 // Locks each row, and continues with its newest version, which may have another key, if that exists and passes recheck.
 // If recheck has restart_slots, the plan needs a restart node.
 PlanNodePointer make_lock_node(PlanNodePointer input, std::vector<RowLockRequest> locks, Recheck recheck);
+// Omits each row of which a function has written a locked row since its lock node produced it. PostgreSQL does so
+// because it computes the select list before it locks.
+PlanNodePointer make_written_row_filter(PlanNodePointer input, std::vector<RowLockRequest> locks);
 
 }  // namespace sidedb

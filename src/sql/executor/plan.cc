@@ -1,5 +1,4 @@
 #include "sql/executor/plan.h"
-#include "catalog/user_object_lookup.h"
 
 #include <algorithm>
 
@@ -33,8 +32,9 @@ bool Plan::is_valid_for(const Catalog& catalog) const {
   const auto is_defined = [&](const QualifiedName& name) {
     return catalog.find_schema(name.schema_name) != nullptr && find_relation(catalog, name);
   };
-  if (newest_user_object != find_newest_user_object(catalog) || !has_current_user_objects(catalog)) return false;
-  if (!std::ranges::all_of(row_type_tables, [&](const auto& table) { return catalog.find_table(table->id) == table; }))
+  if (catalog_user_objects != catalog.user_objects) return false;
+  const auto is_current = [&](const auto& table) { return catalog.find_table(table->id) == table; };
+  if (!std::ranges::all_of(row_type_tables, is_current) || !std::ranges::all_of(cascade_tables, is_current))
     return false;
   if (catalog.schemas.size() > 1 && std::ranges::any_of(shadowing_names, is_defined)) return false;
   return std::ranges::all_of(table_references, is_table_current) && std::ranges::all_of(views, is_view_current) &&

@@ -34,8 +34,10 @@ struct Plan {
   std::vector<std::pair<SequenceId, QualifiedName>> sequences;  // those resolved by name
   std::vector<std::shared_ptr<const View>> views;
   std::vector<UserObjectPointer> user_objects;  // the types and functions that it uses
-  ObjectId newest_user_object;                  // of the catalog, if it names one: a newer one may be another overload
+  // All those of its catalog: after any change, a name may denote another object or overload.
+  SharedMap<ObjectId, UserObjectPointer> catalog_user_objects;
   std::vector<std::shared_ptr<const Table>> row_type_tables;  // those of which it uses only the row type
+  std::vector<std::shared_ptr<const Table>> cascade_tables;   // those that foreign keys' actions may write
   std::vector<RelationLock> locks;  // for all of table_references and views, in the order in which they are taken
   std::vector<QualifiedName> shadowing_names;  // the search path would prefer these to a relation that the plan uses
   MapId newest_scanned_index;
@@ -75,7 +77,7 @@ struct Plan {
   // True if every table, view and sequence has the definition that the plan was built for. Tables are compared by
   // identity, which also tells a transaction's uncommitted definition from any later one.
   bool is_valid_for(const Catalog& catalog) const;
-  // The part of that test for types and functions.
+  // The test of types and functions for a stored definition, which names them by their OIDs.
   bool has_current_user_objects(const Catalog& catalog) const;
   bool reads_table(MapId table) const;
   void add_privilege_requirement(PrivilegeRequirement requirement);

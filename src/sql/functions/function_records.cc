@@ -62,6 +62,11 @@ ExpressionPointer make_set_call_result(const Expression& call, size_t first_slot
        .function = &registry.get_function(kJoinedRowFunction)});
 }
 
+CatalogRelation find_row_type_relation(const Catalog& catalog, SqlType type) {
+  if (!is_row_type(type) || std::cmp_less(-type.modifier, kFirstUserOid)) return {};
+  return find_relation(catalog, ObjectId((-type.modifier - kFirstUserOid) / kOidsPerObject));
+}
+
 std::vector<ResultColumn> list_row_type_columns(const Catalog& catalog, SqlType type) {
   std::vector<ResultColumn> columns;
   if (!is_row_type(type) || std::cmp_less(-type.modifier, kFirstUserOid)) return columns;
@@ -74,7 +79,7 @@ std::vector<ResultColumn> list_row_type_columns(const Catalog& catalog, SqlType 
     }
     return columns;
   }
-  const CatalogRelation relation = find_relation(catalog, ObjectId((-type.modifier - kFirstUserOid) / kOidsPerObject));
+  const CatalogRelation relation = find_row_type_relation(catalog, type);
   if (!relation.table && !relation.view) return columns;
   for (const Column& column : relation.view ? relation.view->columns : relation.table->columns)
     columns.push_back({column.name, column.get_collated_type(), 0, static_cast<uint16_t>(column.id.value)});

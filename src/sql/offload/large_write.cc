@@ -145,12 +145,13 @@ struct InsertStart {
 // A load changes no referencing row, and checks foreign keys only against its result. That cannot enforce ON UPDATE
 // RESTRICT, because another row may take over a referenced value.
 Status check_has_no_referential_action(const Catalog& catalog, const Table& table, const LoadColumns& columns) {
-  if (columns.mode == LoadMode::kUpsert || table.has_disabled_foreign_keys) return Ok{};
+  if (columns.mode == LoadMode::kUpsert) return Ok{};
   for (const ObjectId child : table.referencing_tables) {
     for (const ForeignKey& key : catalog.find_table(child)->foreign_keys) {
       const ReferentialAction action = columns.mode == LoadMode::kDelete ? key.on_delete : key.on_update;
       const bool keeps_values = columns.mode == LoadMode::kUpdate && !key.referenced_index;
-      if (key.referenced_table != table.get_object_id() || keeps_values || action == ReferentialAction::kNoAction)
+      if (key.referenced_table != table.get_object_id() || keeps_values || action == ReferentialAction::kNoAction ||
+          !table.enforces_foreign_key(key))
         continue;
       if (action != ReferentialAction::kRestrict ||
           std::ranges::any_of(key.referenced_columns, [&](ColumnId id) { return columns.is_assigned(table, id); }))

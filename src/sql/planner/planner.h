@@ -44,6 +44,7 @@ class Planner {
 
   // A subquery in FROM computes only the columns that were marked.
   void mark_referenced(const ExpressionPointer& column) { collect_slots(column, referenced_slots_); }
+  bool is_referenced(size_t slot) const { return referenced_slots_.contains(slot); }
   void add_subquery(BoundSubquery subquery) { subqueries_.push_back(std::move(subquery)); }
   const BoundSubquery& get_subquery(const SubqueryFunction& function) const;
   // Replaces the IN and EXISTS conditions of query by semi joins, so that either side can drive an index scan.

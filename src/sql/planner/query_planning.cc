@@ -300,7 +300,11 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   if (!query.locks.empty()) root = plan_locks(std::move(root), query, std::move(recheck));
   if (query.postpones_set_calls) root = plan_set_calls(std::move(root), query.set_calls);
   if (!rows.is_single_row && !query.is_volatile) root = prefetch_subqueries(std::move(root), outputs);
+  const bool may_write_locked_rows = plan_.calls_routines && !query.locks.empty() &&
+                                     query.locks[0].reference->lock_mode == TableLockMode::kRowShare &&
+                                     std::ranges::any_of(outputs, is_volatile, &Projection::expression);
   root = make_projection_node(std::move(root), std::move(outputs));
+  if (may_write_locked_rows) root = make_written_row_filter(std::move(root), query.locks);
   if (query.limit || query.offset) {
     root = describe_node(make_limit_node(std::move(root), query.limit, query.offset), 1, "Limit");
     if (rows.provides_order) rows.first_scan.expected_row_count = estimate_limit(query);

@@ -17,7 +17,7 @@ constexpr std::pair<std::string_view, std::string_view> kConditionCodes[] = {
 constexpr std::string_view kPostgresRefusals[] = {
     "cannot convert NaN to ",
     "cannot truncate a table referenced in a foreign key constraint",
-    "cannot alter type of a column used by a view or rule",
+    "cannot alter type of a column used ",
     "trigger functions can only be called as triggers",
 };
 

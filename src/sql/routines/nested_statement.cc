@@ -7,6 +7,7 @@
 #include "sql/executor/statement_view.h"
 #include "sql/expression/constant_folding.h"
 #include "sql/parser/database_qualifiers.h"
+#include "sql/routines/enum_labels.h"
 #include "sql/routines/routine_execution.h"
 #include "sql/session/lock_statement.h"
 #include "sql/session/notification_statements.h"
@@ -72,12 +73,11 @@ Result<std::shared_ptr<const ParseTree>> parse_nested_text(std::string_view text
 
 }  // namespace
 
-Status CallFrame::update_row_types() {
+void CallFrame::update_row_types() {
   const CatalogPointer& catalog = session.engine.get_catalog();
-  if (catalog == row_type_catalog) return Ok{};
-  for (Variable& variable : variables) SIDEDB_TRY(update_row_type(*catalog, variable));
+  if (catalog == row_type_catalog) return;
+  for (Variable& variable : variables) update_row_type(*catalog, variable);
   row_type_catalog = catalog;
-  return Ok{};
 }
 
 Result<NestedStatement> NestedStatement::parse_statement(std::string_view text, VariableScope scope) {
@@ -140,7 +140,7 @@ Task<Result<NestedStatement::Execution>> NestedStatement::begin_execution(CallFr
   get_authorization(session);  // for "$user" in the search path
   Execution execution;
   do {
-    SIDEDB_CO_TRY(frame.update_row_types());
+    frame.update_row_types();
     SIDEDB_CO_ASSIGN(execution, find_or_bind_plan(frame));
     if (execution.bound->plan->locks.empty()) break;
     const LockTimeoutScope timeout(session);
@@ -162,8 +162,12 @@ Task<Result<NestedStatement::Execution>> NestedStatement::begin_execution(CallFr
 Task<Result<NestedResult>> NestedStatement::run_statement(CallFrame& frame, uint64_t row_limit,
                                                           const RowHandler* handle_row) const {
   if (!is_plannable_statement(get_node())) co_return co_await run_utility_statement(frame);
-  SIDEDB_CO_ASSIGN(const Execution execution, co_await begin_execution(frame));
+  SIDEDB_CO_ASSIGN(Execution execution, co_await begin_execution(frame));
   const Plan& plan = *execution.bound->plan;
+  for (size_t i = 0; i < execution.parameters.size(); ++i) {
+    SIDEDB_CO_TRY(
+        update_enum_labels(plan.catalog_user_objects, execution.bound->parameters[i].type.id, execution.parameters[i]));
+  }
   ExecutionContext context{.session = &frame.session, .parameters = execution.parameters};
   const RunningStatement running(frame.session, &plan, &context);
   for (const ExpressionPointer& expression : plan.constant_checks) {
@@ -259,9 +263,9 @@ Task<Result<NestedResult>> NestedStatement::run_utility_statement(CallFrame& fra
       if (is_session_statement(node) || node.node_case == PG_QUERY__NODE__NODE_COPY_STMT)
         co_return make_unsupported_error(fmt::format("{:.40} in a function", tree_->get_statement_text(0)));
       SIDEDB_CO_TRY(check_database_qualifiers(*tree_, session.connection.get_startup_request().database));
-      SIDEDB_CO_TRY(frame.update_row_types());
+      frame.update_row_types();
       VariableBindings variables(frame.names, scope_, frame.variables, frame.prefers_columns, frame.collation);
-      variables.bind_values_as_constants();
+      variables.bind_values_as_constants(session.engine);
       SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await execute_ddl_statement(session, *tree_, true, &variables));
       co_return NestedResult{.row_count = result.row_count.value_or(0)};
     }

@@ -22,7 +22,7 @@ struct CallFrame {
   bool is_stored_definition = false;          // the text is a result of qualify_names_with_oids()
 
   // DDL may change the row type of a variable whenever a statement waits for a lock or runs a routine.
-  Status update_row_types();
+  void update_row_types();
 };
 
 struct NestedResult {

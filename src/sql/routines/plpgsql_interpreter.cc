@@ -133,7 +133,7 @@ class PlInterpreter {
   }
 
   Status assign_target(const VariablePath& target, Value value, SqlType type) {
-    SIDEDB_TRY(frame_.update_row_types());
+    frame_.update_row_types();
     Variable& variable = frame_.variables[target.variable_index];
     if (target.field.empty()) return assign_variable(session_, variable, std::move(value), type);
     SIDEDB_ASSIGN(const size_t index, find_field_index(variable, target.field));
@@ -145,7 +145,7 @@ class PlInterpreter {
 
   Status assign_targets(std::span<const VariablePath> targets, std::span<const ResultColumn> columns,
                         std::span<const Value> values) {
-    SIDEDB_TRY(frame_.update_row_types());
+    frame_.update_row_types();
     if (Variable& first = frame_.variables[targets[0].variable_index];
         targets.size() == 1 && targets[0].field.empty() && first.is_record())
       return assign_row(session_, first, columns, values);
@@ -222,10 +222,17 @@ class PlInterpreter {
     if (block.handlers.empty()) co_return co_await run_statements(block.body);
     std::optional<Subtransaction> subtransaction(std::in_place, session_);
     const Result<Outcome> outcome = co_await run_statements(block.body);
-    if (outcome || session_.interruption) co_return outcome;
+    const bool is_canceled = outcome.has_error(ErrorCode::kQueryCanceled) && session_.interruption &&
+                             session_.interruption->code == ErrorCode::kQueryCanceled;
+    if (outcome || (session_.interruption && !is_canceled)) co_return outcome;
     const auto handler = std::ranges::find_if(
         block.handlers, [&](const PlHandler& candidate) { return is_handled_by(candidate, outcome.get_error()); });
     if (handler == block.handlers.end()) co_return outcome;
+    if (is_canceled) {
+      session_.interruption.reset();
+      session_.engine.clear_interrupt();
+      session_.control.clear_interrupt();
+    }
     subtransaction->roll_back();
     subtransaction.reset();
     const Error& error = outcome.get_error();
@@ -256,6 +263,7 @@ class PlInterpreter {
     const Variable& variable = frame_.variables[target.variable_index];
     TypedValue array{variable.value, variable.type};
     if (!target.field.empty()) {
+      SIDEDB_TRY(variable.field_status);
       SIDEDB_ASSIGN(const size_t index, find_field_index(variable, target.field));
       array = {variable.fields[index], variable.columns[index].type};
     }
@@ -418,12 +426,14 @@ class PlInterpreter {
   Task<Result<Outcome>> run_action(const PlReturn& statement, std::string_view /*label*/) {
     if (statement.query) {
       SIDEDB_CO_ASSIGN(const NestedResult result, co_await run_query(*statement.query, kAllRows));
+      SIDEDB_CO_TRY(sink_.check_query_columns(result.columns));
       for (const std::vector<Value>& row : result.rows) SIDEDB_CO_TRY(sink_.add_row(result.columns, row));
       row_count_ = result.row_count;
       set_found(row_count_ > 0);
     } else if (statement.variable_index) {
-      SIDEDB_CO_TRY(frame_.update_row_types());
+      frame_.update_row_types();
       const Variable& variable = frame_.variables[*statement.variable_index];
+      SIDEDB_CO_TRY(variable.field_status);
       const bool is_row = variable.is_record() && !variable.is_null_record;
       SIDEDB_CO_TRY(is_row ? sink_.add_row(variable.columns, variable.fields)
                            : sink_.add_value(variable.value, variable.type));

@@ -10,6 +10,8 @@ class ReturnSink {
  public:
   virtual Status add_value(Value value, SqlType type) = 0;
   virtual Status add_row(std::span<const ResultColumn> columns, std::span<const Value> values) = 0;
+  // For RETURN QUERY, whose values are not converted.
+  virtual Status check_query_columns(std::span<const ResultColumn> columns) const = 0;
   // The current values of the OUT parameters.
   virtual Status add_output_parameters() = 0;
 

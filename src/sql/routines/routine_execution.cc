@@ -79,6 +79,28 @@ Result<std::shared_ptr<const CompiledRoutine>> find_or_compile_routine(SessionSt
   return cache[object->id] = std::move(compiled);
 }
 
+// compares_modifiers is false for a record value, which has lost those of its fields.
+Status check_row_structure(std::span<const ResultColumn> columns, std::span<const ResultColumn> expected_columns,
+                           bool compares_modifiers) {
+  const auto make_mismatch_error = [](std::string detail) {
+    return Error{ErrorCode::kDatatypeMismatch, "structure of the returned row does not match function result type",
+                 std::move(detail)};
+  };
+  if (columns.size() != expected_columns.size()) {
+    return make_mismatch_error(fmt::format("Number of returned columns ({}) does not match expected column count ({}).",
+                                           columns.size(), expected_columns.size()));
+  }
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const SqlType type = columns[i].type;
+    const SqlType expected = expected_columns[i].type;
+    const bool has_modifier = !compares_modifiers || expected.modifier < 0 || type.modifier == expected.modifier;
+    if (type.id == expected.id && has_modifier) continue;
+    return make_mismatch_error(fmt::format("Returned type {} does not match expected type {} in column {}.",
+                                           format_type_name(type), format_type_name(expected), i + 1));
+  }
+  return Ok{};
+}
+
 // Converts what a routine returns to its result type.
 class ResultCollector final : public ReturnSink {
  public:
@@ -123,6 +145,11 @@ class ResultCollector final : public ReturnSink {
                                                         : add_converted_row(columns, values);
   }
 
+  Status check_query_columns(std::span<const ResultColumn> columns) const override {
+    const std::vector<ResultColumn> current_columns = list_changed_columns();
+    return check_row_structure(columns, current_columns.empty() ? result_.columns : current_columns, true);
+  }
+
   // For the last statement of an SQL function.
   Status check_columns(std::span<const ResultColumn> columns) const {
     const auto is_assignable = [](const ResultColumn& source, const ResultColumn& target) {
@@ -151,11 +178,9 @@ class ResultCollector final : public ReturnSink {
   Status add_converted_row(std::span<const ResultColumn> columns, std::span<const Value> values) {
     const std::vector<ResultColumn> current_columns = list_changed_columns();
     const std::vector<ResultColumn>& target_columns = current_columns.empty() ? result_.columns : current_columns;
-    if (columns.size() != target_columns.size()) {
-      return Error{ErrorCode::kDatatypeMismatch, "structure of the returned row does not match function result type",
-                   fmt::format("Number of returned columns ({}) does not match expected column count ({}).",
-                               columns.size(), target_columns.size())};
-    }
+    // PL/pgSQL converts a scalar, but not the fields of a row.
+    if (columns.size() != target_columns.size() || (is_composite_ && routine_.language == RoutineLanguage::kPlPgSql))
+      SIDEDB_TRY(check_row_structure(columns, target_columns, false));
     std::vector<Value> row(values.size());
     for (size_t i = 0; i < row.size(); ++i) {
       SIDEDB_ASSIGN(row[i], convert_assigned_value(frame_.session, values[i], columns[i].type, target_columns[i].type));

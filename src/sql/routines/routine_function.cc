@@ -4,6 +4,7 @@
 #include "sql/access/access_checks.h"
 #include "sql/functions/function_records.h"
 #include "sql/functions/set_returning_functions.h"
+#include "sql/routines/enum_labels.h"
 #include "sql/routines/routine_execution.h"
 #include "types/record.h"
 
@@ -12,7 +13,8 @@ namespace {
 
 struct RoutineFunction : Function {
   UserObjectPointer object;
-  std::vector<ResultColumn> columns;  // of a composite result, when the call was bound
+  std::vector<ResultColumn> columns;                    // of a composite result, when the call was bound
+  SharedMap<ObjectId, UserObjectPointer> user_objects;  // of the catalog at that time
   // The call is in a stored definition, such as a CHECK, whose plan may not be that of the running statement.
   bool is_stored_call = false;
 };
@@ -29,6 +31,10 @@ Task<Result<NestedResult>> run_routine_call(const FunctionCall& call) {
   for (const ExpressionPointer& argument : call.expression.arguments)
     routine_call.argument_types.push_back(argument->type);
   SIDEDB_CO_ASSIGN(NestedResult result, co_await call_routine(*call.context.session, std::move(routine_call)));
+  for (std::vector<Value>& row : result.rows) {
+    for (size_t i = 0; i < row.size(); ++i)
+      SIDEDB_CO_TRY(update_enum_labels(function.user_objects, result.columns[i].type.id, row[i]));
+  }
   if (function.columns.empty() || have_same_columns(result.columns, function.columns)) co_return result;
   // DDL has changed the row type since the call was bound.
   for (std::vector<Value>& row : result.rows) {
@@ -76,6 +82,7 @@ Result<ExpressionPointer> make_routine_call(BindContext& context, const UserObje
   const UserRoutine& routine = *object->get_routine();
   const auto function = std::make_shared<RoutineFunction>();
   function->object = object;
+  function->user_objects = context.get_catalog().user_objects;
   function->routine = object->id;
   function->is_stored_call = context.get_options().definition_kind != DefinitionKind::kNone;
   // The planner recognizes built-in functions by their names. No call is folded, because it needs the session.

@@ -24,10 +24,13 @@ void RunningStatement::add_reached_table(ObjectId table) {
   if (std::ranges::count(reached_tables_, table) == 0) reached_tables_.push_back(table);
 }
 
-bool RunningStatement::uses_table(const Table& table) const {
-  return (plan_ != nullptr && plan_->reads_table(table.id)) ||
+bool RunningStatement::uses_table(const Table& table, TableLockMode minimum_mode) const {
+  const auto is_use = [&](const TableReference& reference) {
+    return reference.table->id == table.id && reference.lock_mode >= minimum_mode;
+  };
+  return (plan_ != nullptr && std::ranges::any_of(plan_->table_references, is_use)) ||
          std::ranges::count(reached_tables_, table.get_object_id()) > 0 ||
-         (enclosing_ != nullptr && enclosing_->uses_table(table));
+         (enclosing_ != nullptr && enclosing_->uses_table(table, minimum_mode));
 }
 
 Status RunningStatement::count_notice_bytes(size_t byte_count) {

@@ -19,8 +19,9 @@ class RunningStatement {
   bool may_write() const { return may_write_; }
   // For a table outside the plan whose definition the statement relies on until its end, as that of a foreign key.
   void add_reached_table(ObjectId table);
-  // Of this statement and of the enclosing ones.
-  bool uses_table(const Table& table) const;
+  // Of this statement and of the enclosing ones. It ignores a reference of the plan with a weaker lock than
+  // minimum_mode.
+  bool uses_table(const Table& table, TableLockMode minimum_mode) const;
   // Counts them as memory of the outermost statement.
   Status count_notice_bytes(size_t byte_count);
 

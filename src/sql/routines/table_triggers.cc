@@ -155,16 +155,21 @@ Task<Status> TableTriggers::add_events(ExecutionContext& context, TriggerQueue& 
                      co_await should_fire(*context.session, i, flags, assigned_columns, old_row, new_row));
     if (!fires) continue;
     if (!is_row) queue.operations[{table_->id, operation}].push_back(queue.events.size());
-    queue.events.push_back({shared_from_this(), i, operation, old_row, new_row});
+    // A row's triggers fire in the order of their names, and PostgreSQL gives those of foreign keys this prefix.
+    const bool precedes_keys = is_row && table_->triggers[i].name < "RI_ConstraintTrigger";
+    queue.events.push_back({shared_from_this(), i, operation, old_row, new_row,
+                            precedes_keys ? queue.key_event_count_before_row : queue.key_event_count});
     SIDEDB_CO_TRY(context.count_buffered_bytes(sizeof(TriggerEvent) + (old_row ? old_row.get_memory_bytes() : 0)));
   }
   co_return Ok{};
 }
 
-Task<Status> TableTriggers::fire_events(ExecutionContext& context, TriggerQueue& queue) {
-  const std::deque<TriggerEvent> fired_events = std::exchange(queue.events, {});
-  queue.operations.clear();
-  for (const auto& [triggers, trigger_index, operation, old_row, new_row] : fired_events) {
+Task<Status> TableTriggers::fire_events(ExecutionContext& context, TriggerQueue& queue,
+                                        uint64_t finished_key_event_count) {
+  while (queue.fired_event_count < queue.events.size() &&
+         queue.events[queue.fired_event_count].preceding_key_event_count <= finished_key_event_count) {
+    const TriggerEvent event = std::move(queue.events[queue.fired_event_count++]);
+    const auto& [triggers, trigger_index, operation, old_row, new_row, key_event_count] = event;
     if (!triggers) continue;
     if (is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     SIDEDB_CO_TRY(co_await triggers->call_function(*context.session, triggers->table_->triggers[trigger_index],

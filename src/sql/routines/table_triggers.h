@@ -16,6 +16,7 @@ struct TriggerEvent {
   TriggerFlag operation = kOnInsert;
   RowPointer old_row;
   RowPointer new_row;
+  uint64_t preceding_key_event_count = 0;  // the events of foreign keys that run before it
 };
 
 // The state of one statement's triggers, including those of its WITH queries and its foreign keys' actions.
@@ -23,6 +24,9 @@ struct TriggerQueue {
   std::deque<TriggerEvent> events;  // one without triggers has been canceled
   // For each table and operation that has begun: the indexes in events of its AFTER STATEMENT triggers.
   std::map<std::pair<MapId, TriggerFlag>, std::vector<size_t>> operations;
+  size_t fired_event_count = 0;
+  uint64_t key_event_count = 0;             // of foreign keys, so far
+  uint64_t key_event_count_before_row = 0;  // before those of the last written row
 };
 
 bool has_enabled_triggers(const Table& table);
@@ -44,7 +48,9 @@ class TableTriggers : public std::enable_shared_from_this<TableTriggers> {
   Task<Status> add_events(ExecutionContext& context, TriggerQueue& queue, const ColumnSet& assigned_columns,
                           TriggerFlag operation, RowPointer old_row, RowPointer new_row) const;
   // Empties queue.
-  static Task<Status> fire_events(ExecutionContext& context, TriggerQueue& queue);
+  // Those that follow at most finished_key_event_count events of foreign keys.
+  static Task<Status> fire_events(ExecutionContext& context, TriggerQueue& queue,
+                                  uint64_t finished_key_event_count = UINT64_MAX);
 
  private:
   // flags has the operation, and whichever of kBefore and kForEachRow apply.

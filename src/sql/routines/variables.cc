@@ -4,12 +4,14 @@
 #include "sql/expression/collation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/function_records.h"
+#include "sql/routines/enum_labels.h"
 #include "types/record.h"
 
 namespace sidedb {
 
 Result<Value> Variable::get_value() const {
   if (!is_record() || is_null_record) return value;
+  SIDEDB_TRY(field_status);
   std::vector<RecordField> record;
   record.reserve(columns.size());
   for (size_t i = 0; i < columns.size(); ++i) record.push_back({columns[i].name, columns[i].type.id, fields[i]});
@@ -54,6 +56,7 @@ Status assign_variable(SessionState& session, Variable& variable, Value value, S
   }
   if (value.is_null()) {
     variable.is_null_record = true;
+    variable.field_status = Ok{};
     std::ranges::fill(variable.fields, Value());
     return Ok{};
   }
@@ -77,6 +80,7 @@ Status assign_row(SessionState& session, Variable& variable, std::span<const Res
   }
   variable.fields = std::move(fields);
   variable.is_null_record = false;
+  variable.field_status = Ok{};
   return Ok{};
 }
 
@@ -106,12 +110,13 @@ Result<std::vector<Value>> map_row_values(std::span<const ResultColumn> source_c
   return mapped_values;
 }
 
-Status update_row_type(const Catalog& catalog, Variable& variable) {
+void update_row_type(const Catalog& catalog, Variable& variable) {
   std::vector<ResultColumn> columns = list_row_type_columns(catalog, variable.type);
-  if (columns.empty()) return Ok{};  // it has no row type, or that has been dropped
-  SIDEDB_ASSIGN(variable.fields, map_row_values(variable.columns, variable.fields, columns));
+  if (columns.empty()) return;  // it has no row type, or that has been dropped
+  Result<std::vector<Value>> fields = map_row_values(variable.columns, variable.fields, columns);
+  if (!fields) variable.field_status = fields.get_error();
+  variable.fields = fields ? *std::move(fields) : std::vector<Value>(columns.size());
   variable.columns = std::move(columns);
-  return Ok{};
 }
 
 std::optional<VariablePath> find_variable(std::span<const VariableName> names, VariableScope scope,
@@ -168,8 +173,9 @@ Result<ExpressionPointer> VariableBindings::bind_path(const VariablePath& path, 
   auto parameter = std::ranges::find(parameters_, path, &Parameter::path);
   if (parameter == parameters_.end() || field_count > 0)
     parameter = parameters_.insert(parameters_.end(), {path, type, field_count});
-  if (binds_constants_) {
+  if (constants_engine_ != nullptr) {
     SIDEDB_ASSIGN(auto values, read_parameters({{Parameter{path, type}}}, variables_));
+    SIDEDB_TRY(update_enum_labels(constants_engine_->get_catalog()->user_objects, type.id, values->front()));
     return make_constant(type, std::move(values->front()));
   }
   return make_expression({.kind = ExpressionKind::kParameter,
@@ -189,6 +195,7 @@ Result<std::optional<std::vector<Value>>> read_parameters(std::span<const Variab
       SIDEDB_ASSIGN(values.emplace_back(), variable.get_value());
       continue;
     }
+    SIDEDB_TRY(variable.field_status);
     const Result<size_t> index = find_field_index(variable, path.field);
     if (!index || variable.columns[*index].type != type) return std::nullopt;
     if (field_count > 0) {

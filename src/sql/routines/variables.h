@@ -14,6 +14,8 @@ struct Variable {
   std::vector<Value> fields;
   bool is_null_record = true;
   bool is_not_null = false;
+  // An error if DDL has changed the type of a field that had a value. Reads fail until the whole record is assigned.
+  Status field_status = Ok{};
 
   bool is_record() const { return type.id == TypeId::kRecord; }
   Result<Value> get_value() const;
@@ -34,7 +36,7 @@ bool have_same_columns(std::span<const ResultColumn> left, std::span<const Resul
 Result<std::vector<Value>> map_row_values(std::span<const ResultColumn> source_columns, std::vector<Value> values,
                                           std::span<const ResultColumn> target_columns);
 // Gives a variable of a row type the columns that the type has in catalog.
-Status update_row_type(const Catalog& catalog, Variable& variable);
+void update_row_type(const Catalog& catalog, Variable& variable);
 
 // A name of a variable. Each links to the one that was visible before it, so its index stands for a whole scope.
 struct VariableName {
@@ -68,7 +70,7 @@ class VariableBindings final : public VariableResolver {
       std::span<const std::string_view> parts) override;
 
   // For a statement that is bound for one execution and takes no parameters.
-  void bind_values_as_constants() { binds_constants_ = true; }
+  void bind_values_as_constants(EngineSession& engine) { constants_engine_ = &engine; }
   bool has_bound_variables() const override { return !parameters_.empty(); }
 
   struct Parameter {
@@ -84,8 +86,8 @@ class VariableBindings final : public VariableResolver {
   std::span<const VariableName> names_;
   VariableScope scope_;
   std::span<const Variable> variables_;
-  Collation collation_;  // of the variables that have none of their own
-  bool binds_constants_ = false;
+  Collation collation_;                        // of the variables that have none of their own
+  EngineSession* constants_engine_ = nullptr;  // its catalog has the labels of enum constants
   std::vector<Parameter> parameters_;
 };
 

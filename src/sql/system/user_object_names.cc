@@ -85,9 +85,11 @@ Result<std::string> qualify_names_with_oids(const SessionState& session, const V
         PrivilegeRequirements requirements = std::move(plan.privilege_requirements);
         std::erase_if(requirements,
                       [](const auto& requirement) { return requirement.object.kind != ObjectKind::kSchema; });
-        for (const ViewRelation& relation : view.relations)
+        for (const ViewRelation& relation : view.relations) {
+          if (relation.written_name.empty()) continue;
           std::ranges::move(list_requirements(*catalog, find_relation(*catalog, relation.object_id), 0),
                             std::back_inserter(requirements));
+        }
         return requirements;
       });
 }

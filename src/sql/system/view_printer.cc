@@ -9,7 +9,9 @@
 #include <set>
 #include "sql/binder/from_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/parser/column_name.h"
 #include "sql/parser/expression_text.h"
+#include "sql/parser/message_traversal.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
 #include "sql/parser/tokens.h"
@@ -25,6 +27,8 @@ struct QueryNames {
   std::vector<const PgQuery__ColumnRef*> schema_qualified_columns;
   std::set<const PgQuery__RangeVar*> positional_relations;  // the inputs of joins with column aliases
   std::vector<StarUse> stars;
+  std::vector<RowTypeUse> row_types;
+  std::set<const ParseNode*> unnamed_targets;
   std::set<std::string, std::less<>> with_queries;
   std::set<std::string, std::less<>> identifiers;
   std::set<std::string, std::less<>> range_references;  // the names without a schema that may denote a FROM item
@@ -38,8 +42,9 @@ void add_bound_names(const Catalog& catalog, const View& view, const ParseNode& 
   BindContext context(catalog, {}, plan);
   const auto view_scope = context.enter_view(&view);
   std::vector<RelationUse> uses;
-  const Result<QueryBlockPointer> block =
-      bind_query(context, {.view = &view, .relation_uses = &uses, .star_uses = &names.stars}, *query.select_stmt);
+  const Result<QueryBlockPointer> block = bind_query(
+      context, {.view = &view, .relation_uses = &uses, .star_uses = &names.stars, .row_type_uses = &names.row_types},
+      *query.select_stmt);
   for (const StarUse& star : names.stars) {
     for (const auto& [range_name, name] : star.columns) {
       names.range_references.insert(range_name);
@@ -68,6 +73,8 @@ QueryNames collect_names(const Catalog& catalog, const View& view, const ParseNo
     if (node.node_case == PG_QUERY__NODE__NODE_COMMON_TABLE_EXPR)
       names.with_queries.emplace(node.common_table_expr->ctename);
     if (node.node_case == PG_QUERY__NODE__NODE_STRING) names.identifiers.emplace(get_string(node));
+    if (node.node_case == PG_QUERY__NODE__NODE_RES_TARGET && *node.res_target->name == '\0')
+      names.unnamed_targets.insert(node.res_target->val);
     if (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
       const PgQuery__JoinExpr& join = *node.join_expr;
       names.has_natural_join |= join.is_natural != 0;
@@ -104,6 +111,9 @@ class ViewTextEditor {
         return relation.written_name == written->relname && relation.written_schema_name == written->schemaname;
       });
       if (binding != view_.relations.end()) replace_relation(*written, *binding);
+    }
+    for (const RowTypeUse& use : names_.row_types) {
+      use.node->node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION ? replace_function_alias(use) : replace_fields(use);
     }
     for (const auto& [begin, replacement] : replacements_)
       text.replace(begin, replacement.end - begin, replacement.text);
@@ -235,6 +245,72 @@ class ViewTextEditor {
     source = fmt::format("{} {}", needs_subquery ? format_old_columns(written, binding, source) : source, alias);
     if (!column_aliases.empty()) source += fmt::format(" ({})", fmt::join(column_aliases, ", "));
     replace_from_item(first, last, written.alias, std::move(source));
+  }
+
+  // The index of the parenthesis that matches the one at index. step is 1 for an opening one, and else -1.
+  size_t find_matching_parenthesis(size_t index, int step) const {
+    for (int depth = 0;; index += step) {
+      depth += has_token(index, PG_QUERY__TOKEN__ASCII_40) - has_token(index, PG_QUERY__TOKEN__ASCII_41);
+      if (depth == 0 || index >= tokens_.size()) return index;
+    }
+  }
+
+  // Gives the current columns of the functions in a FROM item the names by which the query knows them.
+  void replace_function_alias(const RowTypeUse& use) {
+    const PgQuery__RangeFunction& range = *use.node->range_function;
+    const ParseNode& call = *range.functions[0]->list->items[0];
+    const size_t written_count = range.alias == nullptr ? 0 : range.alias->n_colnames;
+    bool keeps_alias = written_count <= use.columns.size();
+    std::vector<std::string> aliases;
+    for (const auto& [current_name, value, query_name] : use.columns) {
+      const size_t i = aliases.size();
+      const bool may_conflict = names_.has_natural_join || names_.identifiers.contains(current_name);
+      const std::string alias = !query_name.empty() ? query_name : may_conflict ? generate_alias() : current_name;
+      keeps_alias &= alias == (i < written_count ? get_string(*range.alias->colnames[i]) : current_name);
+      aliases.push_back(quote_identifier(alias));
+    }
+    if (keeps_alias || call.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return;
+    size_t first = find_token(call.func_call->location) - (range.is_rowsfrom != 0 ? 1 : 0);
+    while (first < tokens_.size() && !has_token(first, PG_QUERY__TOKEN__ASCII_40)) ++first;
+    first = find_matching_parenthesis(first, 1);
+    size_t last = first + (range.ordinality != 0 ? 2 : 0);
+    if (range.alias != nullptr) last += has_token(last + 1, PG_QUERY__TOKEN__AS) ? 2 : 1;
+    if (written_count > 0) last += 2 * written_count + 1;
+    const std::string name = range.alias != nullptr ? range.alias->aliasname : choose_column_name(call);
+    replace_tokens(first, last,
+                   fmt::format("){} {} ({})", range.ordinality != 0 ? " WITH ORDINALITY" : "", quote_identifier(name),
+                               fmt::join(aliases, ", ")));
+  }
+
+  // In (record).name or (record).*.
+  void replace_fields(const RowTypeUse& use) {
+    const auto is_renamed = [](const RowTypeUse::Column& column) { return column.current_name != column.query_name; };
+    if (!use.has_added_column && std::ranges::none_of(use.columns, is_renamed)) return;
+    int32_t location = -1;  // the last one in record
+    map_locations(use.node->a_indirection->arg->base, [&](int32_t other) {
+      location = std::max(location, other);
+      return other;
+    });
+    size_t last = find_token(location);
+    while (last < tokens_.size() &&
+           !(has_token(last - 2, PG_QUERY__TOKEN__ASCII_41) && has_token(last - 1, PG_QUERY__TOKEN__ASCII_46)))
+      ++last;
+    if (last == tokens_.size()) return;
+    const size_t first = find_matching_parenthesis(last - 2, -1);
+    // A FROM item has the query's names as aliases. They apply to item.name, but not to (item).name.
+    const size_t begin = tokens_[use.is_whole_row ? find_token(location) : first].begin;
+    const size_t end = tokens_[use.is_whole_row ? find_token(location) : last - 2].end;
+    const std::string_view record = std::string_view(view_.definition).substr(begin, end - begin);
+    std::vector<std::string> fields;
+    for (const RowTypeUse::Column& column : use.columns) {
+      const std::string& name = use.is_whole_row ? column.query_name : column.current_name;
+      fields.push_back(fmt::format("{}.{}", record, quote_identifier(name)));
+      if (name != column.query_name && names_.unnamed_targets.contains(use.node))
+        fields.back() += " AS " + quote_identifier(column.query_name);
+    }
+    // Other replacements may be inside record.
+    if (!use.is_whole_row) fields.front().erase(0, record.size() + 1);
+    replace_tokens(use.is_whole_row ? first : last, last, fmt::to_string(fmt::join(fields, ", ")));
   }
 
   std::string choose_alias(const PgQuery__RangeVar& written, const ViewRelation& binding) {

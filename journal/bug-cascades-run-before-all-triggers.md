@@ -1,0 +1,11 @@
+# All cascades and checks ran before any AFTER trigger
+
+**Found** by a model tester of triggers. The trigger of a deleted row saw the children of later rows already gone. A trigger that inserts the parent of the next row came too late for its check.
+
+**Cause.** Foreign keys and triggers had a queue each. PostgreSQL has one, in which a row's triggers and those of its foreign keys are in the order of their names.
+
+**Fix.** Each trigger's event records how many events of foreign keys precede it, and the loop alternates. Children are prefetched only up to the next trigger, which may write some. Parents are still prefetched 256 events ahead.
+
+**Cost.** A statement with both binds its foreign keys again after each trigger. That was not measured.
+
+**Test.** The end of `tests/sql/triggers.sql`.
