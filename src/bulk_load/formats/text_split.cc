@@ -100,6 +100,7 @@ Result<SplitText> read_split(File& file, const TextSyntax& syntax, const SplitRa
 
   const std::string_view range_text = std::string_view(text.bytes).substr(0, range.end - range.begin);
   text.summary.digest = compute_range_digest(text.bytes, range.begin, range.end);
+  text.head_checksum = compute_checksum(range_text.substr(0, kDigestBlockBytes));
   text.summary.line_count = count_occurrences(range_text, syntax.line_terminator);
   if (syntax.format == FileFormat::kCsv) {
     text.summary.starts_in_quotes =
@@ -121,10 +122,6 @@ Result<SplitText> read_split(File& file, const TextSyntax& syntax, const SplitRa
   } else {
     text.bytes.clear();
   }
-  // The digest covers the bytes between these two parts.
-  const std::string_view bytes = text.bytes;
-  text.checksum = compute_checksum(bytes.substr(std::min<size_t>(bytes.size(), range.end - range.begin)),
-                                   compute_checksum(bytes.substr(0, kDigestBlockBytes), text.summary.digest));
   return text;
 }
 

@@ -33,7 +33,7 @@ struct SplitText {
   std::string bytes;            // from the range's begin to the end of its last record
   uint64_t records_offset = 0;  // of the first record in bytes
   bool is_truncated = false;    // the last record exceeds maximum_record_bytes and is incomplete
-  uint64_t checksum = 0;        // of the range and of bytes
+  uint64_t head_checksum = 0;   // of the range's first bytes, which its digest may omit
 
   static constexpr auto kBulkField = &SplitText::bytes;
 };

@@ -25,10 +25,18 @@ class MapTask {
   }
 
   // The texts of consecutive ranges must be added in order. After an invalid record they only extend the summary.
-  Status add_text(SplitText text) {
+  // remaining_bytes counts from the start of text to the end of the split's range.
+  Status add_text(SplitText text, uint64_t remaining_bytes) {
     SplitSummary& summary = result_.summary;
-    if (!std::exchange(has_text_, true)) summary.starts_in_quotes = text.summary.starts_in_quotes;
-    result_.input_checksum = compute_checksum(serialize(text.checksum), result_.input_checksum);
+    // A sum does not depend on the windows, which differ between an attempt that reads its text and one that fetches
+    // it.
+    if (!std::exchange(has_text_, true)) {
+      summary.starts_in_quotes = text.summary.starts_in_quotes;
+      result_.input_checksum += text.head_checksum;
+    }
+    result_.input_checksum += text.summary.digest;
+    if (text.bytes.size() > remaining_bytes)
+      result_.input_checksum += compute_checksum(std::string_view(text.bytes).substr(remaining_bytes));
     if (!partitioner_) {
       result_.record_count += encoder_.count_records(text);
     } else if (!result_.record_error) {
@@ -89,8 +97,9 @@ Result<MapOutput> map_texts(const MapSplit& request, const TablePlan* plan, cons
 
 Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split, SplitText text,
                                MapSpillOptions spill_options) {
-  return map_texts(request, plan, split, spill_options,
-                   [&](MapTask& task) -> Status { return task.add_text(std::move(text)); });
+  return map_texts(request, plan, split, spill_options, [&](MapTask& task) -> Status {
+    return task.add_text(std::move(text), split.range.end - split.range.begin);
+  });
 }
 
 Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split, File& text_file,
@@ -102,10 +111,10 @@ Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, c
     do {
       window.end = window.begin + std::min(window_bytes, split.range.end - window.begin);
       SIDEDB_ASSIGN(SplitText text, read_split(text_file, split.file->syntax, window));
-      window.begin = window.end;
+      const uint64_t remaining_bytes = split.range.end - std::exchange(window.begin, window.end);
       window.starts_in_quotes = text.summary.starts_in_quotes != text.summary.has_odd_quote_count;
       window.starts_at_record = false;
-      SIDEDB_TRY(task.add_text(std::move(text)));
+      SIDEDB_TRY(task.add_text(std::move(text), remaining_bytes));
     } while (window.begin < split.range.end);
     return Ok{};
   });

@@ -116,8 +116,8 @@ TEST_F(MapTaskTest, WindowsGiveTheOutputOfTheWholeText) {
     const FileSplit split = make_split(csv);
     const MapOutput output = map_split(split);
     const TablePlan plan{PartitionBoundaries(2)};
-    MapOutput expected = *run_map_task({}, &plan, split, *read_split(*open_file(split.file->path), {}, split.range));
-    expected.result.input_checksum = output.result.input_checksum;
+    const MapOutput expected =
+        *run_map_task({}, &plan, split, *read_split(*open_file(split.file->path), {}, split.range));
     EXPECT_EQ(output.result.record_count, 30'000);
     EXPECT_TRUE(serialize(output.result) == serialize(expected.result));
     EXPECT_TRUE(output.blocks == expected.blocks);
