@@ -177,6 +177,7 @@ struct MapSplit {
   MapOutputId output;
   SplitInput input;
   std::optional<uint64_t> plan_hash;  // nullopt: only count the records
+  bool is_urgent = false;             // more input waits for its loaders than for the others
 };
 
 struct ShuffleBlocks {

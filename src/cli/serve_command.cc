@@ -29,6 +29,7 @@
 #include "runtime/node.h"
 #include "runtime/rpc.h"
 #include "runtime/running_settings.h"
+#include "runtime/thread_priority.h"
 #include "runtime/version_marker.h"
 #include "scan/scan_worker.h"
 
@@ -129,6 +130,8 @@ Status serve_node(const ClusterConfig& cluster, const std::string& cluster_path,
     start_heap_prefaulting(config->role == Role::kPrimary ? settings.cache_bytes : 0);
   if (config->role == Role::kLoader || config->role == Role::kScanWorker) disable_huge_pages();
   if (config->role == Role::kLoader) delay_heap_purging();
+  // No token bucket divides the cores of such a host, and scans have several times as many threads.
+  if (config->role == Role::kLoader && is_on_worker_host(cluster, *config)) raise_bulk_priority();
   start_heap_trimming(get_heap_limit(*config));
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);

@@ -12,6 +12,7 @@
 #include "log_client/log_reader.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/core_affinity.h"
+#include "runtime/thread_priority.h"
 
 namespace sidedb {
 namespace {
@@ -41,7 +42,11 @@ class Loader : public Node {
                                              BulkClass::kLoad),
                    {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes},
                    config.name},
-        shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {}
+        shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {
+    if (!is_bulk_priority_raised()) return;
+    resources_.urgent_pool = &gate_->create_thread_pool("loader-urgent", config.settings.thread_count,
+                                                        Priority::kForeground, BulkClass::kLoad);
+  }
 
   Status listen(LoaderExtension extension) {
     if (extension != nullptr) extension(resources_.cluster, config_, bulk_server_, resources_.compute_pool);
@@ -93,6 +98,7 @@ class Loader : public Node {
 
   Task<Result<NodeStatus>> get_status() const {
     co_return add_archiver_metrics({.metrics = {{"mapped_rows", mapped_row_count_},
+                                                {"urgent_map_tasks", resources_.urgent_task_count},
                                                 {"built_segments", built_segment_count_},
                                                 {"shuffle_memory_bytes", shuffle_store_.get_resident_bytes()},
                                                 {"shuffled_bytes", resources_.shuffled_bytes},
@@ -310,7 +316,10 @@ class Loader : public Node {
     channels_ = std::make_shared<RpcChannelPool>();
     // The allocator keeps freed memory per thread. An idle pool is likely to give each of its threads one job.
     const auto release_free_memory = [] { get_environment().release_free_memory(); };
-    for (size_t i = 0; i < config_.settings.thread_count; ++i) resources_.compute_pool.post(release_free_memory);
+    for (size_t i = 0; i < config_.settings.thread_count; ++i) {
+      resources_.compute_pool.post(release_free_memory);
+      if (resources_.urgent_pool != nullptr) resources_.urgent_pool->post(release_free_memory);
+    }
     bulk_loop_.post(release_free_memory);
   }
 

@@ -4,11 +4,14 @@
 
 #include "common/bytes.h"
 #include "runtime/failover_channel.h"
+#include "runtime/thread_priority.h"
 
 namespace sidedb {
 namespace {
 
 constexpr Duration kReportInterval = 100ms;
+// The reports of a worker host only feed the metrics, and there can be hundreds of such nodes.
+constexpr Duration kWorkerHostReportInterval = 700ms;
 constexpr Duration kIdleReportInterval = 1h;
 // A node that serves transactions reports its delays too. While it has none, it looks for them this often.
 constexpr Duration kIdleDelayInterval = 1s;
@@ -42,6 +45,12 @@ bool shows_transactions(const ForegroundDelays& delays, Duration interval) {
 
 }  // namespace
 
+bool is_on_worker_host(const ClusterConfig& cluster, const NodeConfig& config) {
+  return !serves_transactions(config.role) && std::ranges::none_of(cluster.list_nodes(), [&](const NodeConfig* node) {
+    return serves_transactions(node->role) && node->host == config.host;
+  });
+}
+
 BulkGate::BulkGate(Environment& environment, const ClusterConfig& cluster, const NodeConfig& config)
     : environment_(environment), is_enabled_(config.settings.disable_isolation == 0) {
   // The address of its first primary tells a cluster from the others on the machine.
@@ -57,9 +66,8 @@ BulkGate::BulkGate(Environment& environment, const ClusterConfig& cluster, const
 
 std::shared_ptr<BulkGate> BulkGate::start_gate(const ClusterConfig& cluster, const NodeConfig& config) {
   std::shared_ptr<BulkGate> gate(new BulkGate(get_environment(), cluster, config));
-  spawn_on(
-      get_environment().create_event_loop("bulk-gate", Priority::kForeground),
-      [gate, &cluster, node = config.name, role = config.role] { return gate->report_usage(cluster, node, role); });
+  spawn_on(get_environment().create_event_loop("bulk-gate", Priority::kForeground),
+           [gate, &cluster, config] { return gate->report_usage(cluster, config); });
   return gate;
 }
 
@@ -75,12 +83,12 @@ void BulkGate::GatedPool::post(Callback callback) {
   });
 }
 
-Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node, Role role) {
+Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeConfig config) {
   FailoverChannel primary(cluster, Role::kPrimary);
   const uint32_t core_count = environment_.count_machine_cores();
   TimePoint report_time = get_monotonic_time();
   TimePoint answer_time = report_time;
-  const Duration idle_interval = serves_transactions(role) ? kIdleDelayInterval : kIdleReportInterval;
+  const Duration idle_interval = serves_transactions(config.role) ? kIdleDelayInterval : kIdleReportInterval;
   ForegroundDelays total_delays;
   DelayTotal round_trip;
   bool was_idle = true;
@@ -88,8 +96,9 @@ Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node, Role 
     const bool is_surge = co_await surge_notifier_.wait_for(interval);
     const TimePoint previous_time = std::exchange(report_time, get_monotonic_time());
     const Duration elapsed_time = report_time - previous_time;
-    ReportBulkUsage report{node, take_usage(elapsed_time, is_surge), core_count, network_.take_usage(elapsed_time)};
-    if (serves_transactions(role)) {
+    ReportBulkUsage report{config.name, take_usage(elapsed_time, is_surge), core_count,
+                           network_.take_usage(elapsed_time)};
+    if (serves_transactions(config.role)) {
       const ForegroundDelays previous_delays = std::exchange(total_delays, environment_.get_foreground_delays());
       report.delays = subtract_delays(total_delays, previous_delays);
       report.delays.round_trips = std::exchange(round_trip, {});
@@ -97,7 +106,11 @@ Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node, Role 
     // An idle gate does not report, so it must not keep a limit of zero.
     const bool is_idle =
         !has_demand(report.classes) && !report.network.has_demand() && !shows_transactions(report.delays, elapsed_time);
-    interval = is_idle && !is_surge ? idle_interval : kReportInterval;
+    const bool is_worker_host = is_on_worker_host(cluster, config);
+    // A node that serves transactions has been added to the host.
+    if (!is_worker_host && restore_bulk_priority()) environment_.confine_bulk_threads(core_count_);
+    const Duration busy_interval = is_worker_host ? kWorkerHostReportInterval : kReportInterval;
+    interval = is_idle && !is_surge ? idle_interval : busy_interval;
     if (std::exchange(was_idle, is_idle) && is_idle) continue;
     const TimePoint send_time = get_monotonic_time();
     // A total timeout of zero makes one attempt; the next report goes to the next candidate.
@@ -111,9 +124,9 @@ Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node, Role 
     // The cores stay restricted while the gate is idle, because the start of a job is the greatest burst.
     if (is_answered || is_outdated) confine_threads(is_answered ? limits->core_count : BulkLimits().core_count);
     if (is_idle || is_outdated) {
-      apply_limits({}, report.classes);
+      apply_limits({}, report.classes, busy_interval);
     } else if (is_answered) {
-      apply_limits(*limits, report.classes);
+      apply_limits(*limits, report.classes, busy_interval);
     }
   }
 }
@@ -140,13 +153,13 @@ void BulkGate::confine_threads(uint32_t core_count) {
     environment_.confine_bulk_threads(core_count);
 }
 
-void BulkGate::apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage) {
+void BulkGate::apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage, Duration report_interval) {
   network_.set_rate(limits.network_bytes_per_second > 0 ? limits.network_bytes_per_second : 0);
   for (size_t i = 0; i < kBulkClassCount; ++i) {
     classes_[i].core_limit = limits.cores > 0 ? limits.cores : 0;
     classes_[i].disk_limit = limits.disk_bytes_per_second > 0 ? limits.disk_bytes_per_second : 0;
     const double active_threads = usage[i].demand - usage[i].paused_threads + usage[i].disk_demand;
-    classes_[i].expected_nanoseconds = static_cast<int64_t>(active_threads * kReportInterval.count());
+    classes_[i].expected_nanoseconds = static_cast<int64_t>(active_threads * report_interval.count());
   }
 }
 

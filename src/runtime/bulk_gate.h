@@ -12,6 +12,9 @@
 
 namespace sidedb {
 
+// True if no node that serves transactions shares the host of config. Its bulk work then has no limits.
+bool is_on_worker_host(const ClusterConfig& cluster, const NodeConfig& config);
+
 // Its pools are thread-safe.
 class BulkGate {
  public:
@@ -48,11 +51,11 @@ class BulkGate {
 
   BulkGate(Environment& environment, const ClusterConfig& cluster, const NodeConfig& config);
 
-  Task<> report_usage(const ClusterConfig& cluster, NodeName node, Role role);
+  Task<> report_usage(const ClusterConfig& cluster, NodeConfig config);
   // is_surge: the demand has just risen, so its mean over interval understates it.
   std::vector<BulkUsage> take_usage(Duration interval, bool is_surge);
   void confine_threads(uint32_t core_count);
-  void apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage);
+  void apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage, Duration report_interval);
 
   Environment& environment_;
   const bool is_enabled_;

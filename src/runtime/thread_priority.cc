@@ -6,6 +6,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <filesystem>
+
 #include "runtime/scheduler_statistics.h"
 
 namespace sidedb {
@@ -25,6 +27,11 @@ struct SchedulingAttributes {
 
 // A thread that wakes preempts one with a longer slice at once. Otherwise it waits until that slice has ended.
 constexpr Duration kInteractiveSlice = 300us;
+
+// Its weight is 12 times that of SCHED_IDLE, and a 28th of a normal thread's. See journal/worker-shares.md.
+constexpr int kRaisedBulkNice = 15;
+
+std::atomic<bool> has_raised_bulk_priority = false;
 
 // See ioprio_set(2).
 constexpr int kIoPriorityOfThread = 1;
@@ -47,10 +54,26 @@ void set_thread_priority(Priority priority, int thread_id) {
   SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, thread_id)};
   if (priority == Priority::kInteractive) attributes.runtime_nanoseconds = kInteractiveSlice.count();
   if (priority == Priority::kInteractive && thread_id == 0) register_interactive_thread();
-  if (priority == Priority::kBulk) attributes.policy = SCHED_IDLE;
+  if (priority == Priority::kBulk) attributes.policy = has_raised_bulk_priority ? SCHED_BATCH : SCHED_IDLE;
+  if (attributes.policy == SCHED_BATCH) attributes.nice = std::max(attributes.nice, kRaisedBulkNice);
   syscall(SYS_sched_setattr, thread_id, &attributes, 0);
   // SCHED_IDLE implies the idle I/O class, whose requests are held back and then reach the disk in a burst.
   if (priority == Priority::kBulk) syscall(SYS_ioprio_set, kIoPriorityOfThread, thread_id, kLowestBestEffortIoPriority);
+}
+
+void raise_bulk_priority() { has_raised_bulk_priority = true; }
+
+bool is_bulk_priority_raised() { return has_raised_bulk_priority; }
+
+bool restore_bulk_priority() {
+  if (!has_raised_bulk_priority.exchange(false)) return false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/self/task", error); !error && task != end(task);
+       task.increment(error)) {
+    const int thread_id = std::stoi(task->path().filename());
+    if (sched_getscheduler(thread_id) == SCHED_BATCH) set_thread_priority(Priority::kBulk, thread_id);
+  }
+  return true;
 }
 
 }  // namespace sidedb

@@ -3,6 +3,12 @@
 #include "bulk_load/input/input_errors.h"
 
 namespace sidedb {
+namespace {
+
+// A task is urgent if its readers' waiting input, per loader, exceeds the mean by this factor.
+constexpr double kUrgentBacklogRatio = 1.1;
+
+}  // namespace
 
 MapStage::MapStage(LoadContext& context, Mode mode)
     : context_(context),
@@ -180,9 +186,23 @@ bool MapStage::needs_attempt(size_t split_index, std::span<const size_t> needed_
          });
 }
 
+Task<Result<LoaderPool::Slot>> MapStage::acquire_slot(size_t split_index) {
+  const uint64_t input_bytes = context_.plan.splits[split_index].input_bytes;
+  const auto backlog = waiting_bytes_.try_emplace(context_.source->list_readers(context_, split_index)).first;
+  backlog->second += input_bytes;
+  total_waiting_bytes_ += input_bytes;
+  Result<LoaderPool::Slot> slot = co_await context_.source->acquire_slot(context_, split_index);
+  const size_t reader_count = backlog->first.size();
+  splits_[split_index].is_urgent = reader_count > 0 && backlog->second * context_.loader_nodes.size() >
+                                                           kUrgentBacklogRatio * total_waiting_bytes_ * reader_count;
+  backlog->second -= input_bytes;
+  total_waiting_bytes_ -= input_bytes;
+  co_return std::move(slot);
+}
+
 Task<Status> MapStage::run_attempt(size_t split_index) {
   const PlannedSplit& planned = context_.plan.splits[split_index];
-  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await context_.source->acquire_slot(context_, split_index));
+  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await acquire_slot(split_index));
   Semaphore::Permit memory;
   if (planned.is_sent_by_driver) memory = co_await context_.resources.streaming_memory.acquire(planned.input_bytes);
   std::vector<NodeName> readers = context_.source->list_readers(context_, split_index);
@@ -207,6 +227,7 @@ Task<Status> MapStage::run_attempt(size_t split_index) {
 
 Task<Result<MapSplit>> MapStage::make_request(size_t split_index, uint32_t attempt) {
   MapSplit request{context_.load, {static_cast<uint32_t>(split_index), attempt}};
+  request.is_urgent = splits_[split_index].is_urgent;
   if (const auto& plan = plans_[get_table_index(split_index)]) request.plan_hash = plan->get_plan_hash();
   SIDEDB_CO_ASSIGN(request.input,
                    co_await context_.source->make_input(context_, split_index, splits_[split_index].starts_in_quotes));

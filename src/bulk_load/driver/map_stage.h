@@ -51,6 +51,7 @@ class MapStage {
   };
   struct SplitState {
     uint32_t attempt_count = 0;
+    bool is_urgent = false;  // see MapSplit
     // Known once every preceding split of the file has a summary.
     std::optional<bool> starts_in_quotes;
     uint64_t first_line = 1;
@@ -72,6 +73,8 @@ class MapStage {
 
   size_t get_table_index(size_t split_index) const { return context_.plan.splits[split_index].table_index; }
   bool needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const;
+  // Also sets the split's is_urgent.
+  Task<Result<LoaderPool::Slot>> acquire_slot(size_t split_index);
   Task<Status> run_attempt(size_t split_index);
   Task<Result<MapSplit>> make_request(size_t split_index, uint32_t attempt);
   Status verify_attempts_from(size_t split_index);
@@ -85,6 +88,9 @@ class MapStage {
   std::vector<PartitionSize> partition_sizes_;
   uint64_t rejected_record_count_ = 0;
   std::map<size_t, std::set<RejectedKey>> rejected_keys_;  // by table index
+  // The input of the attempts that wait for a slot: by their readers, and in all.
+  std::map<std::vector<NodeName>, uint64_t> waiting_bytes_;
+  uint64_t total_waiting_bytes_ = 0;
   RetryLimit retry_limit_;
   TaskRunner<MapSplit> task_runner_;
 };

@@ -20,6 +20,8 @@ struct TaskResources {
   Executor& compute_pool;
   SpillDirectory spill_directory;
   const NodeName loader_name;
+  Executor* urgent_pool = nullptr;  // of normal priority; only on a worker host
+  std::atomic<uint64_t> urgent_task_count = 0;
   std::atomic<uint64_t> shuffled_bytes = 0;  // fetched from other loaders
   Semaphore working_memory{budget.working_bytes};
   MemoryQuota queued_tasks{budget.queue_bytes};

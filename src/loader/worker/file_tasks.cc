@@ -6,6 +6,7 @@
 #include "loader/request_checks.h"
 #include "loader/worker/map_task.h"
 #include "loader/worker/peer_call.h"
+#include "runtime/thread_priority.h"
 
 namespace sidedb {
 
@@ -67,7 +68,9 @@ Task<Result<MapOutput>> FileTasks::map_input(const MapSplit& request, const Tabl
   }
   const MapSpillOptions spill_options{&resources_.spill_directory, resources_.budget.get_map_buffer_bytes(),
                                       &is_canceled_};
-  co_return co_await run_blocking(resources_.compute_pool, [&] {
+  const bool is_urgent = request.is_urgent && resources_.urgent_pool != nullptr && is_bulk_priority_raised();
+  resources_.urgent_task_count += is_urgent;
+  co_return co_await run_blocking(is_urgent ? *resources_.urgent_pool : resources_.compute_pool, [&] {
     return split.text ? run_map_task(request, plan, split, *std::move(split.text), spill_options)
                       : run_map_task(request, plan, split, *file.text, spill_options);
   });
