@@ -77,7 +77,7 @@ def create_page_server_host(shape: Shape, index: int) -> Host:
 def format_primary_settings(shape: Shape, core_count: int) -> dict[str, int]:
     memory_bytes = core_count * shape.memory_bytes_per_core
     return {
-        "thread_count": max(1, core_count // 2),
+        "thread_count": max(1, core_count * 3 // 4),
         "cache_bytes": memory_bytes * 3 // 8,
         "memory_bytes": memory_bytes // 4,
     }

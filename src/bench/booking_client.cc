@@ -2,12 +2,14 @@
 
 #include <absl/container/inlined_vector.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/prctl.h>
 
 #include <future>
 
 #include "bench/booking_transactions.h"
 #include "bench/parallel.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/thread_priority.h"
 
 namespace sidedb {
@@ -31,6 +33,8 @@ struct PipelineConnection {
   size_t sent_count = 0;
   size_t answered_count = 0;
   std::optional<Error> error;
+  bool is_watched = false;   // by its thread's epoll instance
+  bool is_readable = false;  // and not read since
 };
 
 Result<std::unique_ptr<PipelineConnection>> open_connection(const std::string& url) {
@@ -83,6 +87,7 @@ class BookingClient::Worker {
       : client_(client), night_(client.night_), options_(std::move(options)), workload_(night_) {}
 
   Status connect_all() {
+    if (!epoll_.is_open()) return make_error(ErrorCode::kInsufficientResources, "cannot create an epoll instance");
     SIDEDB_ASSIGN(idle_, open_connections(options_.url, options_.connection_count));
     return Ok{};
   }
@@ -138,6 +143,8 @@ class BookingClient::Worker {
       night_.sent_writes.add_transaction(transaction.record);
       PipelineConnection& pipeline = *busy_.emplace_back(std::move(idle_.back()));
       idle_.pop_back();
+      if (!std::exchange(pipeline.is_watched, true)) control_epoll(EPOLL_CTL_ADD, pipeline);
+      pipeline.is_readable = false;
       pipeline.transaction = transaction;
       pipeline.calls = list_statement_calls(transaction);
       pipeline.sent_count = pipeline.answered_count = 0;
@@ -145,17 +152,34 @@ class BookingClient::Worker {
     }
   }
 
-  void receive_results(double timeout_seconds) {
-    descriptors_.clear();
-    for (const auto& pipeline : busy_) descriptors_.push_back({PQsocket(pipeline->connection.get_handle()), POLLIN, 0});
-    const timespec timeout{0, static_cast<long>(std::max(timeout_seconds, 0.0) * 1e9)};
-    ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr);
+  // It fails only for a socket that libpq has closed, whose connection receive_results() then drops.
+  void control_epoll(int operation, PipelineConnection& pipeline) {
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = &pipeline}};
+    epoll_ctl(epoll_.get_number(), operation, PQsocket(pipeline.connection.get_handle()), &event);
+  }
 
+  // The timeout of epoll_wait() is in milliseconds, which is too coarse for the arrivals.
+  void mark_readable_connections(double timeout_seconds) {
+    pollfd descriptor{epoll_.get_number(), POLLIN, 0};
+    const timespec timeout{0, static_cast<long>(std::max(timeout_seconds, 0.0) * 1e9)};
+    if (ppoll(&descriptor, 1, &timeout, nullptr) <= 0) return;
+    const int event_count = epoll_wait(epoll_.get_number(), events_.data(), events_.size(), 0);
+    for (const epoll_event& event : std::span(events_).first(std::max(event_count, 0))) {
+      auto& pipeline = *static_cast<PipelineConnection*>(event.data.ptr);
+      // Only a busy connection is read, so an idle one that its server has closed would end every wait.
+      if (!std::exchange(pipeline.is_readable, true)) continue;
+      control_epoll(EPOLL_CTL_DEL, pipeline);
+      pipeline.is_watched = false;
+    }
+  }
+
+  void receive_results(double timeout_seconds) {
+    mark_readable_connections(timeout_seconds);
     const double oldest_allowed_send_time = night_.get_time() - kTransactionTimeoutSeconds;
     for (size_t i = busy_.size(); i-- > 0;) {
       PipelineConnection& pipeline = *busy_[i];
       TransactionRecord& record = pipeline.transaction.record;
-      const bool has_ended = descriptors_[i].revents != 0 && read_results(pipeline);
+      const bool has_ended = std::exchange(pipeline.is_readable, false) && read_results(pipeline);
       if (has_ended && !pipeline.error) {
         end_transaction(record, TransactionOutcome::kCommitted, "");
         idle_.push_back(std::move(busy_[i]));
@@ -221,7 +245,8 @@ class BookingClient::Worker {
   Connections busy_;
   std::future<Result<Connections>> reconnection_;
   double next_reconnect_time_ = 0;
-  std::vector<pollfd> descriptors_;  // parallel to busy_
+  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  std::vector<epoll_event> events_ = std::vector<epoll_event>(options_.connection_count);
 };
 
 BookingClient::BookingClient(NightState& night) : night_(night) {}
