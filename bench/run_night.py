@@ -37,7 +37,7 @@ SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "failed_loads", "wrong_answers", "page_cache_percent"],
     ["p99_ratio", "refresh_p99_ratio", "commit_p99_ratio", "worst_window_p99_ms", "publish_second_p99_ms"],
     ["initial_load_rows_per_second", "load_rows_per_second", "scan_rows_per_second", "slowest_query_seconds"],
-    ["load_rows_per_second_with_merges", "merged_bytes", "deferred_merged_bytes"],
+    ["median_query_seconds", "load_rows_per_second_with_merges", "merged_bytes", "deferred_merged_bytes"],
     ["stored_bytes_per_row", "final_stored_bytes_per_row"],
 ]
 

@@ -254,14 +254,16 @@ void add_merge_figures(const ClusterConfig& cluster, const NightMeasurements& ni
 void add_scan_figures(uint64_t table_rows, const std::vector<QueryRecord>& queries, const NightPeriod& period,
                       NightFigures& figures) {
   size_t query_count = 0;
-  double slowest_query_seconds = 0;
+  std::vector<float> query_seconds;
   for (const QueryRecord& query : queries) {
     query_count += period.contains(query.end_time);
-    slowest_query_seconds = std::max(slowest_query_seconds, query.end_time - query.begin_time);
+    query_seconds.push_back(static_cast<float>(query.end_time - query.begin_time));
   }
+  const LatencyDistribution durations(std::move(query_seconds));
   figures["scan_rows_per_second"] = round_figure(table_rows * query_count / period.get_seconds());
   figures["completed_queries"] = query_count;
-  figures["slowest_query_seconds"] = round_figure(slowest_query_seconds);
+  figures["median_query_seconds"] = round_figure(durations.get_percentile(50));
+  figures["slowest_query_seconds"] = round_figure(durations.get_percentile(100));
 }
 
 NightFigures describe_faults(const NightMeasurements& night) {
