@@ -122,10 +122,12 @@ Task<> QueryProcessor::serve_messages() {
 }
 
 Task<Status> QueryProcessor::deliver_notifications() {
+  // Thousands of idle listeners can have the same notifications, so each buffers only a part of them.
+  constexpr uint64_t kNotificationChunkBytes = uint64_t{64} << 10;
   while (true) {
     const bool has_input = co_await channel_.wait_for_input();
     if (has_input) co_return Ok{};
-    handler_.append_notifications(channel_.get_output());
+    handler_.append_notifications(channel_.get_output(), kNotificationChunkBytes);
     SIDEDB_CO_TRY(co_await flush_output());
   }
 }
@@ -565,7 +567,7 @@ void QueryProcessor::append_ready_for_query() {
       block_loss_ == BlockLoss::kUnreported ? TransactionStatus::kInTransaction : handler_.get_transaction_status();
   if (status == TransactionStatus::kIdle) {
     portals_.close_transaction_portals();
-    handler_.append_notifications(channel_.get_output());
+    handler_.append_notifications(channel_.get_output(), UINT64_MAX);
   }
   for (const SessionSettings::Setting& setting : settings_.take_unreported_settings()) {
     MessageBuilder(channel_.get_output(), kParameterStatus).add_string(setting.name).add_string(setting.value);

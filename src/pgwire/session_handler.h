@@ -164,8 +164,9 @@ class SessionHandler {
   // The start of the open transaction as a timestamptz, or nullopt if there is none.
   virtual std::optional<int64_t> get_transaction_start() const { return std::nullopt; }
   virtual bool is_listening() const { return false; }
-  // Appends a NotificationResponse for each that has arrived. It is called only between transactions.
-  virtual void append_notifications(std::string& /*output*/) {}
+  // Appends a NotificationResponse for each that has arrived, up to about limit_bytes. It is called only between
+  // transactions.
+  virtual void append_notifications(std::string& /*output*/, uint64_t /*limit_bytes*/) {}
   // Called periodically, also while a call is pending. An error terminates the connection.
   virtual Status check_may_continue() const { return Ok{}; }
 

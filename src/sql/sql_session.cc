@@ -94,10 +94,10 @@ class SqlSession final : public BaseSession, public RestorableSession {
     return access != nullptr && access->is_listening();
   }
 
-  void append_notifications(std::string& output) override {
+  void append_notifications(std::string& output, uint64_t limit_bytes) override {
     NotificationAccess* access = engine_->find_notifications();
     if (access == nullptr) return;
-    access->take_notifications([&](const Notification& notification) {
+    access->take_notifications(limit_bytes, [&](const Notification& notification) {
       append_notification_message(output, notification.process_id, notification.channel, notification.payload);
     });
   }

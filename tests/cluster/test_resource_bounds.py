@@ -195,7 +195,6 @@ def test_offloaded_statements_share_descriptors(start_cluster, connect):
     check_limit("the count of new descriptors", len(os.listdir(descriptor_directory)) - initial_count, 8)
 
 
-@expect_exceeded_limit("a shared notification is counted once for each listener")
 def test_listener_receives_a_large_transaction_beside_many_listeners(start_cluster, connect):
     notification_count = 4000
     cluster = start_cluster()

@@ -115,3 +115,14 @@ def test_scan_endpoint_refuses_notifications(cluster, statement):
         with pytest.raises((psycopg.errors.ReadOnlySqlTransaction, psycopg.errors.FeatureNotSupported)):
             scan.execute(statement)
         assert scan.execute("SELECT pg_listening_channels()").fetchall() == []
+
+
+def test_idle_listener_receives_its_channels_of_large_commits_in_order(connect):
+    listener, sender = connect(), connect()
+    listener.execute("LISTEN c0; LISTEN c2")
+    for first in (0, 6000):
+        sender.execute(
+            f"SELECT count(pg_notify('c' || n % 3, n::text)) FROM generate_series({first}, {first + 5999}) n"
+        )
+    received = [(each.channel, each.payload) for each in listener.notifies(timeout=100, stop_after=8000)]
+    assert received == [(f"c{n % 3}", str(n)) for n in range(12_000) if n % 3 != 1]

@@ -1,5 +1,7 @@
 #include "primary/notifications/notification_hub.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace sidedb {
 namespace {
 
@@ -8,6 +10,12 @@ constexpr uint64_t kMaximumTotalBacklogBytes = uint64_t{1} << 30;
 constexpr uint64_t kGuaranteedBacklogBytes = uint64_t{256} << 10;
 
 }  // namespace
+
+void NotificationListener::post_wakeup() {
+  loop.post([self = shared_from_this()] {
+    if (self->wake_session) self->wake_session();
+  });
+}
 
 void NotificationHub::add_listener(ObjectId database, const std::string& channel,
                                    NotificationListenerPointer listener) {
@@ -23,36 +31,51 @@ void NotificationHub::remove_listener(ObjectId database, const std::string& chan
   if (listeners.empty()) listeners_.erase({database, channel});
 }
 
-void NotificationHub::append_to_backlog(const NotificationListenerPointer& listener,
-                                        const NotificationPointer& notification) {
-  const uint64_t size_bytes = estimate_notification_bytes(*notification);
+void NotificationHub::append_to_backlog(NotificationListener& listener, const NotificationBatchPointer& batch) {
+  if (!listener.backlog.empty() && listener.backlog.back() == batch) return;
   const uint64_t limit_bytes =
       total_backlog_bytes_ > kMaximumTotalBacklogBytes ? kGuaranteedBacklogBytes : kMaximumBacklogBytes;
-  if (listener->backlog_bytes + size_bytes > limit_bytes) listener->has_overflowed = true;
-  if (listener->has_overflowed) return;
-  if (listener->backlog.empty()) {
-    listener->loop.post([listener] {
-      if (listener->wake_session) listener->wake_session();
-    });
-  }
-  listener->backlog.push_back(notification);
-  listener->backlog_bytes += size_bytes;
-  total_backlog_bytes_ += size_bytes;
+  if (listener.backlog_bytes + batch->size_bytes > limit_bytes) listener.has_overflowed = true;
+  if (listener.has_overflowed) return;
+  if (listener.backlog.empty()) listener.post_wakeup();
+  listener.backlog.push_back(batch);
+  listener.backlog_bytes += batch->size_bytes;
+  total_backlog_bytes_ += sizeof batch + (batch->listener_count++ == 0 ? batch->size_bytes : 0);
 }
 
-void NotificationHub::publish_notifications(ObjectId database, std::span<const NotificationPointer> notifications) {
+void NotificationHub::publish_notifications(ObjectId database, std::vector<NotificationPointer> notifications) {
+  const auto batch = std::make_shared<NotificationBatch>(std::move(notifications));
+  absl::flat_hash_set<std::string_view> channels;
+  for (const NotificationPointer& notification : batch->notifications) {
+    batch->size_bytes += estimate_notification_bytes(*notification);
+    channels.insert(notification->channel);
+  }
   const std::scoped_lock lock(mutex_);
-  for (const NotificationPointer& notification : notifications) {
-    const auto listeners = listeners_.find({database, notification->channel});
+  for (const std::string_view channel : channels) {
+    const auto listeners = listeners_.find({database, std::string(channel)});
     if (listeners == listeners_.end()) continue;
-    for (const NotificationListenerPointer& listener : listeners->second) append_to_backlog(listener, notification);
+    for (const NotificationListenerPointer& listener : listeners->second) append_to_backlog(*listener, batch);
   }
 }
 
-std::vector<NotificationPointer> NotificationHub::take_backlog(NotificationListener& listener) {
+std::vector<NotificationBatchPointer> NotificationHub::list_batches(NotificationListener& listener,
+                                                                    uint64_t minimum_bytes) {
   const std::scoped_lock lock(mutex_);
-  total_backlog_bytes_ -= std::exchange(listener.backlog_bytes, 0);
-  return std::exchange(listener.backlog, {});
+  std::vector<NotificationBatchPointer> batches;
+  for (uint64_t size_bytes = 0; size_bytes < minimum_bytes && batches.size() < listener.backlog.size();) {
+    size_bytes += batches.emplace_back(listener.backlog[batches.size()])->size_bytes;
+  }
+  return batches;
+}
+
+bool NotificationHub::remove_batches(NotificationListener& listener, size_t batch_count) {
+  const std::scoped_lock lock(mutex_);
+  for (; batch_count > 0 && !listener.backlog.empty(); --batch_count, listener.backlog.pop_front()) {
+    const NotificationBatchPointer& batch = listener.backlog.front();
+    listener.backlog_bytes -= batch->size_bytes;
+    total_backlog_bytes_ -= sizeof batch + (--batch->listener_count == 0 ? batch->size_bytes : 0);
+  }
+  return !listener.backlog.empty();
 }
 
 }  // namespace sidedb

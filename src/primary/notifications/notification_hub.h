@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "common/ids.h"
@@ -20,11 +21,22 @@ inline uint64_t estimate_notification_bytes(const Notification& notification) {
   return kOverheadBytes + notification.channel.size() + notification.payload.size();
 }
 
+// The notifications of one commit. All listeners of any of their channels share it.
+struct NotificationBatch {
+  std::vector<NotificationPointer> notifications;
+  uint64_t size_bytes = 0;
+  size_t listener_count = 0;  // of the backlogs that have it; the hub's mutex guards it
+};
+using NotificationBatchPointer = std::shared_ptr<NotificationBatch>;
+
 // The hub's mutex guards the fields after wake_session.
-struct NotificationListener {
-  EventLoop& loop;
+struct NotificationListener : std::enable_shared_from_this<NotificationListener> {
+  explicit NotificationListener(std::function<void()> wake) : wake_session(std::move(wake)) {}
+  void post_wakeup();
+
+  EventLoop& loop = get_current_loop();
   std::function<void()> wake_session;  // belongs to loop; null once the session has ended
-  std::vector<NotificationPointer> backlog;
+  std::deque<NotificationBatchPointer> backlog;
   uint64_t backlog_bytes = 0;
   std::atomic<bool> has_overflowed = false;
 };
@@ -37,16 +49,19 @@ class NotificationHub {
   // listener is not on channel yet.
   void add_listener(ObjectId database, const std::string& channel, NotificationListenerPointer listener);
   void remove_listener(ObjectId database, const std::string& channel, const NotificationListenerPointer& listener);
-  void publish_notifications(ObjectId database, std::span<const NotificationPointer> notifications);
-  std::vector<NotificationPointer> take_backlog(NotificationListener& listener);
+  void publish_notifications(ObjectId database, std::vector<NotificationPointer> notifications);
+  // The oldest batches of the backlog, which keeps them, until they have minimum_bytes.
+  std::vector<NotificationBatchPointer> list_batches(NotificationListener& listener, uint64_t minimum_bytes);
+  // Removes up to batch_count of the oldest batches. Returns whether others remain.
+  bool remove_batches(NotificationListener& listener, size_t batch_count);
 
  private:
-  void append_to_backlog(const NotificationListenerPointer& listener, const NotificationPointer& notification);
+  void append_to_backlog(NotificationListener& listener, const NotificationBatchPointer& batch);
 
   std::mutex mutex_;
   // By database and channel.
   absl::flat_hash_map<std::pair<ObjectId, std::string>, std::vector<NotificationListenerPointer>> listeners_;
-  uint64_t total_backlog_bytes_ = 0;
+  uint64_t total_backlog_bytes_ = 0;  // each batch counts once
 };
 
 }  // namespace sidedb

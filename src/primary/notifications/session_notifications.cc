@@ -15,7 +15,7 @@ SessionNotifications::~SessionNotifications() {
   if (!listener_) return;
   leave_channels("");
   listener_->wake_session = nullptr;
-  hub_.take_backlog(*listener_);
+  hub_.remove_batches(*listener_, SIZE_MAX);
 }
 
 Status SessionNotifications::add_action(ActionKind kind, Notification notification) {
@@ -40,7 +40,7 @@ Status SessionNotifications::send_notification(Notification notification) {
 Status SessionNotifications::listen(std::string channel, std::function<void()> wake_session) {
   if (channels_.size() >= kMaximumChannelCount && !channels_.contains(channel))
     return make_error(ErrorCode::kProgramLimitExceeded, "the session listens on {} channels", channels_.size());
-  if (!listener_) listener_ = std::make_shared<NotificationListener>(get_current_loop(), std::move(wake_session));
+  if (!listener_) listener_ = std::make_shared<NotificationListener>(std::move(wake_session));
   return add_action(ActionKind::kListen, {.channel = std::move(channel)});
 }
 
@@ -76,17 +76,26 @@ void SessionNotifications::commit_actions() {
     if (kind == ActionKind::kListen && channels_.insert(channel).second)
       hub_.add_listener(database_, channel, listener_);
   }
-  if (!notifications.empty()) hub_.publish_notifications(database_, notifications);
+  if (!notifications.empty()) hub_.publish_notifications(database_, std::move(notifications));
 }
 
-void SessionNotifications::take_notifications(const std::function<void(const Notification&)>& consume) {
+void SessionNotifications::take_notifications(uint64_t limit_bytes,
+                                              const std::function<void(const Notification&)>& consume) {
   if (!listener_) return;
-  const std::vector<NotificationPointer> backlog = hub_.take_backlog(*listener_);
-  if (backlog.empty()) return;
+  const std::vector<NotificationBatchPointer> batches = hub_.list_batches(*listener_, limit_bytes);
+  if (batches.empty()) return;
   session_.observe_latest_commit();
-  for (const NotificationPointer& notification : backlog) {
-    if (channels_.contains(notification->channel)) consume(*notification);
+  size_t batch_index = 0;
+  for (uint64_t size_bytes = 0; batch_index < batches.size() && size_bytes < limit_bytes;) {
+    const std::vector<NotificationPointer>& notifications = batches[batch_index]->notifications;
+    const Notification& notification = *notifications[next_notification_index_];
+    size_bytes += estimate_notification_bytes(notification);
+    if (channels_.contains(notification.channel)) consume(notification);
+    if (++next_notification_index_ < notifications.size()) continue;
+    next_notification_index_ = 0;
+    ++batch_index;
   }
+  if (hub_.remove_batches(*listener_, batch_index)) listener_->post_wakeup();
 }
 
 Status SessionNotifications::check_backlog() const {

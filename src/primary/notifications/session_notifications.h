@@ -24,7 +24,7 @@ class SessionNotifications final : public NotificationAccess {
   Status unlisten(std::string channel) override;
   std::vector<std::string> list_channels() const override { return {channels_.begin(), channels_.end()}; }
   bool is_listening() const override { return !channels_.empty(); }
-  void take_notifications(const std::function<void(const Notification&)>& consume) override;
+  void take_notifications(uint64_t limit_bytes, const std::function<void(const Notification&)>& consume) override;
   Status check_backlog() const override;
 
   size_t get_action_count() const { return actions_.size(); }
@@ -48,6 +48,7 @@ class SessionNotifications final : public NotificationAccess {
   EngineSession& session_;
   const ObjectId database_;
   NotificationListenerPointer listener_;  // null before the first LISTEN
+  size_t next_notification_index_ = 0;    // in the oldest batch of the backlog
   std::set<std::string> channels_;
   std::vector<Action> actions_;
   absl::flat_hash_set<std::pair<std::string_view, std::string_view>> sent_notifications_;  // they view actions_
