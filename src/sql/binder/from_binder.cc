@@ -149,6 +149,7 @@ class FromBinder {
     size_t slot = context_.allocate_slots(results.size());
     source.calls.push_back({call, slot, results.size()});
     std::vector<Target> current_columns;
+    current_columns.reserve(results.size());
     for (const ResultColumn& result : results)
       current_columns.push_back({result.name, make_slot_reference(result.type, slot++)});
     std::ranges::move(expose_function_columns(context_, scope, *call, current_columns, use),
