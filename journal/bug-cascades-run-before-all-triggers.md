@@ -8,4 +8,5 @@
 
 **Cost.** A statement with both binds its foreign keys again after each trigger. That was not measured.
 
-**Test.** The end of `tests/sql/triggers.sql`.
+**Test.** The end of `tests/sql/triggers.sql`. Random foreign keys, triggers that write and statements were also compared with PostgreSQL. The old code differed in 19 of 1,193 cases, once in the
+tables' rows. The new code differed in 2 of 3,411, only in the order of the triggers' calls. In the one that was traced, PostgreSQL visited updated children in their physical order.

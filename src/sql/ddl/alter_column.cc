@@ -17,7 +17,7 @@ namespace {
 
 // Gives the existing rows the default of a new column. Only a volatile one is stored in each row.
 Task<Status> fill_column(DdlContext& context, ObjectId table, ColumnId id) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
   const Column& column = definition->get_column(id);
   if (column.is_generated()) co_return co_await rewrite_table(context, *definition);
   const CatalogPointer catalog = context.get_catalog();
@@ -154,7 +154,7 @@ Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__Alte
     SIDEDB_CO_ASSIGN(declaration.column.default_value,
                      build_column_default(context, declaration.column, *declaration.default_expression));
   }
-  Table definition = *context.get_table(table);
+  SIDEDB_CO_ASSIGN(Table definition, context.copy_table(table));
   const bool is_skipped = command.missing_ok != 0 && definition.find_column(declaration.column.name) != nullptr;
   const Result<ColumnId> column = append_column(definition, std::move(declaration.column));
   if (!column) co_return context.fail_unless_skipped(column.get_error(), is_skipped);
@@ -168,7 +168,7 @@ Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__Alte
 }
 
 Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
   SIDEDB_CO_ASSIGN(const size_t column_index, resolve_column_name(*definition, command.name));
   const ColumnEditor editor(context, definition, column_index);
   switch (command.subtype) {

@@ -116,11 +116,11 @@ Status fix_check_types(const DdlContext& context, const Table& original, ColumnI
 
 Task<Status> revalidate_foreign_keys(DdlContext& context, ObjectId table, std::span<const ColumnId> changed_columns,
                                      std::span<const ColumnId> rewritten_columns) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
   std::set<ObjectId> children(definition->referencing_tables.begin(), definition->referencing_tables.end());
   children.insert(table);
   for (const ObjectId child_id : children) {
-    const std::shared_ptr<const Table> child = context.get_table(child_id);
+    SIDEDB_CO_ASSIGN(const auto child, context.get_table(child_id));
     for (const ForeignKey& key : child->foreign_keys) {
       const auto uses_any_column = [&](std::span<const ColumnId> columns) {
         return (child_id == table && has_common_column(key.columns, columns)) ||
@@ -129,7 +129,8 @@ Task<Status> revalidate_foreign_keys(DdlContext& context, ObjectId table, std::s
       if (!uses_any_column(changed_columns)) continue;
       SIDEDB_CO_TRY(co_await context.lock_table(child_id));
       SIDEDB_CO_TRY(co_await context.lock_table(key.referenced_table));
-      SIDEDB_CO_TRY(check_foreign_key_types(*child, key, *context.get_table(key.referenced_table)));
+      SIDEDB_CO_ASSIGN(const auto parent, context.get_table(key.referenced_table));
+      SIDEDB_CO_TRY(check_foreign_key_types(*child, key, *parent));
       if (uses_any_column(rewritten_columns) && key.is_validated)
         SIDEDB_CO_TRY(co_await validate_foreign_key(context, child_id, key.id));
     }
@@ -151,7 +152,8 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
     co_return Error{ErrorCode::kFeatureNotSupported, "cannot alter type of a column used in a trigger definition"};
   if (column.is_generated() && definition.raw_default != nullptr)
     co_return make_unsupported_error("USING in a type change of a generated column");
-  RowExpressions expressions(context.get_table(table));
+  SIDEDB_CO_ASSIGN(const auto current_table, context.get_table(table));
+  RowExpressions expressions(current_table);
   Table new_table = *expressions.get_reference().table;
   Column& new_column = new_table.columns[new_table.get_column_index(column.id)];
   SIDEDB_CO_TRY(set_column_type(context, new_column, definition));
@@ -218,11 +220,11 @@ Task<Result<bool>> change_column_type(DdlContext& context, const Table& original
 
 Task<Status> change_column_types(DdlContext& context, ObjectId table,
                                  std::span<const PgQuery__AlterTableCmd* const> commands) {
-  const std::shared_ptr<const Table> original = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto original, context.get_table(table));
   std::vector<ColumnId> changed_columns;
   std::vector<ColumnId> rewritten_columns;
   for (const PgQuery__AlterTableCmd* command : commands) {
-    const std::shared_ptr<const Table> current = context.get_table(table);
+    SIDEDB_CO_ASSIGN(const auto current, context.get_table(table));
     SIDEDB_CO_ASSIGN(const size_t column_index, resolve_column_name(*current, command->name));
     const Column& column = current->columns[column_index];
     if (std::ranges::count(changed_columns, column.id) > 0)
@@ -233,10 +235,10 @@ Task<Status> change_column_types(DdlContext& context, ObjectId table,
     if (is_rewritten) rewritten_columns.push_back(column.id);
   }
 
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
   for (const CheckConstraint& check : definition->checks) {
     if (!has_common_column(check.columns, changed_columns)) continue;
-    SIDEDB_CO_TRY(RowExpressions(context.get_table(table)).bind_check(*context.get_catalog(), check));
+    SIDEDB_CO_TRY(RowExpressions(definition).bind_check(*context.get_catalog(), check));
     if (check.is_validated) SIDEDB_CO_TRY(co_await validate_check(context, table, check));
   }
   co_return co_await revalidate_foreign_keys(context, table, changed_columns, rewritten_columns);

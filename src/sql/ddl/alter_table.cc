@@ -95,7 +95,7 @@ TableLockMode get_lock_mode(const PgQuery__AlterTableCmd& command) {
 }
 
 Task<Status> drop_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
   const Result<size_t> column_index = resolve_column_name(*definition, command.name);
   if (!column_index) co_return context.fail_unless_skipped(column_index.get_error(), command.missing_ok != 0);
   ObjectDropper dropper(context, command.behavior);
@@ -103,20 +103,22 @@ Task<Status> drop_column(DdlContext& context, ObjectId table, const PgQuery__Alt
 }
 
 Task<Status> drop_constraint(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {
-  if (const auto definition = context.get_table(table); !has_constraint(*definition, command.name)) {
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
+  if (!has_constraint(*definition, command.name)) {
     co_return context.fail_unless_skipped(make_missing_constraint_error(*definition, command.name),
                                           command.missing_ok != 0);
   }
-  for (const auto definition = context.get_table(table); const ForeignKey& key : definition->foreign_keys) {
-    if (key.name == command.name)
-      SIDEDB_CO_TRY(context.check_table_not_in_use(*context.get_table(key.referenced_table)));
+  for (const ForeignKey& key : definition->foreign_keys) {
+    if (key.name != command.name) continue;
+    SIDEDB_CO_ASSIGN(const auto parent, context.get_table(key.referenced_table));
+    SIDEDB_CO_TRY(context.check_table_not_in_use(*parent));
   }
   ObjectDropper dropper(context, command.behavior);
   co_return co_await dropper.drop_constraint(table, command.name);
 }
 
 Task<Status> validate_constraint(DdlContext& context, ObjectId table, std::string_view name) {
-  Table definition = *context.get_table(table);
+  SIDEDB_CO_ASSIGN(Table definition, context.copy_table(table));
   if (!has_constraint(definition, name)) co_return make_missing_constraint_error(definition, name);
   const auto check = std::ranges::find(definition.checks, name, &CheckConstraint::name);
   const auto foreign_key = std::ranges::find(definition.foreign_keys, name, &ForeignKey::name);
@@ -134,7 +136,7 @@ Task<Status> validate_constraint(DdlContext& context, ObjectId table, std::strin
 }
 
 Status alter_constraint(const DdlContext& context, ObjectId table, const PgQuery__Constraint& constraint) {
-  Table definition = *context.get_table(table);
+  SIDEDB_ASSIGN(Table definition, context.copy_table(table));
   const std::string_view name = constraint.conname;
   if (!has_constraint(definition, name)) return make_missing_constraint_error(definition, name);
   const auto foreign_key = std::ranges::find(definition.foreign_keys, name, &ForeignKey::name);

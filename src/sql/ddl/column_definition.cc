@@ -185,7 +185,7 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
 }
 
 Status resolve_default_objects(const DdlContext& context, ObjectId table, ColumnId column) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_ASSIGN(const auto definition, context.get_table(table));
   const ColumnDefault& default_value = definition->get_column(column).default_value;
   if (default_value.kind != DefaultKind::kExpression) return Ok{};
   SIDEDB_ASSIGN(const std::string text,

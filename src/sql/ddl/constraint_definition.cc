@@ -45,13 +45,13 @@ Result<std::vector<ColumnId>> resolve_key_columns(const Table& table, const Cons
 }
 
 Task<Status> add_primary_key(DdlContext& context, ObjectId table, const ConstraintDeclaration& declaration) {
-  Table definition = *context.get_table(table);
+  SIDEDB_CO_ASSIGN(Table definition, context.copy_table(table));
   SIDEDB_CO_TRY(set_primary_key(context, definition, declaration));
   co_return co_await rewrite_table(context, std::move(definition));
 }
 
 Task<Status> add_unique_constraint(DdlContext& context, ObjectId table, const ConstraintDeclaration& declaration) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
   Index index{.name = std::string(declaration.name),
               .is_unique = true,
               .is_constraint = true,
@@ -70,7 +70,7 @@ Task<Status> add_unique_constraint(DdlContext& context, ObjectId table, const Co
 Status convert_index_to_constraint(DdlContext& context, ObjectId table, const ConstraintDeclaration& declaration) {
   if (declaration.is_primary_key()) return make_unsupported_error("PRIMARY KEY USING INDEX");
   SIDEDB_TRY(check_supported_fields(declaration.node->base, {"contype", "conname", "indexname"}));
-  Table definition = *context.get_table(table);
+  SIDEDB_ASSIGN(Table definition, context.copy_table(table));
   const std::string_view index_name = declaration.node->indexname;
   const auto index = std::ranges::find(definition.indexes, index_name, &Index::name);
   if (index == definition.indexes.end()) return context.make_missing_error({"", std::string(index_name)}, "index");
@@ -96,7 +96,7 @@ Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
                                     const ConstraintDeclaration& declaration) {
   const PgQuery__Constraint& node = *declaration.node;
   const CatalogPointer catalog = context.get_catalog();
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_ASSIGN(const auto definition, context.get_table(table));
   RowExpressions expressions(definition);
   SIDEDB_ASSIGN(const auto condition,
                 expressions.bind_check(*catalog, *node.raw_expr, context.get_bind_options(DefinitionKind::kNew)));
@@ -183,7 +183,8 @@ Task<Status> add_constraint(DdlContext& context, ObjectId table, const Constrain
 }
 
 Status add_check_definition(DdlContext& context, ObjectId table, CheckConstraint check) {
-  SIDEDB_TRY(check_constraint_name_unused(*context.get_table(table), check.name));
+  SIDEDB_ASSIGN(const auto old_definition, context.get_table(table));
+  SIDEDB_TRY(check_constraint_name_unused(*old_definition, check.name));
   check.id = ObjectId(context.get_next_id());
   return context.edit_table(table, [&](Table& definition) {
     definition.checks.insert(std::ranges::lower_bound(definition.checks, check.name, {}, &CheckConstraint::name),

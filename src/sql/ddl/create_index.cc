@@ -109,7 +109,7 @@ Task<Status> define_and_build_index(DdlContext& context, const PgQuery__IndexStm
   if (!is_online) {
     SIDEDB_CO_ASSIGN(const ObjectId id,
                      co_await context.lock_table(*statement.relation, TableLockMode::kShareRowExclusive));
-    table = context.get_table(id);
+    SIDEDB_CO_ASSIGN(table, context.get_table(id));
     SIDEDB_CO_TRY(context.check_table_not_in_use(*table));
   }
   SIDEDB_CO_ASSIGN(std::optional<Index> index, build_index_definition(context, *table, statement));

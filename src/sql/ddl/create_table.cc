@@ -95,7 +95,7 @@ class TableCreator {
  private:
   // They follow the sequences of serial columns, which they may name.
   Status add_defaults() {
-    Table table = *context_.get_table(id_);
+    SIDEDB_ASSIGN(Table table, context_.copy_table(id_));
     for (const auto& [id, expression] : defaults_) {
       Column& column = table.columns[table.get_column_index(id)];
       SIDEDB_ASSIGN(column.default_value, build_column_default(context_, column, *expression));
@@ -173,7 +173,8 @@ class TableCreator {
       for (ColumnId& column : index.expression_columns) column = map_column(like, column);
       for (ColumnId& column : index.included_columns) column = map_column(like, column);
       if (!like.includes(kComments)) index.comment = index.constraint_comment = "";
-      SIDEDB_CO_TRY(assign_index_name(context_, *context_.get_table(id_), index));
+      SIDEDB_CO_ASSIGN(const auto table, context_.get_table(id_));
+      SIDEDB_CO_TRY(assign_index_name(context_, *table, index));
       SIDEDB_CO_TRY(co_await build_index(context_, id_, std::move(index)));
     }
     co_return Ok{};

@@ -188,7 +188,8 @@ Task<Result<ObjectId>> DdlContext::lock_table(const PgQuery__RangeVar& name, Tab
 }
 
 Task<Status> DdlContext::lock_table(ObjectId table) {
-  return lock_map(get_table(table)->id, TableLockMode::kAccessExclusive);
+  SIDEDB_CO_ASSIGN(const auto definition, get_table(table));
+  co_return co_await lock_map(definition->id, TableLockMode::kAccessExclusive);
 }
 
 Task<Status> DdlContext::lock_view(const View& view) {
@@ -207,21 +208,30 @@ Error DdlContext::make_missing_error(const QualifiedName& name, std::string_view
                     "{} \"{}\" does not exist", noun, name);
 }
 
-std::shared_ptr<const Table> DdlContext::get_table(ObjectId table) const {
+Result<std::shared_ptr<const Table>> DdlContext::get_table(ObjectId table) const {
   std::shared_ptr<const Table> definition = get_catalog()->find_table(table);
-  SIDEDB_CHECK(definition != nullptr, "table with object id {} does not exist", table);
+  if (!definition)
+    return make_error(ErrorCode::kUndefinedTable, "table with OID {} does not exist", compute_oid(table));
   return definition;
+}
+
+Result<Table> DdlContext::copy_table(ObjectId table) const {
+  SIDEDB_ASSIGN(const auto definition, get_table(table));
+  return *definition;
 }
 
 Status DdlContext::change_catalog(CatalogChange change) const {
   if (session_.call_depth > 0) SIDEDB_TRY(check_no_statement_depends(session_, *get_catalog(), change));
   if (auto* put = std::get_if<PutTable>(&change)) {
     update_environment(*get_catalog(), put->table);
-    if (!put->table.triggers.empty()) follow_column_renames(*get_table(put->table.get_object_id()), put->table);
+    if (!put->table.triggers.empty()) {
+      SIDEDB_ASSIGN(const auto previous, get_table(put->table.get_object_id()));
+      follow_column_renames(*previous, put->table);
+    }
   }
   if (auto* put = std::get_if<PutTable>(&change); put != nullptr && !put->table.pending_indexes.empty()) {
     Table& table = put->table;
-    const std::shared_ptr<const Table> previous = get_table(table.get_object_id());
+    SIDEDB_ASSIGN(const auto previous, get_table(table.get_object_id()));
     std::erase_if(table.pending_indexes, [&](const Index& index) { return !does_index_fit(index, *previous, table); });
   }
   if (!session_.connection.get_settings().get_temporary_schema().empty())
@@ -233,7 +243,7 @@ Status DdlContext::change_catalog(CatalogChange change) const {
 }
 
 Status DdlContext::edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const {
-  Table definition = *get_table(table);
+  SIDEDB_ASSIGN(Table definition, copy_table(table));
   edit(definition);
   return change_catalog(PutTable{std::move(definition)});
 }

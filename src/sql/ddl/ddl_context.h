@@ -59,8 +59,9 @@ class DdlContext {
 
   // Unused until the next change of the catalog.
   uint32_t get_next_id() const { return get_catalog()->last_object_id + 1; }
-  // The table exists.
-  std::shared_ptr<const Table> get_table(ObjectId table) const;
+  // kUndefinedTable if an earlier step of the statement has dropped it.
+  Result<std::shared_ptr<const Table>> get_table(ObjectId table) const;
+  Result<Table> copy_table(ObjectId table) const;
   // A PutTable loses the pending indexes that no longer fit the table, whose builds then fail. A new relation gets
   // the current user as its owner.
   Status change_catalog(CatalogChange change) const;

@@ -15,11 +15,12 @@ namespace sidedb {
 namespace {
 
 Task<Status> truncate_table(DdlContext& context, ObjectId table, bool restarts_sequences) {
-  Table truncated = *context.get_table(table);
+  SIDEDB_CO_ASSIGN(Table truncated, context.copy_table(table));
   ++truncated.truncation_count;
   SIDEDB_CO_TRY(replace_maps(context, std::move(truncated)));
   if (!restarts_sequences) co_return Ok{};
-  for (Sequence& sequence : list_owned_sequences(*context.get_catalog(), *context.get_table(table))) {
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
+  for (Sequence& sequence : list_owned_sequences(*context.get_catalog(), *definition)) {
     SIDEDB_CO_TRY(check_owner(context.get_session(), {ObjectKind::kSequence, sequence.get_object_id(), sequence.name}));
     SIDEDB_CO_TRY(co_await context.lock_sequence(sequence.id));
     sequence.start = sequence.declared_start;
@@ -44,7 +45,7 @@ Task<Status> drop_pending_index(DdlContext& context, MapId table_map, MapId inde
 // Open transactions may still read the index, so it stays pending, and thus maintained, until they have ended.
 Task<Status> drop_index_concurrently(DdlContext& context, ObjectDropper& dropper, ObjectId table, ObjectId index_id) {
   SIDEDB_CO_TRY(co_await dropper.drop_index_dependents(table, index_id));
-  Table definition = *context.get_table(table);
+  SIDEDB_CO_ASSIGN(Table definition, context.copy_table(table));
   const auto index = std::ranges::find(definition.indexes, index_id, &Index::get_object_id);
   const MapId table_map = definition.id;
   const MapId index_map = index->id;
@@ -81,7 +82,7 @@ Task<Status> fire_truncate_triggers(DdlContext& context, std::span<const ObjectI
   const TableTriggers::ColumnSet no_columns;
   TriggerQueue queue;
   for (const ObjectId id : tables) {
-    const std::shared_ptr<const Table> table = context.get_table(id);
+    SIDEDB_CO_ASSIGN(const auto table, context.get_table(id));
     if (!has_enabled_triggers(*table)) continue;
     const auto triggers = std::make_shared<TableTriggers>(table);
     if (!is_before) {
@@ -147,18 +148,19 @@ Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& s
     if (std::ranges::count(tables, table) == 0) tables.push_back(table);
   }
   for (size_t i = 0; i < tables.size(); ++i) {
-    const std::shared_ptr<const Table> table = context.get_table(tables[i]);
+    SIDEDB_CO_ASSIGN(const auto table, context.get_table(tables[i]));
     for (const ObjectId child : table->referencing_tables) {
       if (std::ranges::count(tables, child) > 0) continue;
-      const std::string child_name = context.get_table(child)->name;
+      SIDEDB_CO_ASSIGN(const auto child_table, context.get_table(child));
+      const std::string& child_name = child_table->name;
       if (statement.behavior != PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE) {
         co_return Error{
             ErrorCode::kFeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint",
             fmt::format(R"(Table "{}" references "{}".)", child_name, table->name),
             fmt::format(R"(Truncate table "{}" at the same time, or use TRUNCATE ... CASCADE.)", child_name)};
       }
-      SIDEDB_CO_TRY(check_relation_privileges(context.get_session(), {RelationKind::kTable, context.get_table(child)},
-                                              kTruncatePrivilege));
+      SIDEDB_CO_TRY(
+          check_relation_privileges(context.get_session(), {RelationKind::kTable, child_table}, kTruncatePrivilege));
       context.send_notice(fmt::format("truncate cascades to table \"{}\"", child_name));
       SIDEDB_CO_TRY(co_await context.lock_table(child));
       tables.push_back(child);
@@ -166,7 +168,7 @@ Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& s
   }
   SIDEDB_CO_TRY(co_await fire_truncate_triggers(context, tables, /*is_before=*/true));
   for (const ObjectId id : tables) {
-    const std::shared_ptr<const Table> table = context.get_table(id);
+    SIDEDB_CO_ASSIGN(const auto table, context.get_table(id));
     SIDEDB_CO_TRY(context.check_table_not_in_use(*table));  // a trigger may have left a deferred check
     const auto is_truncated = [&](ObjectId child) { return std::ranges::count(tables, child) > 0; };
     if (!std::ranges::all_of(table->referencing_tables, is_truncated))

@@ -165,8 +165,9 @@ Task<Status> rename_label(DdlContext& context, UserObject type, const PgQuery__A
   const LabelRenamer renamer(*catalog, type);
   SIDEDB_CO_TRY(context.change_catalog(PutUserObject{type}));
   for (const ObjectId id : tables) {
-    SIDEDB_CO_TRY(context.check_table_not_in_use(*context.get_table(id)));
-    SIDEDB_CO_ASSIGN(Table table, renamer.edit_table(*context.get_table(id)));
+    SIDEDB_CO_ASSIGN(const auto old_table, context.get_table(id));
+    SIDEDB_CO_TRY(context.check_table_not_in_use(*old_table));
+    SIDEDB_CO_ASSIGN(Table table, renamer.edit_table(*old_table));
     SIDEDB_CO_TRY(co_await rewrite_table(context, std::move(table)));
   }
   for (const std::shared_ptr<const View>& view : list_view_definitions(*catalog)) {

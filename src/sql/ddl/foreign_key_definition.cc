@@ -109,8 +109,9 @@ Task<Status> add_foreign_key(DdlContext& context, ObjectId table, const Constrai
   SIDEDB_CO_ASSIGN(
       const ObjectId parent,
       co_await context.lock_table(*declaration.node->pktable, TableLockMode::kShareRowExclusive, kReferencesPrivilege));
-  SIDEDB_CO_ASSIGN(const ForeignKey foreign_key,
-                   build_foreign_key(context, *context.get_table(table), *context.get_table(parent), declaration));
+  SIDEDB_CO_ASSIGN(const auto child_table, context.get_table(table));
+  SIDEDB_CO_ASSIGN(const auto parent_table, context.get_table(parent));
+  SIDEDB_CO_ASSIGN(const ForeignKey foreign_key, build_foreign_key(context, *child_table, *parent_table, declaration));
   const auto enable_key = [&](Table& definition) {
     if (!definition.enforces_foreign_key(foreign_key)) definition.first_enabled_foreign_key = foreign_key.id;
   };

@@ -48,7 +48,7 @@ Task<Result<uint64_t>> populate_view(DdlContext& context, ObjectId id) {
   const absl::Cleanup restore_settings = [&settings, mark = settings.get_mark()] { settings.roll_back_to_mark(mark); };
   const DefinerScope definer(context.get_session(), {get_object_access(*context.get_catalog()->access, id).owner});
 
-  Table table = *context.get_table(id);
+  SIDEDB_CO_ASSIGN(Table table, context.copy_table(id));
   table.is_populated = true;
   const std::vector<Index> indexes = std::exchange(table.indexes, {});
   SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await store_view_result(context, std::move(table)));

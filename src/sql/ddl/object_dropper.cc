@@ -57,8 +57,11 @@ Task<Status> ObjectDropper::drop_relation(ObjectId id) {
   SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(id), description));
   SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(id, OidKind::kRowType), description));
   SIDEDB_CO_TRY(co_await drop_dependent_objects(compute_oid(id, OidKind::kRowType), description));
-  if (relation.table && !context_.get_catalog()->find_table(id)) co_return Ok{};  // it has depended on such a function
-  if (relation.table) co_return co_await drop_table(context_.get_table(id), description);
+  if (relation.table) {
+    const std::shared_ptr<const Table> table = context_.get_catalog()->find_table(id);
+    if (!table) co_return Ok{};  // it has depended on such a function
+    co_return co_await drop_table(table, description);
+  }
   if (relation.view) co_return Ok{};
   SIDEDB_CO_TRY(co_await drop_dependent_defaults(*relation.sequence, description));
   co_return context_.change_catalog(DropSequence{relation.sequence->id});
@@ -144,9 +147,9 @@ Task<Status> ObjectDropper::drop_dependent_views(ObjectId relation, ColumnId col
 Task<Status> ObjectDropper::drop_referencing_keys(ObjectId parent, ForeignKeyFilter is_dependent,
                                                   std::string_view description) {
   const auto is_dropped = [&](const ForeignKey& key) { return key.referenced_table == parent && is_dependent(key); };
-  const std::shared_ptr<const Table> definition = context_.get_table(parent);
+  SIDEDB_CO_ASSIGN(const auto definition, context_.get_table(parent));
   for (const ObjectId id : definition->referencing_tables) {
-    const std::shared_ptr<const Table> child = context_.get_table(id);
+    SIDEDB_CO_ASSIGN(const auto child, context_.get_table(id));
     for (const ForeignKey& foreign_key : child->foreign_keys) {
       if (!is_dropped(foreign_key) || targets_.contains(id)) continue;
       SIDEDB_CO_TRY(
@@ -158,7 +161,7 @@ Task<Status> ObjectDropper::drop_referencing_keys(ObjectId parent, ForeignKeyFil
 }
 
 Task<Status> ObjectDropper::drop_foreign_keys(ObjectId child, ForeignKeyFilter is_dropped) {
-  const std::shared_ptr<const Table> definition = context_.get_table(child);
+  SIDEDB_CO_ASSIGN(const auto definition, context_.get_table(child));
   for (const ForeignKey& dropped : definition->foreign_keys) {
     if (!is_dropped(dropped)) continue;
     const ObjectId parent = dropped.referenced_table;
@@ -167,8 +170,8 @@ Task<Status> ObjectDropper::drop_foreign_keys(ObjectId child, ForeignKeyFilter i
     SIDEDB_CO_TRY(context_.edit_table(child, [&](Table& table) {
       std::erase_if(table.foreign_keys, [&](const ForeignKey& key) { return key.id == dropped.id; });
     }));
-    if (std::ranges::count(context_.get_table(child)->foreign_keys, parent, &ForeignKey::referenced_table) > 0)
-      continue;
+    SIDEDB_CO_ASSIGN(const auto changed_child, context_.get_table(child));
+    if (std::ranges::count(changed_child->foreign_keys, parent, &ForeignKey::referenced_table) > 0) continue;
     SIDEDB_CO_TRY(context_.edit_table(parent, [&](Table& table) { std::erase(table.referencing_tables, child); }));
   }
   co_return Ok{};
@@ -176,7 +179,7 @@ Task<Status> ObjectDropper::drop_foreign_keys(ObjectId child, ForeignKeyFilter i
 
 Task<Status> ObjectDropper::drop_index_dependents(ObjectId table, ObjectId index) {
   const auto is_dependent = [&](const ForeignKey& key) { return key.referenced_index == index; };
-  const std::shared_ptr<const Table> definition = context_.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context_.get_table(table));
   const std::string description = "index " + std::ranges::find(definition->indexes, index, &Index::get_object_id)->name;
   SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(index), description));
   co_return co_await drop_referencing_keys(table, is_dependent, description);
@@ -190,10 +193,11 @@ Task<Status> ObjectDropper::drop_index(ObjectId table, ObjectId index) {
 
 Task<Status> ObjectDropper::drop_primary_key(ObjectId table) {
   const auto is_dependent = [](const ForeignKey& key) { return !key.referenced_index; };
-  const std::string description = "index " + context_.get_table(table)->primary_key_name;
+  SIDEDB_CO_ASSIGN(const auto old_definition, context_.get_table(table));
+  const std::string description = "index " + old_definition->primary_key_name;
   SIDEDB_CO_TRY(co_await drop_referencing_keys(table, is_dependent, description));
   SIDEDB_CO_TRY(co_await drop_dependent_expressions(compute_oid(table, OidKind::kPrimaryKeyIndex), description));
-  Table definition = *context_.get_table(table);
+  SIDEDB_CO_ASSIGN(Table definition, context_.copy_table(table));
   definition.primary_key.clear();
   definition.primary_key_name = definition.primary_key_comment = definition.primary_key_index_comment = "";
   definition.primary_key_hints = {};
@@ -211,7 +215,7 @@ Task<Status> ObjectDropper::drop_primary_key(ObjectId table) {
 }
 
 Task<Status> ObjectDropper::drop_constraint(ObjectId table, std::string name) {
-  const std::shared_ptr<const Table> definition = context_.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context_.get_table(table));
   if (definition->primary_key_name == name) co_return co_await drop_primary_key(table);
   for (const Index& index : definition->indexes) {
     if (index.is_constraint && index.name == name) co_return co_await drop_index(table, index.get_object_id());
@@ -222,14 +226,14 @@ Task<Status> ObjectDropper::drop_constraint(ObjectId table, std::string name) {
 }
 
 Task<Status> ObjectDropper::drop_column(ObjectId table, ColumnId column) {
-  std::shared_ptr<const Table> definition = context_.get_table(table);
+  SIDEDB_CO_ASSIGN(auto definition, context_.get_table(table));
   const std::string description =
       fmt::format("column {} of table {}", definition->get_column(column).name, definition->name);
   while (const Column* generated = find_dependent_column(*definition, column)) {
     SIDEDB_CO_TRY(
         require_cascade(description, fmt::format("column {} of table {}", generated->name, definition->name)));
     SIDEDB_CO_TRY(co_await drop_column(table, generated->id));
-    definition = context_.get_table(table);
+    SIDEDB_CO_ASSIGN(definition, context_.get_table(table));
   }
   for (const Trigger& trigger : definition->triggers) {
     if (does_trigger_read_column(trigger, definition->get_column(column)))
@@ -255,7 +259,8 @@ Task<Status> ObjectDropper::drop_column(ObjectId table, ColumnId column) {
   SIDEDB_CO_TRY(context_.edit_table(table, [&](Table& edited) {
     std::erase_if(edited.columns, [&](const Column& candidate) { return candidate.id == column; });
   }));
-  for (const Sequence& sequence : list_owned_sequences(*context_.get_catalog(), *context_.get_table(table), column)) {
+  SIDEDB_CO_ASSIGN(definition, context_.get_table(table));
+  for (const Sequence& sequence : list_owned_sequences(*context_.get_catalog(), *definition, column)) {
     SIDEDB_CO_TRY(co_await drop_relation(sequence.get_object_id()));
   }
   co_return Ok{};

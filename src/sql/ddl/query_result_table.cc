@@ -84,7 +84,7 @@ class ResultTableBuilder {
 
   Task<Status> add_empty_table() {
     SIDEDB_CO_TRY(co_await put_table());
-    const std::shared_ptr<const Table> table = context_.get_table(table_.get_object_id());
+    SIDEDB_CO_ASSIGN(const auto table, context_.get_table(table_.get_object_id()));
     target_.emplace(table, table->name, 0, RowBuilder(*table));
     writer_.emplace(*target_, execution_, nullptr);
     co_return Ok{};

@@ -61,7 +61,7 @@ Status rename_column(const DdlContext& context, const CatalogRelation& relation,
   SIDEDB_TRY(check_column_name_unused(relation.get_qualified_name().name,
                                       relation.view ? relation.view->columns : relation.table->columns, new_name));
   if (relation.view) return Ok{};
-  Table table = *context.get_table(relation.get_object_id());
+  SIDEDB_ASSIGN(Table table, context.copy_table(relation.get_object_id()));
   const auto map_name = [&](std::string_view name) { return std::string(name == old_name ? new_name : name); };
   const std::vector<std::string*> expressions = list_column_expressions(table);
   for (std::string* expression : expressions) {

@@ -82,7 +82,7 @@ Result<KeyValues> parse_key_values(const Table& table, std::span<const ColumnId>
 }  // namespace
 
 Task<Status> validate_not_null(DdlContext& context, ObjectId table, ColumnId column) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
   const TableCodec codec(*definition);
   const size_t column_index = definition->get_column_index(column);
   const std::string condition = quote_identifier(definition->columns[column_index].name) + " IS NOT NULL";
@@ -103,7 +103,7 @@ Task<Status> validate_not_null(DdlContext& context, ObjectId table, ColumnId col
 }
 
 Task<Status> validate_check(DdlContext& context, ObjectId table, const CheckConstraint& check) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const auto definition, context.get_table(table));
   RowExpressions expressions(definition);
   SIDEDB_CO_ASSIGN(const ExpressionPointer condition, expressions.bind_check(*context.get_catalog(), check));
   // The literals of a stored check are in UTC, but a scan worker would read them in the session's time zone.

@@ -136,7 +136,7 @@ Task<Status> change_sequence(DdlContext& context, Sequence sequence, const Seque
 
 Status add_column_sequence(DdlContext& context, ObjectId table, ColumnId column, IdentityKind identity,
                            Sequence sequence) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_ASSIGN(const auto definition, context.get_table(table));
   sequence.schema_name = definition->schema_name;
   sequence.owner_table = definition->id;
   sequence.owner_column = column;
@@ -152,7 +152,7 @@ Status add_column_sequence(DdlContext& context, ObjectId table, ColumnId column,
 }
 
 Status add_column_sequence(DdlContext& context, ObjectId table, ColumnId column, const PgQuery__Constraint* identity) {
-  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_ASSIGN(const auto definition, context.get_table(table));
   Sequence sequence;
   SIDEDB_TRY(set_sequence_type(sequence, definition->get_column(column).type.id));
   if (identity == nullptr) return add_column_sequence(context, table, column, IdentityKind::kNone, std::move(sequence));

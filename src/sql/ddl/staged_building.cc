@@ -175,9 +175,9 @@ Task<Result<MapId>> stage_index(DdlContext& context, std::shared_ptr<const Table
 Task<Status> stage_rewritten_table(DdlContext& context, Table definition, bool is_explicit_cast) {
   BulkDdlService& service = get_service(context);
   definition.object_id = definition.get_object_id();
-  TableCopy copy{.source = context.get_table(definition.object_id),
-                 .is_explicit_cast = is_explicit_cast,
-                 .time_zone_name = context.get_time_zone_name()};
+  SIDEDB_CO_ASSIGN(const auto source_table, context.get_table(definition.object_id));
+  TableCopy copy{
+      .source = source_table, .is_explicit_cast = is_explicit_cast, .time_zone_name = context.get_time_zone_name()};
   SIDEDB_CO_ASSIGN(copy.target, service.create_staging_table(definition.object_id, make_staging_layout(definition)));
   SIDEDB_CO_TRY(co_await service.copy_table(copy));
   definition = adopt_staging_maps(std::move(definition), *copy.target);

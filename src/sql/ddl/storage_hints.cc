@@ -215,7 +215,7 @@ Status set_relation_hint(const DdlContext& context, const CatalogRelation& relat
                          const PgQuery__AlterTableCmd& command) {
   if (relation.view) return make_unsupported_error("a view option");
   if (!relation.table) return check_relation_kind(relation, RelationKind::kTable);
-  Table table = *context.get_table(relation.table->get_object_id());
+  SIDEDB_ASSIGN(Table table, context.copy_table(relation.table->get_object_id()));
   SIDEDB_TRY(edit_hints(table, relation, command));
   return context.change_catalog(PutTable{std::move(table)});
 }

@@ -128,7 +128,8 @@ Task<Result<bool>> choose_staging(DdlContext& context, const Table& table, bool 
 }  // namespace
 
 Task<Status> build_index(DdlContext& context, ObjectId table, Index index) {
-  const auto definition = std::make_shared<Table>(*context.get_table(table));
+  const auto definition = std::make_shared<Table>();
+  SIDEDB_CO_ASSIGN(*definition, context.copy_table(table));
   update_environment(*context.get_catalog(), *definition, index);
   SIDEDB_CO_ASSIGN(const bool is_staged, co_await choose_staging(context, *definition, true));
   const MapId replaced_map = index.id;
@@ -167,7 +168,7 @@ Task<Status> rewrite_table(DdlContext& context, Table definition, ColumnConversi
     SIDEDB_CO_ASSIGN(converted_values, co_await convert_rows(execution, source, conversion));
   }
   SIDEDB_CO_TRY(replace_maps(context, std::move(definition)));
-  const std::shared_ptr<const Table> table = context.get_table(id);
+  SIDEDB_CO_ASSIGN(const auto table, context.get_table(id));
   SIDEDB_CO_TRY(co_await copy_rows(execution, source, *table, conversion, std::move(converted_values)));
   for (const Index& index : table->indexes) SIDEDB_CO_TRY(co_await fill_index(context, *table, index));
   co_return Ok{};

@@ -79,9 +79,10 @@ Status check_children_are_emptied(const DdlContext& context, const Table& table)
   const std::map<ObjectId, bool>& actions = context.get_session().commit_actions;
   for (const ObjectId child : table.referencing_tables) {
     if (const auto action = actions.find(child); action != actions.end() && !action->second) continue;
+    SIDEDB_ASSIGN(const auto child_table, context.get_table(child));
     return Error{ErrorCode::kFeatureNotSupported, "unsupported ON COMMIT and foreign key combination",
                  fmt::format(R"(Table "{}" references "{}", but they do not have the same ON COMMIT setting.)",
-                             context.get_table(child)->name, table.name)};
+                             child_table->name, table.name)};
   }
   return Ok{};
 }

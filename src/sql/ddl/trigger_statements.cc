@@ -106,7 +106,7 @@ Task<Status> create_trigger(DdlContext& context, const PgQuery__CreateTrigStmt& 
     co_return make_unsupported_error("a constraint trigger, an INSTEAD OF trigger or a transition table");
   SIDEDB_CO_ASSIGN(const ObjectId id, co_await context.lock_table(*statement.relation, TableLockMode::kAccessExclusive,
                                                                   kTriggerPrivilege));
-  Table table = *context.get_table(id);
+  SIDEDB_CO_ASSIGN(Table table, context.copy_table(id));
   Trigger trigger{
       .id = ObjectId(context.get_next_id()),
       .name = statement.trigname,
@@ -178,7 +178,7 @@ Status set_triggers_enabled(const DdlContext& context, ObjectId table, const PgQ
   const bool enables = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrig ||
                        command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigAll ||
                        command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigUser;
-  Table definition = *context.get_table(table);
+  SIDEDB_ASSIGN(Table definition, context.copy_table(table));
   const std::string_view name = command.name;
   if (!name.empty() && std::ranges::count(definition.triggers, name, &Trigger::name) == 0)
     return make_missing_trigger_error(definition, name);

@@ -61,20 +61,20 @@ Status ObjectDropper::drop_trigger(const Table& table, const Trigger& trigger, s
 }
 
 Task<Status> ObjectDropper::drop_dependent_parts(ObjectId table, uint32_t oid, std::string_view description) {
-  std::shared_ptr<const Table> definition = context_.get_table(table);
+  SIDEDB_CO_ASSIGN(auto definition, context_.get_table(table));
   const auto check_part = [&](std::string_view noun, std::string_view name) {
     return require_cascade(description, fmt::format("{} {} of table {}", noun, name, definition->name));
   };
   if (is_cascade_) SIDEDB_CO_TRY(co_await context_.lock_table(table));
   for (const Column& column : definition->columns) {
+    SIDEDB_CO_ASSIGN(const auto current, context_.get_table(table));
     // A generated column may have been dropped with its input.
-    if (!list_used_objects(column).contains(oid) || context_.get_table(table)->find_column(column.name) == nullptr)
-      continue;
+    if (!list_used_objects(column).contains(oid) || current->find_column(column.name) == nullptr) continue;
     SIDEDB_CO_TRY(check_part("column", column.name));
-    SIDEDB_CO_TRY(context_.check_table_not_in_use(*context_.get_table(table)));
+    SIDEDB_CO_TRY(context_.check_table_not_in_use(*current));
     SIDEDB_CO_TRY(co_await drop_column(table, column.id));
   }
-  definition = context_.get_table(table);
+  SIDEDB_CO_ASSIGN(definition, context_.get_table(table));
   for (const Column& column : definition->columns) {
     if (list_dependencies(*context_.get_catalog(), *definition, column).contains(oid))
       SIDEDB_CO_TRY(co_await drop_default(*definition, column, description));
@@ -92,7 +92,8 @@ Task<Status> ObjectDropper::drop_dependent_parts(ObjectId table, uint32_t oid, s
   for (const Trigger& trigger : definition->triggers) {
     if (list_used_objects(trigger).contains(oid)) SIDEDB_CO_TRY(drop_trigger(*definition, trigger, description));
   }
-  if (!list_used_objects(*context_.get_table(table)).contains(oid)) co_return Ok{};
+  SIDEDB_CO_ASSIGN(definition, context_.get_table(table));
+  if (!list_used_objects(*definition).contains(oid)) co_return Ok{};
   co_return make_error(ErrorCode::kObjectInUse,
                        "cannot drop {} while an index of table {} that uses it is being built or dropped", description,
                        definition->name);
