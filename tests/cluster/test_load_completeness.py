@@ -65,7 +65,7 @@ def test_replace_table_refuses_an_incomplete_pipe(cluster, primary, table, conte
 
 def test_replace_table_refuses_an_empty_pipe_beside_a_file(cluster, primary, table, tmp_path):
     path = tmp_path / "a.csv"
-    path.write_text("id\n7")
+    path.write_text("id\n7\n")
     assert b"standard input has no rows" in replace_from_pipe(cluster, table, b"id\n", path).stderr
     assert replace_from_pipe(cluster, table, b"id\n", "--allow-empty", path).returncode == 0
     assert read_rows(primary, table) == [(7,)]

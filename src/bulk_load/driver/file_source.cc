@@ -139,10 +139,7 @@ class FileSource final : public InputSource {
       files_[i].file = file;
     }
     SIDEDB_CO_TRY(co_await decode_files(context, files_));
-    SIDEDB_CO_TRY(co_await run_blocking(context.resources.file_pool, [&]() -> Status {
-      for (const ListedFile& listed : files_) SIDEDB_TRY(check_stream_is_complete(context.options, listed));
-      return Ok{};
-    }));
+    for (const ListedFile& listed : files_) SIDEDB_CO_TRY(check_input_is_complete(context, listed));
     LoadPlan& plan = context.plan;
     for (size_t i = 0; i < files_.size(); ++i)
       plan.tables[bindings_[i].table_index].input_bytes += files_[i].file->data_end;

@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "bulk_load/formats/text_split.h"
-
 namespace sidedb {
 namespace {
 
@@ -15,23 +13,35 @@ Error make_empty_input_error(std::string_view input_name) {
   return error;
 }
 
+Error make_unterminated_input_error(const ListedFile& listed) {
+  Error error = make_error(ErrorCode::kBadCopyFileFormat,
+                           "{} ends without a line terminator, so its writer may have failed inside the last value, "
+                           "and later rows may be missing",
+                           listed.file->path);
+  error.hint = listed.is_stream ? "If the input is complete, end its last line."
+                                : "If the file is complete, end its last line, or pass --expect-rows.";
+  return error;
+}
+
 }  // namespace
 
-Status check_stream_is_complete(const LoadOptions& options, const ListedFile& listed) {
-  if (!listed.is_stream || options.mode != LoadMode::kReplaceTable) return Ok{};
+Status check_input_is_complete(const LoadContext& context, const ListedFile& listed) {
+  const LoadOptions& options = context.options;
   const InputFile& file = *listed.file;
-  if (file.data_end == file.data_begin) {
-    return options.allows_empty_input ? Status(Ok{}) : make_empty_input_error(file.path);
+  if (listed.is_stream && options.mode == LoadMode::kReplaceTable) {
+    if (file.data_end == file.data_begin && !options.allows_empty_input) return make_empty_input_error(file.path);
+    return file.ends_inside_line ? Status(make_unterminated_input_error(listed)) : Ok{};
   }
-  std::string last_byte;
-  SIDEDB_TRY(append_file_bytes(last_byte, *listed.spooled_file, file.data_end - 1, 1));
-  if (last_byte[0] == file.syntax.line_terminator) return Ok{};
-  Error error = make_error(ErrorCode::kBadCopyFileFormat,
-                           "{} ends without a line terminator, so its writer may have failed; replace-table would "
-                           "delete the missing rows",
-                           file.path);
-  error.hint = "If the input is complete, end its last line, or load it from a file.";
-  return error;
+  // A truncated JSON object is malformed, and the client of COPY states that its data has ended.
+  if (!file.ends_inside_line || file.syntax.format == FileFormat::kJsonLines || options.read_options.has_only_records)
+    return Ok{};
+  if (listed.is_stream) return make_unterminated_input_error(listed);
+  // Editors and spreadsheets save files without a last terminator.
+  if (options.expected_row_count) return Ok{};
+  if (options.policy != ConflictPolicy::kFail) return make_unterminated_input_error(listed);
+  context.report_notice(
+      fmt::format("{} ends without a line terminator; its last value is taken to be complete", file.path));
+  return Ok{};
 }
 
 Status check_row_counts(const LoadOptions& options, const LoadPlan& plan, std::span<const uint64_t> split_row_counts) {

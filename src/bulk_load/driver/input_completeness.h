@@ -5,8 +5,9 @@
 
 namespace sidedb {
 
-// Blocks. In kReplaceTable, fails if listed is a stream whose last line has no terminator. listed has been decoded.
-Status check_stream_is_complete(const LoadOptions& options, const ListedFile& listed);
+// Fails if listed may have been truncated inside its last line, or is an empty stream in kReplaceTable. listed has been
+// decoded.
+Status check_input_is_complete(const LoadContext& context, const ListedFile& listed);
 
 // kCardinalityViolation if the input lacks rows that options require. split_row_counts is parallel to plan.splits.
 Status check_row_counts(const LoadOptions& options, const LoadPlan& plan, std::span<const uint64_t> split_row_counts);

@@ -324,6 +324,7 @@ Status measure_text(File& text, InputFile& input) {
   for (const std::string marker : {"\\.", "\\.\n", "\\.\r\n", "\\.\r", "\x1a"}) {
     if (tail.ends_with(terminator + marker)) input.data_end -= marker.size();
   }
+  input.ends_inside_line = input.data_end == input.data_begin + data_bytes && tail.back() != terminator;
   return Ok{};
 }
 

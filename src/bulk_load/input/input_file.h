@@ -49,6 +49,7 @@ struct InputFile {
   std::vector<std::string> header;  // the names of the fields, if the file has them
   uint64_t header_line = 0;         // zero if no line holds them
   bool lacks_header = false;        // it needs one, but its text is empty
+  bool ends_inside_line = false;    // its last record has no line terminator
 
   std::optional<CsvEscape> escape;  // of the file; its text has doubled quotes instead
 
