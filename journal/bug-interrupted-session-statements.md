@@ -17,6 +17,7 @@ other statement reports the loss.
 
 **Not covered.** The new primary sees only the text of the interrupted statements. It cannot tell that a function which they call
 runs `set_config`. To close the connection at every `08007` would cover that, but would break the promise that it stays usable.
+A [later fix](bug-interrupted-routine-changes-session.md) follows the calls.
 
 **Cost.** Those sessions lose their connection.
 

@@ -154,6 +154,8 @@ Task<Status> QueryProcessor::process_buffered_messages() {
     if (channel_.is_closed()) break;
     ++progress_count_;
     const auto [type, body] = *message;
+    if (is_implicit_transaction_lost_) [[unlikely]]
+      SIDEDB_CO_TRY(check_skips_no_begin(*message));
     if (is_skipping_until_sync_ && is_skippable(type)) {
       if (is_interrupted_message()) SIDEDB_CO_TRY(co_await apply_requested_block_state());
       continue;
@@ -561,6 +563,7 @@ void QueryProcessor::report_error(Error error) {
 void QueryProcessor::append_ready_for_query() {
   channel_.set_receiving_copy_data(false);
   is_skipping_until_sync_ = false;
+  is_implicit_transaction_lost_ = false;
   has_bound_portal_ = false;
   // A lost block counts as failed only once the client has had an error.
   const TransactionStatus status =

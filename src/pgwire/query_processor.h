@@ -104,6 +104,10 @@ class QueryProcessor {
   Error fail_resumed_transaction(Error error);
   // After an interrupted message has failed or was skipped: opens or ends the block, as that message asked.
   Task<Status> apply_requested_block_state();
+  // For a message that fails or is skipped because its implicit transaction is lost: closes the connection if it would
+  // lead to a BEGIN. The client may have sent requests that rely on the block, and they would commit by themselves.
+  Status check_skips_no_begin(FrontendMessage message);
+  Error make_lost_begin_error() const;
   void enter_lost_block();
   // After statement has succeeded in a lost block.
   Status end_lost_block(const WireStatement& statement);
@@ -123,7 +127,8 @@ class QueryProcessor {
   BlockLoss block_loss_ = BlockLoss::kNone;
   // An earlier server has left an implicit transaction open, or a reply incomplete.
   bool must_fail_next_message_ = false;
-  bool has_bound_portal_ = false;  // since the last ReadyForQuery
+  bool is_implicit_transaction_lost_ = false;  // until the next ReadyForQuery
+  bool has_bound_portal_ = false;              // since the last ReadyForQuery
   uint64_t progress_count_ = 0;
   bool is_waiting_for_input_ = false;
   bool is_skipping_until_sync_ = false;

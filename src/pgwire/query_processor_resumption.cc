@@ -29,6 +29,9 @@ Task<Status> QueryProcessor::resume_session(TransactionGate::Permit permit, cons
                          "terminating connection because the primary changed, and it is unknown whether a transaction "
                          "that changes the session has committed");
   }
+  if (progress_.has_bound_begin) co_return make_lost_begin_error();
+  is_implicit_transaction_lost_ =
+      progress_.transaction == ClientTransaction::kImplicit && !progress_.is_partially_answered;
   if (progress_.transaction >= ClientTransaction::kBlock) enter_lost_block();
   if (progress_.transaction == ClientTransaction::kBlock) block_loss_ = BlockLoss::kUnreported;
   must_fail_next_message_ = progress_.transaction == ClientTransaction::kImplicit || progress_.is_partially_answered;
@@ -60,9 +63,14 @@ void QueryProcessor::record_progress(uint64_t input_offset) {
 
 void QueryProcessor::report_progress() {
   if (portals_.may_have_runnable_portal()) {
-    progress_.has_bound_command = std::ranges::any_of(portals_.list_idle_portals(), [](const BoundPortal* bound) {
-      return bound->is_runnable && !bound->portal.statement->returns_rows;
-    });
+    for (const BoundPortal* bound : portals_.list_idle_portals()) {
+      const WireStatement& statement = *bound->portal.statement;
+      if (!bound->is_runnable || statement.returns_rows) continue;
+      progress_.has_bound_command = true;
+      if (progress_.transaction == ClientTransaction::kImplicit &&
+          get_statement_effect(statement).block == BlockEffect::kBegin)
+        progress_.has_bound_begin = true;
+    }
   }
   reporter_->report_progress(progress_);
 }
@@ -100,6 +108,29 @@ Task<Status> QueryProcessor::apply_requested_block_state() {
   }
   block_loss_ = BlockLoss::kNone;
   co_return co_await roll_back_block();
+}
+
+Status QueryProcessor::check_skips_no_begin(FrontendMessage message) {
+  const RestorableSession& session = reporter_->get_session();
+  std::string_view sql;
+  if (message.type == FrontendType::kQuery) {
+    if (const auto query = decode_query(message.body)) sql = *query;
+  } else if (message.type == FrontendType::kParse) {
+    if (const auto parse = decode_parse(message.body)) sql = parse->sql;
+  } else if (BindMessage bind; message.type == FrontendType::kBind && decode_bind(message.body, bind)) {
+    if (const auto statement = portals_.get_statement(bind.statement_name))
+      sql = session.get_statement_text(***statement);
+  }
+  if (sql.empty()) return Ok{};
+  const std::optional<StatementEffects> effects = session.list_statement_effects(sql);
+  if (!effects || std::ranges::count(*effects, BlockEffect::kBegin, &StatementEffect::block) == 0) return Ok{};
+  channel_.close(make_lost_begin_error());
+  return make_lost_begin_error();
+}
+
+Error QueryProcessor::make_lost_begin_error() const {
+  return {interrupted_.may_have_committed ? ErrorCode::kOutcomeUnknown : ErrorCode::kAdminShutdown,
+          "terminating connection because the primary changed within a request that begins a transaction block"};
 }
 
 void QueryProcessor::enter_lost_block() {

@@ -125,13 +125,11 @@ class SqlSession final : public BaseSession, public RestorableSession {
   void enter_lost_block() override { replace_transaction_by_lost_block(); }
 
   std::string_view get_statement_text(const WireStatement& prepared) const override {
-    const auto& statement = static_cast<const SqlStatement&>(prepared);
-    if (statement.is_empty || !statement.text_with_literals.empty()) return statement.text_with_literals;
-    return statement.tree->get_statement_text(0);
+    return static_cast<const SqlStatement&>(prepared).get_text();
   }
 
   std::optional<StatementEffects> list_statement_effects(std::string_view sql) const override {
-    return parse_statement_effects(sql);
+    return parse_statement_effects(sql, *engine_->get_catalog(), get_connection().get_portals());
   }
 
   void interrupt(const Error& error) override {

@@ -3,7 +3,9 @@
 Each test prepares many sessions and then changes the primary once.
 """
 
+import contextlib
 import os
+import select
 import signal
 import socket
 import struct
@@ -78,6 +80,28 @@ def assert_session_is_in_step(connection):
     assert read_replies(connection, 3) == ["ROLLBACK", "SELECT 7", "I"]
 
 
+ROUTINES = """
+CREATE FUNCTION select_tenant() RETURNS text LANGUAGE sql AS $$SELECT set_config('app.tenant', '1', false)$$;
+CREATE VIEW tenants AS SELECT select_tenant();
+CREATE PROCEDURE leave_tenant() LANGUAGE plpgsql AS $$BEGIN IF true THEN RESET app.tenant; END IF; END$$;
+CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN CALL leave_tenant(); RETURN OLD; END$$;
+CREATE TABLE orders (id int PRIMARY KEY);
+CREATE TABLE lines (id int REFERENCES orders ON DELETE CASCADE);
+CREATE TRIGGER audit AFTER DELETE ON lines FOR EACH ROW EXECUTE FUNCTION record_change();
+CREATE FUNCTION add_item() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  SET LOCAL app.tenant = 1;
+  PERFORM set_config('app.tenant', lower('A'), true);
+  UPDATE items SET id = 1;
+END$$"""
+INDIRECT_SESSION_CHANGES = [
+    "SELECT select_tenant()",
+    "TABLE tenants",
+    "DELETE FROM orders",
+    "DO $$BEGIN CREATE TEMP TABLE copy (id int); END$$",
+    "DO $$BEGIN EXECUTE 'SET app.tenant = 1'; END$$",
+    f"SELECT pg_advisory_lock(1); {INSERT}",
+]
 # The answered messages, their replies, the messages that the paused primary gets, and the replies to those.
 INTERRUPTIONS = [
     ([], [], build_query("BEGIN"), ["BEGIN", "T"]),
@@ -166,6 +190,15 @@ INTERRUPTIONS = [
         build_query("COMMIT"),
         ["08007", CLOSED],
     ),
+    *(([], [], build_query(sql), ["08007", CLOSED]) for sql in INDIRECT_SESSION_CHANGES),
+    (
+        build_query("PREPARE change AS SELECT select_tenant()"),
+        ["PREPARE", "I"],
+        build_query("EXECUTE change"),
+        ["08007", CLOSED],
+    ),
+    (build_query(f"PREPARE addition AS {INSERT}"), ["PREPARE", "I"], build_query("EXECUTE addition"), ["08007", "I"]),
+    ([], [], build_query("SELECT add_item()"), ["08007", "I"]),
 ]
 
 
@@ -174,7 +207,7 @@ def test_interrupted_requests_get_the_replies_of_an_ordinary_error(create_cluste
     cluster = create_cluster("--standbys=1", "--loaders=1", "--scan-workers=0")
     url = cluster.get_status()["stable_primary_url"]
     sessions = [psycopg.connect(url, autocommit=True, sslmode="disable") for _ in INTERRUPTIONS]
-    sessions[0].execute("CREATE TABLE items (id int)")
+    sessions[0].execute(f"CREATE TABLE items (id int); {ROUTINES}")
     for session, (answered_messages, replies, _, _) in zip(sessions, INTERRUPTIONS, strict=True):
         send_messages(session, *answered_messages)
         assert read_replies(session, len(replies)) == replies
@@ -308,18 +341,21 @@ def test_a_session_is_not_resumed_in_another_database_of_the_same_name(cluster, 
         session.execute("CREATE TABLE misplaced (id int)")
 
 
-def wait_until_active(observer, session):
-    query = "SELECT 1 FROM pg_stat_activity WHERE pid = %s AND state = 'active'"
-    wait_until(lambda: observer.execute(query, [session.info.backend_pid]).fetchall(), "the statement runs")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new primary sees only the text of the statement")
-def test_a_session_that_an_interrupted_function_may_have_changed_is_closed(cluster, connect):
-    session = connect()
-    session.execute(
-        "CREATE FUNCTION select_tenant() RETURNS text LANGUAGE sql AS $$SELECT set_config('app.tenant', '1', false)$$"
-    )
-    send_messages(session, *build_query("SELECT select_tenant(), pg_sleep(600)"))
-    wait_until_active(connect(), session)
+def test_later_requests_do_not_commit_after_a_failover_within_the_request_of_begin(cluster, connect):
+    # The messages before and after the change of the primary.
+    requests = [
+        (build_portal_messages("", "BEGIN"), [build_execute_message("")]),
+        (build_statement("SELECT 1"), build_statement("BEGIN")),
+        (build_statement("SELECT 1"), [*build_statement("SELECT 2"), *build_statement("START TRANSACTION")]),
+        (build_statement("SELECT 1"), build_query("BEGIN")),
+    ]
+    sessions = [connect() for _ in requests]
+    for session, (messages, _) in zip(sessions, requests, strict=True):
+        send_messages(session, *messages, FLUSH)
+        assert select.select([session], [], [], 120)[0]
     replace_primary(cluster, "switchover")
-    assert read_replies(session, 2) == ["08007", CLOSED]
+    for session, (_, messages) in zip(sessions, requests, strict=True):
+        with contextlib.suppress(ConnectionError):
+            send_messages(session, *messages, SYNC, *build_query(INSERT), *build_query("SELECT 1 / 0"))
+            assert read_replies(session, 5)[-1] == CLOSED
+    assert connect().execute("SELECT count(*) FROM items").fetchone() == (0,)

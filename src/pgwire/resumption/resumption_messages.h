@@ -43,6 +43,7 @@ struct SessionProgress {
   bool is_copying = false;             // that message has begun a COPY FROM STDIN
   bool has_bound_command = false;      // a portal that has not run may be a COMMIT
   bool may_have_committed = false;     // as InterruptedRequests::may_have_committed, while those are being answered
+  bool has_bound_begin = false;        // outside a block, such a portal is a BEGIN
 
   bool operator==(const SessionProgress&) const = default;
 };

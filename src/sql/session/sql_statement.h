@@ -19,6 +19,10 @@ struct SqlStatement : ParsedStatement {
   std::vector<Value> literal_values;
   std::string text_with_literals;
 
+  std::string_view get_text() const {
+    return is_empty || !text_with_literals.empty() ? text_with_literals : tree->get_statement_text(0);
+  }
+
   SqlStatement() = default;
   SqlStatement(const SqlStatement&) = default;
   // A statement of this size is in no StatementCache, whose update must not be detached.

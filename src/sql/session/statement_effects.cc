@@ -1,6 +1,7 @@
 #include "sql/session/statement_effects.h"
 
-#include "sql/parser/expression_text.h"
+#include "sql/parser/parse_tree.h"
+#include "sql/session/session_change_search.h"
 
 namespace sidedb {
 namespace {
@@ -21,46 +22,8 @@ StatementEffect get_transaction_effect(const PgQuery__TransactionStmt& statement
   }
 }
 
-bool is_session_set_config(const PgQuery__FuncCall& call) {
-  if (std::string_view(call.funcname[call.n_funcname - 1]->string->sval) != "set_config") return false;
-  if (call.n_args != 3 || call.args[2]->node_case != PG_QUERY__NODE__NODE_A_CONST) return true;
-  const PgQuery__AConst& is_local = *call.args[2]->a_const;
-  return is_local.val_case != PG_QUERY__A__CONST__VAL_BOOLVAL || is_local.boolval->boolval == 0;
-}
-
-bool calls_session_set_config(const ParseNode& statement) {
-  bool has_call = false;
-  visit_nodes(statement, [&](const ParseNode& node) {
-    has_call = has_call || (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && is_session_set_config(*node.func_call));
-  });
-  return has_call;
-}
-
-// Null unless statement creates a table, a view or a sequence.
-const PgQuery__RangeVar* find_created_relation(const ParseNode& statement) {
-  switch (statement.node_case) {
-    case PG_QUERY__NODE__NODE_CREATE_STMT:
-      return statement.create_stmt->relation;
-    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
-      return statement.create_table_as_stmt->into->rel;
-    case PG_QUERY__NODE__NODE_VIEW_STMT:
-      return statement.view_stmt->view;
-    case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
-      return statement.create_seq_stmt->sequence;
-    case PG_QUERY__NODE__NODE_SELECT_STMT:
-      return statement.select_stmt->into_clause == nullptr ? nullptr : statement.select_stmt->into_clause->rel;
-    default:
-      return nullptr;
-  }
-}
-
-bool creates_temporary_relation(const ParseNode& statement) {
-  const PgQuery__RangeVar* relation = find_created_relation(statement);
-  return relation != nullptr &&
-         (*relation->relpersistence == 't' || std::string_view(relation->schemaname) == "pg_temp");
-}
-
-StatementEffect get_statement_effect(const ParseNode& statement) {
+StatementEffect get_statement_effect(const ParseNode& statement, std::string_view sql, const Catalog& catalog,
+                                     const PortalStore& portals) {
   switch (statement.node_case) {
     case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
       return get_transaction_effect(*statement.transaction_stmt);
@@ -79,18 +42,20 @@ StatementEffect get_statement_effect(const ParseNode& statement) {
     case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
       return {.is_repeatable = true};
     default:
-      return {.changes_session = creates_temporary_relation(statement) || calls_session_set_config(statement)};
+      return {.changes_session = may_change_session(sql, catalog, portals)};
   }
 }
 
 }  // namespace
 
-std::optional<StatementEffects> parse_statement_effects(std::string_view sql) {
+std::optional<StatementEffects> parse_statement_effects(std::string_view sql, const Catalog& catalog,
+                                                        const PortalStore& portals) {
   const Result<std::shared_ptr<const ParseTree>> tree = ParseTree::parse(sql);
   if (!tree) return std::nullopt;
   StatementEffects effects;
   for (size_t index = 0; index < (*tree)->get_statement_count(); ++index)
-    effects.push_back(get_statement_effect((*tree)->get_statement(index)));
+    effects.push_back(
+        get_statement_effect((*tree)->get_statement(index), (*tree)->get_statement_text(index), catalog, portals));
   return effects;
 }
 
