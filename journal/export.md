@@ -15,5 +15,5 @@ Code: `src/export`, `src/scan/export`.
 | A repeated part | Each attempt has its own file names, and the driver deletes the others before the manifest | Equal names: attempts may cut files at other rows, and a paused worker could overwrite one |
 | Earlier holds | They expire | Releasing the predecessor: a second consumer may start from the same export |
 
-**Left.** No dictionary pages. One worker writes a query's result. A worker that is paused during an upload can still add its file after the manifest,
-which does not list it.
+**Left.** No dictionary pages. One worker writes a query's result. Later bugs changed [how files become visible](bug-exports-share-a-directory.md) and
+[the text of deleted keys](bug-export-misspells-deleted-keys.md).

@@ -24,7 +24,7 @@ Task<Status> export_and_print(const ClusterConfig& cluster, ExportArguments argu
   ExportOptions& options = arguments.options;
   options.format = arguments.format == "csv" ? ExportFormat::kCsv : ExportFormat::kParquet;
   if (isatty(STDERR_FILENO) != 0) options.report_progress = print_export_progress;
-  Executor& file_pool = get_environment().create_thread_pool("export-files", 1, Priority::kBulk);
+  Executor& file_pool = get_environment().create_thread_pool("export-files", kExportFileThreadCount, Priority::kBulk);
   // The process exits without destructors, and the client's requests may outlive the action.
   SIDEDB_CO_ASSIGN(const ExportResult result,
                    co_await run_export(cluster, *new HoldClient(cluster), file_pool, options));

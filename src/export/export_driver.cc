@@ -43,12 +43,13 @@ class ExportDriver {
         result_{options_.source, options_.format} {}
 
   Task<Result<ExportResult>> run() {
-    SIDEDB_CO_ASSIGN(store_, open_object_store(options_.url, get_environment()));
-    SIDEDB_CO_TRY(co_await run_blocking(file_pool_, [&] { return check_export_destination(*store_, options_.url); }));
+    SIDEDB_CO_ASSIGN(std::shared_ptr<ObjectStore> store, open_export_store(options_.url, get_environment()));
+    destination_.emplace(std::move(store), options_.url, file_pool_);
+    SIDEDB_CO_TRY(co_await destination_->check_is_unused());
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await holds_.read_latest_catalog());
     SIDEDB_CO_TRY(find_workers());
     ExportSource& source = result_.source;
-    CreateHold hold{.name = fmt::format("export-{:016x}", get_environment().draw_random()), .owner = "export"};
+    CreateHold hold{.name = fmt::format("export-{:016x}", export_id_), .owner = "export"};
     if (source.query.empty()) {
       SIDEDB_CO_TRY(resolve_source_table(*catalog));
       hold.tables = {source.table};
@@ -58,7 +59,9 @@ class ExportDriver {
     hold.expiry_unix_microseconds = get_unix_microseconds() + lifetime / 1us;
     SIDEDB_CO_ASSIGN(source.lsn, co_await holds_.create_hold(hold));
     const Status status = co_await write_files();
-    if (!status || !keeps_hold) {
+    const bool is_abandoned = !status && !destination_->may_have_claim();
+    if (is_abandoned) std::ignore = co_await destination_->delete_staged_files(format_name_prefix());
+    if (is_abandoned || !keeps_hold) {
       const ReleaseHold release{hold.name, source.lsn};
       std::ignore = co_await holds_.release_hold(release);  // otherwise it expires
     }
@@ -67,6 +70,10 @@ class ExportDriver {
   }
 
  private:
+  std::string format_name_prefix() const {
+    return fmt::format("{}{}-{:016x}-", kExportFilePrefix, result_.source.lsn, export_id_);
+  }
+
   Status find_workers() {
     for (const NodeConfig* worker : cluster_.list_active_nodes(Role::kScanWorker)) workers_.push_back(worker->name);
     if (!workers_.empty()) return Ok{};
@@ -109,7 +116,7 @@ class ExportDriver {
       SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await holds_.read_latest_catalog());
       SIDEDB_CO_TRY(check_changes_are_held(*catalog, source));
     }
-    co_return co_await run_blocking(file_pool_, [&] { return complete_export(*store_, options_.url, result_); });
+    co_return co_await destination_->complete_export(result_);
   }
 
   Task<Ok> write_parts(std::deque<size_t>& queue) {
@@ -117,8 +124,7 @@ class ExportDriver {
       const size_t index = queue.front();
       queue.pop_front();
       Result<ExportedFiles> files = co_await call_worker(parts_[index].worker, [&](uint32_t attempt) {
-        const std::string name_prefix =
-            fmt::format("{}{}-{:05}-attempt{}", kExportFilePrefix, result_.source.lsn, index, attempt);
+        const std::string name_prefix = fmt::format("{}{:05}-attempt{}", format_name_prefix(), index, attempt);
         return WriteExportPart{result_.source, parts_[index].range, options_.format,
                                options_.url,   name_prefix,         /*writes_empty_file=*/index == 0};
       });
@@ -158,7 +164,8 @@ class ExportDriver {
   HoldClient& holds_;
   Executor& file_pool_;
   const ExportOptions options_;
-  std::shared_ptr<ObjectStore> store_;
+  const uint64_t export_id_ = get_environment().draw_random();
+  std::optional<ExportDestination> destination_;
   std::vector<NodeName> workers_;
   std::vector<ExportPart> parts_;
   std::vector<ExportedFiles> part_files_;

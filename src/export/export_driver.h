@@ -7,6 +7,8 @@
 namespace sidedb {
 
 constexpr uint32_t kDefaultExportHoldSeconds = 48 * 3600;
+// S3 renames a file by copying it, which takes seconds.
+constexpr uint32_t kExportFileThreadCount = 16;
 
 struct ExportOptions {
   ExportSource source;  // without lsn and table

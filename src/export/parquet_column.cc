@@ -136,6 +136,7 @@ Status ExportedParquetColumn::append_present_value(const Value& value) {
   } else if (const int64_t integer = value.get_integer(); type == TypeId::kDate) {
     append_integer(is_finite_date(integer) ? integer + kUnixEpochOffsetDays : integer > 0 ? INT32_MAX : -INT32_MAX);
   } else if (!is_timestamp_type(type)) {
+    if (type == TypeId::kTime && integer >= kMicrosecondsPerDay) return make_range_error(value);
     append_integer(integer);
   } else if (integer == kTimestampInfinity || integer == kTimestampNegativeInfinity) {
     append_integer(integer > 0 ? INT64_MAX : -INT64_MAX);

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "export/export_destination.h"
+
 namespace sidedb {
 
 Result<std::unique_ptr<PartWriter>> PartWriter::create(const WriteExportPart& request,
@@ -13,7 +15,7 @@ Result<std::unique_ptr<PartWriter>> PartWriter::create(const WriteExportPart& re
     if (!names.insert(column.name).second)
       return make_error(ErrorCode::kDuplicateColumn, "the export would have two columns named \"{}\"", column.name);
   }
-  SIDEDB_ASSIGN(std::shared_ptr<ObjectStore> store, open_object_store(request.url, environment));
+  SIDEDB_ASSIGN(std::shared_ptr<ObjectStore> store, open_export_store(request.url, environment));
   return std::unique_ptr<PartWriter>(new PartWriter(request, std::move(columns), file_bytes, std::move(store)));
 }
 
@@ -39,7 +41,7 @@ Status PartWriter::store_file() {
   const std::string name = fmt::format("{}-{:05}.{}", request_.name_prefix, result_.files.size(),
                                        request_.format == ExportFormat::kCsv ? "csv" : "parquet");
   result_.files.push_back({name, std::exchange(row_count_, 0), contents.size()});
-  return store_->put_object(name, contents);
+  return store_->put_object(format_staging_name(name), contents);
 }
 
 Result<ExportedFiles> PartWriter::finish_part() {

@@ -8,10 +8,17 @@ namespace {
 constexpr std::string_view kUnfinishedObjectSuffix = ".sidedb-upload";
 constexpr size_t kObjectWriteBytes = size_t{1} << 20;
 
+std::string get_parent_directory(const std::string& path) {
+  return path.substr(0, std::max<size_t>(path.rfind('/'), 1));
+}
+
 class DirectoryStore final : public ObjectStore {
  public:
-  DirectoryStore(Environment& environment, std::string path)
-      : environment_(environment), file_system_(environment.get_file_system()), root_(std::move(path)) {}
+  DirectoryStore(Environment& environment, std::string path, OpenMode creation_mode)
+      : environment_(environment),
+        file_system_(environment.get_file_system()),
+        root_(std::move(path)),
+        creation_mode_(creation_mode) {}
 
   Status put_object(const std::string& name, std::string_view contents) override {
     SIDEDB_TRY(write_object(name, contents, /*replaces=*/true));
@@ -20,6 +27,14 @@ class DirectoryStore final : public ObjectStore {
 
   Result<bool> create_object(const std::string& name, std::string_view contents) override {
     return write_object(name, contents, /*replaces=*/false);
+  }
+
+  Status move_object(const std::string& source, const std::string& destination) override {
+    SIDEDB_ASSIGN(const std::string source_path, get_path(source));
+    SIDEDB_ASSIGN(const std::string path, get_path(destination));
+    SIDEDB_TRY(file_system_.create_directories(get_parent_directory(path)));
+    SIDEDB_TRY(file_system_.rename_file(source_path, path));
+    return file_system_.sync_directory(get_parent_directory(path));
   }
 
   Result<ObjectInfo> get_object_info(const std::string& name) override {
@@ -65,7 +80,7 @@ class DirectoryStore final : public ObjectStore {
  private:
   Result<bool> write_object(const std::string& name, std::string_view contents, bool replaces) {
     SIDEDB_ASSIGN(const std::string path, get_path(name));
-    const std::string directory = path.substr(0, std::max<size_t>(path.rfind('/'), 1));
+    const std::string directory = get_parent_directory(path);
     SIDEDB_TRY(file_system_.create_directories(directory));
     // Several nodes may write the same object at once.
     const std::string temporary_path =
@@ -100,7 +115,7 @@ class DirectoryStore final : public ObjectStore {
 
   // In small writes without dirty pages, whose flush would stall a log on the same disk.
   Status write_file(const std::string& path, std::string_view contents) {
-    SIDEDB_ASSIGN(const auto file, file_system_.open_file(path, OpenMode::kCreate, Caching::kWriteThrough));
+    SIDEDB_ASSIGN(const auto file, file_system_.open_file(path, creation_mode_, Caching::kWriteThrough));
     for (size_t offset = 0; offset < contents.size(); offset += kObjectWriteBytes) {
       SIDEDB_TRY(file->write(offset, contents.substr(offset, kObjectWriteBytes)));
     }
@@ -124,12 +139,14 @@ class DirectoryStore final : public ObjectStore {
   Environment& environment_;
   FileSystem& file_system_;
   const std::string root_;
+  const OpenMode creation_mode_;
 };
 
 }  // namespace
 
-std::shared_ptr<ObjectStore> create_directory_store(Environment& environment, std::string path) {
-  return std::make_shared<DirectoryStore>(environment, std::move(path));
+std::shared_ptr<ObjectStore> create_directory_store(Environment& environment, std::string path,
+                                                    OpenMode creation_mode) {
+  return std::make_shared<DirectoryStore>(environment, std::move(path), creation_mode);
 }
 
 }  // namespace sidedb

@@ -6,6 +6,6 @@
 namespace sidedb {
 
 // path is absolute and has no final slash. The first put_object() creates it.
-std::shared_ptr<ObjectStore> create_directory_store(Environment& environment, std::string path);
+std::shared_ptr<ObjectStore> create_directory_store(Environment& environment, std::string path, OpenMode creation_mode);
 
 }  // namespace sidedb

@@ -10,9 +10,10 @@ namespace sidedb {
 
 bool is_object_store_url(std::string_view text) { return text.starts_with("s3://") || text.starts_with("file://"); }
 
-Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url, Environment& environment) {
+Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url, Environment& environment,
+                                                       OpenMode creation_mode) {
   if (absl::ConsumePrefix(&url, "file://") && url.starts_with('/')) {
-    return create_directory_store(environment, std::string(absl::StripSuffix(url, "/")));
+    return create_directory_store(environment, std::string(absl::StripSuffix(url, "/")), creation_mode);
   }
   // The message omits url, which may contain a password.
   if (!absl::ConsumePrefix(&url, "s3://")) {

@@ -31,6 +31,8 @@ class ObjectStore {
   // As put_object(), but it returns false and changes nothing if the object exists. That object can be the result of
   // this call's own earlier attempt, so the caller compares its contents.
   virtual Result<bool> create_object(const std::string& name, std::string_view contents) = 0;
+  // Durable. It replaces an existing destination, which appears atomically. After a failure, both may exist.
+  virtual Status move_object(const std::string& source, const std::string& destination) = 0;
   virtual Result<ObjectInfo> get_object_info(const std::string& name) = 0;
   virtual Result<std::string> read_object(const std::string& name) = 0;
   // Reads from exactly the version that object names. The result is shorter only at the object's end.
@@ -45,8 +47,9 @@ bool is_object_store_url(std::string_view text);
 
 // url is s3://BUCKET/PREFIX, which takes its settings from the AWS_* variables, or file:///PATH. Neither is
 // percent-decoded. A directory uses the file system of environment, and so also works in the simulator. It makes no
-// request.
-Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url, Environment& environment);
+// request. A directory creates its files with creation_mode.
+Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url, Environment& environment,
+                                                       OpenMode creation_mode = OpenMode::kCreate);
 
 // For implementations: kInvalidName if name is empty, or has a component that is empty, "." or "..".
 Status check_object_name(std::string_view name);

@@ -28,7 +28,10 @@ size_t append_response_bytes(char* bytes, size_t /*size*/, size_t count, void* b
   return count;
 }
 
-bool is_transient_response(const S3Response& response) {
+bool is_transient_response(const S3Request& request, const S3Response& response) {
+  // The status of a copy is sent before the copy ends, and a failure follows in the body.
+  if (response.status_code == 200 && !request.copy_source.empty())
+    return response.body.find("<CopyObjectResult") == std::string::npos;
   return (response.status_code >= 500 && response.status_code != 501) || response.status_code == 408 ||
          response.status_code == 429 ||
          (response.status_code == 409 &&
@@ -69,7 +72,7 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
   Duration delay = settings_.initial_retry_delay;
   for (int attempt = 1;; ++attempt, delay *= 2) {
     Result<S3Response> response = send_once(request);
-    if (response && is_transient_response(*response)) {
+    if (response && is_transient_response(request, *response)) {
       response = make_error(ErrorCode::kUnavailable, "HTTP status {}", response->status_code);
     }
     if (!response.has_error(ErrorCode::kUnavailable) || attempt == kMaximumS3AttemptCount) return response;
@@ -104,8 +107,11 @@ Result<S3Response> S3Client::send_once(const S3Request& request) {
     curl_easy_setopt(curl, CURLOPT_POSTFIELDS, request.body.empty() ? "" : &request.body.front());
     curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     add_header("Content-Type: application/octet-stream");
-    // A bucket with Object Lock refuses an upload without it.
-    if (const auto digest = compute_content_md5(request.body)) add_header("Content-MD5: " + *digest);
+    if (!request.copy_source.empty()) {
+      add_header("x-amz-copy-source: " + request.copy_source);
+    } else if (const auto digest = compute_content_md5(request.body)) {
+      add_header("Content-MD5: " + *digest);  // a bucket with Object Lock refuses an upload without it
+    }
   }
   if (!settings_.access_key_id.empty()) {
     curl_easy_setopt(curl, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", settings_.region).c_str());

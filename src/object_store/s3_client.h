@@ -28,6 +28,7 @@ struct S3Request {
   std::string url;  // percent-encoded
   std::vector<std::string> headers;
   std::string_view body;
+  std::string copy_source;  // percent-encoded /BUCKET/KEY, which a PUT copies instead of storing body
 };
 
 struct S3Response {

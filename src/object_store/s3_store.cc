@@ -93,6 +93,13 @@ class S3Store final : public ObjectStore {
     return true;
   }
 
+  Status move_object(const std::string& source, const std::string& destination) override {
+    SIDEDB_TRY(check_object_name(source));
+    const S3Request request{.method = "PUT", .copy_source = fmt::format("/{}/{}", bucket_, encode_key(source))};
+    SIDEDB_TRY(send_object_request(destination, request));
+    return delete_object(source);
+  }
+
   Result<ObjectInfo> get_object_info(const std::string& name) override {
     SIDEDB_ASSIGN(const S3Response response, send_object_request(name, {"HEAD"}));
     if (response.content_length < 0) return add_location({ErrorCode::kIoError, "the response has no size"}, name);
@@ -165,9 +172,13 @@ class S3Store final : public ObjectStore {
     return error;
   }
 
+  std::string encode_key(const std::string& name) const {
+    return absl::StrReplaceAll(encode_url_component(prefix_ + name), {{"%2F", "/"}});
+  }
+
   Result<S3Response> send_object_request(const std::string& name, S3Request request) {
     SIDEDB_TRY(check_object_name(name));
-    request.url = bucket_url_ + "/" + absl::StrReplaceAll(encode_url_component(prefix_ + name), {{"%2F", "/"}});
+    request.url = bucket_url_ + "/" + encode_key(name);
     return send_request(name, request);
   }
 

@@ -10,7 +10,7 @@ namespace sidedb {
 class DescriptorCache::Entry : public std::enable_shared_from_this<Entry> {
  public:
   Entry(DescriptorCache& cache, std::string path, OpenMode mode)
-      : cache_(cache), mode_(mode == OpenMode::kCreate ? OpenMode::kReadWrite : mode), path_(std::move(path)) {}
+      : cache_(cache), mode_(is_creating_mode(mode) ? OpenMode::kReadWrite : mode), path_(std::move(path)) {}
   Entry(const Entry&) = delete;
 
   ~Entry() {

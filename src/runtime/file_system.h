@@ -64,8 +64,10 @@ class File {
 enum class OpenMode : uint8_t {
   kRead,
   kReadWrite,
-  kCreate /* read-write; replaces the contents of an existing file */
+  kCreate,        // read-write; replaces the contents of an existing file; a new one has the mode 0600
+  kCreateShared,  // as kCreate, with the mode that the umask or a default ACL gives
 };
+constexpr bool is_creating_mode(OpenMode mode) { return mode == OpenMode::kCreate || mode == OpenMode::kCreateShared; }
 // Bulk writes use kDirect: flushing a large page cache stalls the log's fsync on a shared disk.
 // kWriteThrough avoids that too, and needs no support from the file system: each write waits until its pages are on the
 // disk, though not durably, and only one such write of a process is under way.

@@ -161,9 +161,10 @@ class SystemFile final : public File {
 };
 
 int convert_open_mode(OpenMode mode) {
-  return O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
-         (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0);
+  return O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) | (is_creating_mode(mode) ? O_CREAT | O_TRUNC : 0);
 }
+
+mode_t get_creation_permissions(OpenMode mode) { return mode == OpenMode::kCreateShared ? 0666 : 0600; }
 
 class SystemFileSystem final : public FileSystem {
  public:
@@ -171,8 +172,8 @@ class SystemFileSystem final : public FileSystem {
     int flags = convert_open_mode(mode);
     if (caching == Caching::kDirect) flags |= O_DIRECT;
     const PendingDiskCall call;
-    const int descriptor = open(path.c_str(), flags, 0600);
-    if (descriptor < 0 && mode != OpenMode::kCreate) return check_read(errno, "open", path).get_error();
+    const int descriptor = open(path.c_str(), flags, get_creation_permissions(mode));
+    if (descriptor < 0 && !is_creating_mode(mode)) return check_read(errno, "open", path).get_error();
     SIDEDB_TRY(check_system_call(descriptor, "open", path));
     return std::make_unique<SystemFile>(descriptor, path, caching);
   }
@@ -185,7 +186,7 @@ class SystemFileSystem final : public FileSystem {
       const bool is_last = std::next(name) == components.end();
       // Without O_NONBLOCK, a named pipe would wait for a writer.
       const int flags = is_last ? convert_open_mode(mode) | O_NONBLOCK : O_CLOEXEC | O_PATH;
-      descriptor = openat(descriptor, name->c_str(), flags | O_NOFOLLOW, 0600);
+      descriptor = openat(descriptor, name->c_str(), flags | O_NOFOLLOW, get_creation_permissions(mode));
       struct stat attributes{};
       if (descriptor >= 0 || errno != ELOOP) {
         SIDEDB_TRY(check_system_call(descriptor, "open", path));

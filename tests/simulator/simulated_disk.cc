@@ -109,13 +109,13 @@ class SimulatedDisk::SimulatedFileSystem final : public FileSystem {
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode, Caching caching) override {
     if (!disk_.names_.contains(path)) {
-      if (mode != OpenMode::kCreate || !disk_.directories_.contains(get_parent(path)))
+      if (!is_creating_mode(mode) || !disk_.directories_.contains(get_parent(path)))
         return make_missing_file_error(path);
       SIDEDB_TRY(check_running(may_modify_));
       disk_.change_names({{path, std::make_shared<Inode>()}});
     }
     auto file = std::make_unique<SimulatedFile>(disk_, may_modify_, path, mode, caching);
-    if (mode == OpenMode::kCreate) SIDEDB_TRY(file->truncate(0));
+    if (is_creating_mode(mode)) SIDEDB_TRY(file->truncate(0));
     return file;
   }
 

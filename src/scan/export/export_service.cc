@@ -118,8 +118,10 @@ class ExportService {
       SIDEDB_CO_ASSIGN(const RangeReadResult batch, co_await *pending_batch);
       pending_batch.reset();
       if (batch.remaining) pending_batch = start_task(read_versions(source, *batch.remaining));
-      SIDEDB_CO_TRY(
-          co_await output.write_rows([&](PartWriter& writer) { return decoder.write_rows(batch.rows, writer); }));
+      SIDEDB_CO_ASSIGN(const EarlierRows earlier_rows,
+                       co_await read_earlier_rows(services_.snapshots.get_page_client(), *table, source, batch.rows));
+      SIDEDB_CO_TRY(co_await output.write_rows(
+          [&](PartWriter& writer) { return decoder.write_rows(batch.rows, earlier_rows, writer); }));
     }
     co_return co_await output.finish_part(snapshot->get_catalog());
   }

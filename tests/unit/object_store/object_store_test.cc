@@ -80,6 +80,16 @@ TEST_F(ObjectStoreTest, KeepsNamesAndContents) {
   }
 }
 
+TEST_F(ObjectStoreTest, MovesAnObject) {
+  const std::string source = "day=1/a b+c%20&é?#.csv";
+  put_object(source, "new");
+  put_object("destination", "old");
+  EXPECT_TRUE(store_->move_object(source, "destination"));
+  EXPECT_THAT(list_names(""), testing::ElementsAre("destination"));
+  EXPECT_FALSE(store_->move_object(source, "destination"));
+  EXPECT_EQ(*store_->read_object("destination"), "new");
+}
+
 TEST_F(ObjectStoreTest, ReadsRangesOfOneVersion) {
   put_object("digits", "0123456789");
   const ObjectInfo object = store_->list_objects("")->at(0);
