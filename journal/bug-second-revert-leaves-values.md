@@ -18,8 +18,8 @@ a load, has the reverted load's value, and differs from the earlier one.
 **Cost.** Such a load cannot be reverted at all until those keys are written again. The comparison reads the load's keys three more times, only after a
 later revert.
 
-**Open.** In the other order, the revert of the later load restores the rows that it replaced, which are those of the first, reverted load.
+The other order was [another bug](bug-revert-restores-reverted-rows.md), whose fix also gives a way past this refusal.
 
-**Tests.** `test_revert_is_refused_while_a_later_revert_has_restored_its_values` in `tests/cluster/test_revert_order.py`, beside an expected failure for
-the other order. `tests/faults/test_revert_faults.py` required every revert to succeed, with these values left. Its model now predicts the refusal, and
+**Tests.** `test_revert_is_refused_while_a_later_revert_has_restored_its_values` in `tests/cluster/test_revert_order.py`.
+`tests/faults/test_revert_faults.py` required every revert to succeed, with these values left. Its model now predicts the refusal, and
 checks both that each refusal had such a key and that no published revert had one.

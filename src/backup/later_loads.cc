@@ -6,13 +6,7 @@
 namespace sidedb {
 namespace {
 
-using LoadsByLabel = std::map<std::string, PublishedLoad>;
 using VersionsByKey = std::map<std::string, RowVersion>;
-
-bool is_load_reverted(const LoadsByLabel& loads, const std::string& label) {
-  const auto revert = loads.find(format_revert_label(label));
-  return revert != loads.end() && revert->second.is_revert && !is_load_reverted(loads, revert->first);
-}
 
 // The versions that request returns for the keys of selection.
 Task<Result<VersionsByKey>> read_selected_versions(PageClient& pages, ExportRows request,
@@ -45,24 +39,35 @@ Error make_returned_value_error(const Table& table, std::string_view key, std::s
                            "this load's values",
                            table.name);
   error.detail = fmt::format("Load \"{}\" was the last to write {}.", later_label, key);
-  error.hint = "Nothing was reverted. Read the earlier rows with sidedb.snapshot_before_load, and load them.";
+  error.hint =
+      "Nothing was reverted. Revert the later revert, then this load, and then the first of those two reverts.";
   return error;
 }
 
 }  // namespace
 
-Task<Result<LaterLoads>> read_later_loads(ClusterClients& clients, Lsn reverted_lsn, Lsn lsn) {
+Task<Result<LoadsByLabel>> read_published_loads(ClusterClients& clients, Lsn lsn) {
   LoadsByLabel loads;
   for (std::string first_label;;) {
     SIDEDB_CO_ASSIGN(const LabelPage page, co_await clients.read_labels(first_label, UINT32_MAX));
     if (page.loads.empty()) break;
     first_label = page.loads.rbegin()->first + '\0';
     for (const auto& [label, load] : page.loads) {
-      if (load.publish_lsn > reverted_lsn && load.publish_lsn <= lsn) loads[label] = load;
+      if (load.publish_lsn <= lsn) loads[label] = load;
     }
   }
+  co_return loads;
+}
+
+bool is_load_reverted(const LoadsByLabel& loads, const std::string& label) {
+  const auto revert = loads.find(format_revert_label(label));
+  return revert != loads.end() && revert->second.is_revert && !is_load_reverted(loads, revert->first);
+}
+
+LaterLoads find_later_loads(const LoadsByLabel& loads, Lsn reverted_lsn) {
   LaterLoads later_loads;
   for (const auto& [label, load] : loads) {
+    if (load.publish_lsn <= reverted_lsn) continue;
     for (const MapId table : load.tables) {
       if (load.is_revert || is_load_reverted(loads, label)) {
         later_loads.reverted_publishes[table][load.publish_lsn] = label;
@@ -71,7 +76,7 @@ Task<Result<LaterLoads>> read_later_loads(ClusterClients& clients, Lsn reverted_
       }
     }
   }
-  co_return later_loads;
+  return later_loads;
 }
 
 Task<Status> check_no_value_has_returned(PageClient& pages, const TableSplit& split, const LaterLoads& later_loads) {

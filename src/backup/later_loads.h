@@ -15,8 +15,12 @@ struct LaterLoads {
   std::map<MapId, std::map<Lsn, std::string>> reverted_publishes;
 };
 
-// The publishes after reverted_lsn, up to lsn. The cached catalog of clients includes lsn.
-Task<Result<LaterLoads>> read_later_loads(ClusterClients& clients, Lsn reverted_lsn, Lsn lsn);
+using LoadsByLabel = std::map<std::string, PublishedLoad>;
+
+// The publishes up to lsn. The cached catalog of clients includes lsn.
+Task<Result<LoadsByLabel>> read_published_loads(ClusterClients& clients, Lsn lsn);
+bool is_load_reverted(const LoadsByLabel& loads, const std::string& label);
+LaterLoads find_later_loads(const LoadsByLabel& loads, Lsn reverted_lsn);
 
 // Fails if a key of split has the reverted load's value again, because a later load was reverted. That version has the
 // later load's precedence, so the revert would leave it.

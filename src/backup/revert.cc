@@ -1,6 +1,6 @@
 #include "backup/revert.h"
 
-#include "backup/later_loads.h"
+#include "backup/undone_loads.h"
 #include "bulk_load/driver/input_source.h"
 #include "catalog/load_holds.h"
 #include "page_client/read_lease.h"
@@ -43,7 +43,8 @@ class RevertSource final : public InputSource {
     pin_position(clients, lsn);
     const CatalogPointer catalog = clients.get_cached_catalog();
     SIDEDB_CO_TRY(context.check_is_open(*catalog));
-    SIDEDB_CO_ASSIGN(const LaterLoads later_loads, co_await read_later_loads(clients, hold_.last_lsn, lsn));
+    SIDEDB_CO_ASSIGN(const LoadsByLabel loads, co_await read_published_loads(clients, lsn));
+    const LaterLoads later_loads = find_later_loads(loads, hold_.last_lsn);
     std::vector<PlannedTable>& tables = context.plan.tables;
     for (size_t i = 0; i < tables.size(); ++i) {
       const uint64_t row_count = hold_.load->row_count / tables.size() + 1;
@@ -53,6 +54,8 @@ class RevertSource final : public InputSource {
       const auto target = std::make_shared<Table>(*tables[i].table);
       if (target->schema_lsn <= hold_.lsn) target->checks.clear();
       const bool is_replaced = later_loads.replaced_tables.contains(target->id);
+      const std::vector<UndoneLoad> undone_loads =
+          find_undone_loads(*catalog, loads, context.options.reverted_label, hold_.last_lsn, target->id);
       for (const Shard& shard : shards) {
         const TableSplit split{.copy = {.source = tables[i].table, .target = target, .keeps_hidden_keys = true},
                                .number = static_cast<uint32_t>(splits_.size()),
@@ -60,10 +63,12 @@ class RevertSource final : public InputSource {
                                .lsn = lsn,
                                .estimated_row_count = row_count / shards.size(),
                                .estimated_output_bytes = tables[i].input_bytes / shards.size(),
-                               .reverted_lsn = hold_.last_lsn};
+                               .reverted_lsn = hold_.last_lsn,
+                               .undone_loads = undone_loads};
         if (report_kept_key_) SIDEDB_CO_TRY(co_await report_kept_keys(clients.get_page_client(), split, is_replaced));
         if (is_replaced) continue;
         SIDEDB_CO_TRY(co_await check_no_value_has_returned(clients.get_page_client(), split, later_loads));
+        SIDEDB_CO_TRY(co_await check_earlier_rows_are_held(clients.get_page_client(), split, loads));
         splits_.push_back(split);
         context.plan.splits.push_back({i, split.estimated_output_bytes});
       }

@@ -62,13 +62,13 @@ void add_load_hold(Catalog& catalog, const OpenLoad& load) {
   const std::vector<MapId>& tables = load.begin.tables;
   const Lsn precedence = load.get_stamp(tables.front(), catalog.lsn).precedence;
   // Of equal precedences the last publish wins, and a revert has skipped only the keys of earlier ones.
-  // Nor has it skipped the absent keys of a table that is replaced now.
-  const bool replaces_tables =
-      load.begin.mode == LoadMode::kReplaceTable && catalog.cluster_version >= kClusterVersion2;
+  // Nor has it skipped the absent keys of a table that is replaced now, or the rows of a load that is reverted now.
+  const bool affects_all_reverts = (load.begin.mode == LoadMode::kReplaceTable || !load.begin.reverted_label.empty()) &&
+                                   catalog.cluster_version >= kClusterVersion2;
   std::erase_if(catalog.open_loads, [&](const auto& entry) {
     const BeginLoad& other = entry.second.begin;
     return entry.first != load.id && !other.reverted_label.empty() &&
-           (other.since_lsn == precedence || replaces_tables) &&
+           (other.since_lsn == precedence || affects_all_reverts) &&
            std::ranges::find_first_of(other.tables, tables) != other.tables.end();
   });
   if (load.seal.revertible_until <= load.seal.unix_microseconds) return;

@@ -2,6 +2,7 @@
 // messages.h do. Each is answered from the shard at the start of its range, in its direction.
 #pragma once
 
+#include "common/undone_load.h"
 #include "protocol/page_server_messages.h"
 #include "types/key_encoding.h"
 
@@ -21,6 +22,9 @@ struct ExportRows {
   // If set, the result has the keys that this record has changed, each with its row or tombstone from before. A key
   // that was written again up to lsn has that write's stamp instead, and any row with its key. Only forward.
   Lsn reverted_lsn;
+  // Those before that record, by publish. The result has the last version before it that is not undone, with a stamp of
+  // zero. If a load without a hold prevents that, it has that load's version and stamp.
+  std::vector<UndoneLoad> undone_loads;
 };
 
 // It stands for about this many versions near its key.

@@ -9,6 +9,7 @@ from support.backups import SMALL_CLUSTER, execute_sql, load_csv, query_rows, re
 from support.cluster import run_cluster, wait_until
 
 RETRYABLE_EXIT_CODE = 75
+MODES = ["upsert", "update", "delete", "replace-table"]
 
 
 @pytest.fixture(scope="module")
@@ -112,10 +113,54 @@ def test_revert_is_refused_while_a_later_revert_has_restored_its_values(source, 
     assert_rows_equal(source, table, {1: 9, 2: 0, 3: 0})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revert restores the rows of a load that was reverted")
-def test_reverts_in_the_order_of_their_loads_restore_the_first_rows(source, table):
-    for label in [load_keys(source, table, number, "upsert", [1]) for number in (1, 2)]:
+@pytest.mark.parametrize("first_mode", MODES)
+def test_reverts_in_the_order_of_their_loads_restore_the_first_rows(source, table, first_mode):
+    for index, later_modes in enumerate(
+        [*zip(MODES, MODES[1:] + MODES[:1], strict=True), ["replace-table"], ["delete"]]
+    ):
+        loads = zip([first_mode, *later_modes], [[1, 2, 4], [1, 5], [1, 2, 3]], strict=False)
+        labels = [load_keys(source, table, 10 * index + number, *load) for number, load in enumerate(loads, start=1)]
+        for label in labels:
+            source.run_command("loads revert", label)
+        assert_rows_equal(source, table, {1: 0, 2: 0, 3: 0})
+
+
+def test_hint_of_a_refused_revert_restores_the_first_rows(source, table):
+    label, later_label = (load_keys(source, table, number, "upsert", [1, 1 + number]) for number in (1, 2))
+    source.run_command("loads revert", later_label)
+    assert "Revert the later revert" in source.run_command("loads revert", label, check=False).stderr
+    for next_label in (f"revert:{later_label}", label, f"revert:revert:{later_label}"):
+        source.run_command("loads revert", next_label)
+    assert_rows_equal(source, table, {1: 0, 2: 0, 3: 0})
+
+
+@pytest.mark.parametrize(("mode", "keys"), [("upsert", [1, 2]), ("delete", [1, 2]), ("replace-table", [2, 3])])
+def test_revert_is_refused_if_it_needs_the_released_hold_of_a_reverted_load(source, table, mode, keys):
+    label = load_keys(source, table, 1, mode, keys)
+    overlapping_label, disjoint_label = (
+        load_keys(source, table, 2, "upsert", [1]),
+        load_keys(source, table, 3, "upsert", [4]),
+    )
+    source.run_command("loads revert", label)
+    later_label = load_keys(source, table, 4, "upsert", [2])
+    source.run_command("holds release", f"sidedb:load:{label}")
+    assert "would bring back rows" in source.run_command("loads revert", overlapping_label, check=False).stderr
+    source.run_command("loads revert", later_label)
+    is_refused = source.run_command("loads revert", disjoint_label, check=False).returncode == 1
+    assert is_refused == (mode == "replace-table")
+    assert_rows_equal(source, table, {1: 2, 2: 0, 3: 0} | ({4: 3} if is_refused else {}))
+
+
+def test_revert_aborts_an_open_revert_of_a_later_load(source, table):
+    label = load_keys(source, table, 1, "upsert", [1])
+    execute_sql(source, "CREATE TABLE delayed (k int PRIMARY KEY, v int); INSERT INTO delayed VALUES (1, 0)")
+    path = source.directory / "keys.csv"
+    path.write_text("k\n1\n")
+    source.run_command("load", "--label=later", "--mode=delete", f"--input={table}={path}", f"--input=delayed={path}")
+    with delay_revert(source, "delayed", "later", 1) as revert:
         source.run_command("loads revert", label)
+    assert revert.result().returncode == RETRYABLE_EXIT_CODE, revert.result().stderr
+    source.run_command("loads revert", "later")
     assert_rows_equal(source, table, {1: 0, 2: 0, 3: 0})
 
 

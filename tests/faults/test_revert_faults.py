@@ -10,6 +10,7 @@ import itertools
 import json
 import math
 import random
+import re
 import shutil
 import subprocess
 import time
@@ -19,6 +20,7 @@ from support.backups import (
     assert_states_are_restored,
     execute_sql,
     query_rows,
+    run_json_command,
     wait_until_restorable,
 )
 from support.cluster import wait_until
@@ -39,6 +41,7 @@ class Load:
     rows: dict = dataclasses.field(default_factory=dict)
     since_lsn: int | None = None  # for keep-newer
     reverted_label: str | None = None
+    held_labels: frozenset = frozenset()  # of a revert: the loads that had a hold
 
 
 @dataclasses.dataclass(frozen=True)
@@ -46,6 +49,7 @@ class Version:
     value: int | None  # None for a deleted row
     precedence: float
     label: str | None = None  # of the load that wrote it
+    previous: "Version | None" = None  # that which the load replaced
 
 
 class TableModel:
@@ -63,7 +67,63 @@ class TableModel:
         later_labels = list(self.loads)[list(self.loads).index(label) + 1 :]
         return any(self.loads[later].mode == "replace-table" and not self.is_reverted(later) for later in later_labels)
 
-    def is_revert_refused(self, label):
+    def list_restored_versions(self, revert):
+        """By key: the last version that neither the reverted load nor an earlier undone one has written.
+
+        None if that needs a hold that is gone.
+        """
+        label = revert.reverted_label
+
+        def is_reverted(other):
+            return other == label or (f"revert:{other}" in self.loads and not is_reverted(f"revert:{other}"))
+
+        labels = [*self.loads, revert.label]
+
+        def is_outdated(load):
+            """Whether load is a revert, and a load before the one that it reverts was reverted after it."""
+            return load.reverted_label in revert.held_labels and any(
+                is_reverted(other) and labels.index(f"revert:{other}") > labels.index(load.label)
+                for other in labels[: labels.index(load.reverted_label)]
+            )
+
+        revert_indexes = {label: math.inf}  # by undone load: the index in labels of its revert
+        for load in map(self.loads.get, labels[: labels.index(label)]):
+            if is_reverted(load.label):
+                revert_indexes[load.label] = labels.index(f"revert:{load.label}")
+            elif load.label in revert.held_labels and is_outdated(load):
+                revert_indexes[load.label] = math.inf
+            elif load.mode == "replace-table":
+                revert_indexes = {label: math.inf}
+        first_index = labels.index(label)
+        for other in reversed(labels[:first_index]):
+            if revert_indexes.get(other, -1) < first_index:
+                continue
+            if other in revert.held_labels:
+                first_index = labels.index(other)
+            elif self.loads[other].mode == "replace-table":
+                return None
+        restored_versions = {}
+        for key, current in self.versions.items():
+            if current.label != label and (current.value is not None or current.label not in revert.held_labels):
+                continue
+            version, index = current, labels.index(label)
+            while revert_indexes.get(version.label, -1) >= index:
+                if version.label not in revert.held_labels:
+                    if (version.value, current.value) != (None, None):
+                        return None
+                    break
+                version, index = version.previous, labels.index(version.label)
+            if (version.value, current.value) != (None, None):
+                restored_versions[key] = version
+        return restored_versions
+
+    def is_revert_refused(self, revert):
+        label = revert.reverted_label
+        return self.has_returned_value(label) or (
+            not self.is_table_replaced(label) and self.list_restored_versions(revert) is None
+        )
+
+    def has_returned_value(self, label):
         """Whether a key would keep the load's value only because of a later revert or reverted load."""
         return not self.is_table_replaced(label) and any(
             (version := self.versions[key]).label not in (None, label)
@@ -83,11 +143,10 @@ class TableModel:
         rows = self.get_rows()
         precedence = load.since_lsn or lsn
         if load.mode == "revert":
-            precedence, earlier_values = self.undo_records[load.reverted_label]
-            changes = {k: v for k, v in earlier_values.items() if self.versions[k].label == load.reverted_label}
-            assert not self.is_revert_refused(load.reverted_label)
-            if self.is_table_replaced(load.reverted_label):
-                changes = {}
+            precedence, changes = self.undo_records[load.reverted_label][0], {}
+            assert not self.is_revert_refused(load)
+            if not self.is_table_replaced(load.reverted_label):
+                changes = {key: version.value for key, version in self.list_restored_versions(load).items()}
         else:
             changes = {
                 "upsert": load.rows,
@@ -100,7 +159,10 @@ class TableModel:
         }
         self.undo_records[load.label] = precedence, {k: rows.get(k) for k, v in changes.items() if k in rows or v}
         self.loads[load.label], self.loaded_values[load.label] = load, changes
-        self.versions |= {key: Version(value, precedence, load.label) for key, value in changes.items()}
+        self.versions |= {
+            key: Version(value, precedence, load.label, self.versions.get(key, Version(None, 0)))
+            for key, value in changes.items()
+        }
 
 
 class Clients:
@@ -114,7 +176,7 @@ class Clients:
         self.empty_delete_lsns = {}
         self.publishes = {}  # the loads by LSN
         self.publish_bounds = {}  # by LSN: the writes acknowledged before the command, and those sent until its end
-        self.refused_reverts = []  # the LSN of the last publish before each, and the label
+        self.refused_reverts = []  # the LSN of the last publish before each, and the revert
         self.scans = []
         self.recent_lsns = []  # positions before the last loads, so that an extract can precede other publishes
         self.counts = dict.fromkeys(MINIMUM_COUNTS, 0)
@@ -146,7 +208,11 @@ class Clients:
 
         def run_once():
             result = cluster.run_command(subcommand, "--json", *arguments, check=False)
-            if subcommand == "loads revert" and result.returncode == 1 and "would keep" in result.stderr:
+            if (
+                subcommand == "loads revert"
+                and result.returncode == 1
+                and re.search("would (keep|bring back)", result.stderr)
+            ):
                 return {"lsn": None}
             assert result.returncode in (0, RETRYABLE_EXIT_CODE), f"{subcommand} {arguments}: {result.stderr}"
             return result.returncode == 0 and json.loads(result.stdout)
@@ -157,7 +223,7 @@ class Clients:
         acknowledged_counts = list(self.acknowledged_counts)
         lsn = self.run_until_done(cluster, generator, subcommand, *arguments)["lsn"]
         if lsn is None:
-            self.refused_reverts.append((max(self.publishes), load.reverted_label))
+            self.refused_reverts.append((max(self.publishes), load))
             return
         assert lsn > max(self.publishes, default=0)
         self.publishes[lsn] = load
@@ -170,7 +236,9 @@ class Clients:
         choice = generator.random()
         if choice < 0.3 and revertible_labels:
             label = generator.choice(revertible_labels)
-            revert = Load(f"revert:{label}", reverted_label=label)
+            holds = run_json_command(cluster, "holds list")["holds"]
+            held_labels = frozenset(hold["name"].removeprefix("sidedb:load:") for hold in holds)
+            revert = Load(f"revert:{label}", reverted_label=label, held_labels=held_labels)
             self.publish_load(cluster, generator, revert, "loads revert", label)
         else:
             self.start_load(cluster, generator)
@@ -224,7 +292,7 @@ def check_history(cluster, clients):
                         overtaken_deletes.add((writer, number))
                 model.apply_load(clients.publishes[lsn], lsn)
                 # Transactions can only remove the keys that refuse a revert.
-                assert all(model.is_revert_refused(label) for last, label in clients.refused_reverts if last == lsn)
+                assert all(model.is_revert_refused(load) for last, load in clients.refused_reverts if last == lsn)
             for _, rows in (scan for scan in clients.scans if scan[0] == lsn):
                 assert rows == model.get_rows(), f"LSN {lsn}"
                 states[lsn] = {

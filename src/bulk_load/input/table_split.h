@@ -3,6 +3,7 @@
 
 #include "catalog/table_copy.h"
 #include "common/key_range.h"
+#include "common/undone_load.h"
 
 namespace sidedb {
 
@@ -15,6 +16,7 @@ struct TableSplit {
   uint64_t estimated_output_bytes = 0;
   std::vector<std::string> sample_keys;  // evenly spaced in range
   Lsn reverted_lsn;  // see ExportRows; tombstones become empty rows, and the keys written since are skipped
+  std::vector<UndoneLoad> undone_loads;  // see ExportRows
 };
 
 }  // namespace sidedb

@@ -50,7 +50,8 @@ Task<Result<MapOutput>> map_table_split(TaskResources& resources, PageClient& pa
     return start_task(pages.export_rows({.map = split.copy.source->id,
                                          .range = std::move(range),
                                          .lsn = split.lsn,
-                                         .reverted_lsn = split.reverted_lsn}));
+                                         .reverted_lsn = split.reverted_lsn,
+                                         .undone_loads = split.undone_loads}));
   };
   uint64_t row_count = 0;
   std::vector<std::string_view> deleted_keys(1 + split.copy.target->indexes.size());

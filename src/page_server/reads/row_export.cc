@@ -53,7 +53,8 @@ Result<RangeReadResult> answer_request(const ShardView& view, const ExportRows& 
   if (request.since_lsn || request.reverted_lsn) {
     SIDEDB_ASSIGN(RangeRows rows,
                   request.reverted_lsn
-                      ? read_replaced_versions(view, request.range, request.reverted_lsn, request.lsn, limits)
+                      ? read_replaced_versions(view, request.range, request.reverted_lsn, request.undone_loads,
+                                               request.lsn, limits)
                       : read_changed_versions(view, request.range, *request.since_lsn, request.lsn, limits));
     return RangeReadResult{std::move(rows.rows), std::move(rows.remaining)};
   }

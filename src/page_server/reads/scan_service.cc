@@ -105,9 +105,15 @@ Task<Result<typename Request::Response>> ScanService::serve_export(Request reque
                    is_forward ? snapshot.get_contents(request.map, request.range.begin, request.lsn, request.lsn)
                               : snapshot.get_contents_before(request.map, request.range.end, request.lsn, request.lsn));
   if constexpr (std::same_as<Request, ExportRows>) {
-    for (uint64_t distance = 0; request.reverted_lsn && distance < 2; ++distance)
-      SIDEDB_CO_TRY(snapshot.get_contents(request.map, request.range.begin, Lsn(request.reverted_lsn.value - distance),
-                                          request.lsn));
+    std::vector<Lsn> publish_lsns;
+    for (const UndoneLoad& load : request.undone_loads) {
+      if (load.is_held) publish_lsns.push_back(load.publish_lsn);
+    }
+    if (request.reverted_lsn) publish_lsns.push_back(request.reverted_lsn);
+    for (const Lsn publish_lsn : publish_lsns) {
+      for (const Lsn lsn : {publish_lsn, Lsn(publish_lsn.value - 1)})
+        SIDEDB_CO_TRY(snapshot.get_contents(request.map, request.range.begin, lsn, request.lsn));
+    }
   }
   auto response = co_await run_blocking(pool_, [&] { return answer_request(*contents, request); });
   if (!response) co_return store_.report_read_error(response.get_error());

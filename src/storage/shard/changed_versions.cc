@@ -37,6 +37,19 @@ uint64_t estimate_run_rows(const ShardView& view) {
   return row_count;
 }
 
+Result<RowVersion> read_restored_version(const ShardView& view, const std::string& key, Lsn reverted_lsn,
+                                         std::span<const UndoneLoad> undone_loads,
+                                         const ReadaheadPageLoader& load_page) {
+  for (Lsn lsn = reverted_lsn;;) {
+    SIDEDB_ASSIGN(RowVersion version, read_row(view, key, Lsn(lsn.value - 1), load_page));
+    const auto load = std::ranges::find(undone_loads, version.stamp.visibility, &UndoneLoad::publish_lsn);
+    const bool is_undone = load != undone_loads.end() && load->revert_lsn >= lsn;
+    if (!is_undone) version.stamp = {};
+    if (!is_undone || !load->is_held) return version;
+    lsn = load->publish_lsn;
+  }
+}
+
 }  // namespace
 
 Result<RangeRows> read_changed_versions(const ShardView& view, const KeyRange& range, Lsn since_lsn, Lsn lsn,
@@ -68,12 +81,15 @@ Result<RangeRows> read_changed_versions(const ShardView& view, const KeyRange& r
   return result;
 }
 
-Result<RangeRows> read_replaced_versions(const ShardView& view, const KeyRange& range, Lsn reverted_lsn, Lsn lsn,
-                                         RangeLimits limits) {
+Result<RangeRows> read_replaced_versions(const ShardView& view, const KeyRange& range, Lsn reverted_lsn,
+                                         std::span<const UndoneLoad> undone_loads, Lsn lsn, RangeLimits limits) {
   constexpr uint64_t kMaximumLookupCount = 8192;
-  const Lsn earlier_lsn(reverted_lsn.value - 1);
+  // An undone deletion is still in effect if the record has replaced a table without that key.
+  const auto first_load = std::ranges::find_if(
+      undone_loads, [&](const UndoneLoad& load) { return load.is_held && load.revert_lsn > reverted_lsn; });
+  const Lsn since_lsn((first_load == undone_loads.end() ? reverted_lsn : first_load->publish_lsn).value - 1);
   limits.row_count = std::min(limits.row_count, kMaximumLookupCount);
-  SIDEDB_ASSIGN(RangeRows changed, read_changed_versions(view, range, earlier_lsn, reverted_lsn, limits));
+  SIDEDB_ASSIGN(RangeRows changed, read_changed_versions(view, range, since_lsn, reverted_lsn, limits));
   RangeRows result{.remaining = std::move(changed.remaining)};
   const ReadaheadPageLoader load_page;
   uint64_t size_bytes = 0;
@@ -82,10 +98,12 @@ Result<RangeRows> read_replaced_versions(const ShardView& view, const KeyRange& 
       result.remaining = KeyRange{key, range.end};
       break;
     }
-    SIDEDB_ASSIGN(RowVersion earlier, read_row(view, key, earlier_lsn, load_page));
+    if (loaded.stamp.visibility != reverted_lsn && loaded.kind == VersionKind::kRow) continue;
+    SIDEDB_ASSIGN(RowVersion earlier, read_restored_version(view, key, reverted_lsn, undone_loads, load_page));
     if (earlier.kind == VersionKind::kTombstone && loaded.kind == VersionKind::kTombstone) continue;
     SIDEDB_ASSIGN(const RowVersion current, read_row(view, key, lsn, load_page));
     if (current.stamp.visibility > reverted_lsn) {
+      if (loaded.stamp.visibility != reverted_lsn) continue;
       if (loaded.kind == VersionKind::kRow) earlier = std::move(loaded);
       earlier.stamp = current.stamp;
     }

@@ -1,6 +1,7 @@
 // Reads what has changed in a shard between two positions.
 #pragma once
 
+#include "common/undone_load.h"
 #include "storage/shard/shard_view.h"
 
 namespace sidedb {
@@ -11,7 +12,7 @@ Result<RangeRows> read_changed_versions(const ShardView& view, const KeyRange& r
                                         RangeLimits limits);
 
 // See ExportRows::reverted_lsn.
-Result<RangeRows> read_replaced_versions(const ShardView& view, const KeyRange& range, Lsn reverted_lsn, Lsn lsn,
-                                         RangeLimits limits);
+Result<RangeRows> read_replaced_versions(const ShardView& view, const KeyRange& range, Lsn reverted_lsn,
+                                         std::span<const UndoneLoad> undone_loads, Lsn lsn, RangeLimits limits);
 
 }  // namespace sidedb
