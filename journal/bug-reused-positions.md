@@ -42,6 +42,14 @@ written a checkpoint for each step through the gap. The catalog therefore lists 
 - The restore of one table into another cluster skipped nothing. It now does, unless the log is already past the source's.
 - The log's capacity is a position, and the log nodes reported it from before the skip. So the restore's next record got "no space", and was retried. The primary now adds the skip until they have passed it.
 
+## An operator who omits `accept-data-loss`
+
+An archiver that finds records which the log has lost now skips their positions, unless the log is already far beyond them. That leaves the
+positions of the first seconds, and clusters without a backup. `test_earlier_directories_begin_a_timeline_beside_the_abandoned_one` checks it.
+
+A skip at every start of a whole cluster would need no archive, and was not built. It must exceed all that the abandoned log may have written, so only 256
+starts would stay below 2^53. Scaling it by the time since the last record does not help an idle cluster, and makes a safety rule depend on a clock.
+
 **Cost.** A new catalog change and two catalog fields. LSNs are large after a restore. A scan that pins a skipped position reads the state before the skip, while that history lasts.
 
 **Tests.** `test_reused_positions.py` and `test_positions_of_other_logs.py` in `tests/faults`.

@@ -54,6 +54,7 @@ struct TimelineHead {
   // Set if the log had lost archived records when the timeline began. The later positions of earlier timelines may then
   // belong to another history.
   std::optional<Lsn> last_shared_lsn;
+  std::vector<PendingImage> pending_images;  // the required ones that were not finished
 
   bool is_restorable() const { return first.lsn != Lsn(); }
   // True before the timeline's archiver has run, and once the timeline has expired.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "catalog/skipped_positions.h"
 #include "runtime/wall_clock.h"
 
 namespace sidedb {
@@ -30,6 +31,16 @@ Result<NewestHead> read_newest_head(const Archive& archive, TimelineId current) 
     return NewestHead{id, *std::move(head)};
   }
   return NewestHead{};
+}
+
+// After a restore of volume snapshots without `accept-data-loss`, only the archive shows that positions were used.
+Task<Status> skip_lost_positions(ArchiverResources& resources, Lsn archived_lsn) {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await resources.clients.read_latest_catalog());
+  if (catalog->lsn.value >= archived_lsn.value + choose_skipped_count(0) / 2) co_return Ok{};
+  const uint64_t lost_count = std::max(archived_lsn, catalog->lsn).value - catalog->lsn.value;
+  const SkipPositions skip{lost_count + choose_skipped_count(get_environment().draw_random())};
+  SIDEDB_CO_TRY(co_await resources.clients.propose_change(skip));
+  co_return Ok{};
 }
 
 }  // namespace
@@ -69,12 +80,14 @@ Task<Result<std::optional<Lsn>>> find_last_shared_lsn(ArchiverResources& resourc
   SIDEDB_CO_ASSIGN(const NewestHead newest,
                    co_await run_blocking(resources.pool, [&] { return read_newest_head(archive, {}); }));
   // A stop discards the claim ids.
-  if (state.timeline && !has_claim(state, newest.head.claim_id)) co_return std::optional(state.archived_lsn);
-  const Status status = co_await confirm_log_end(resources, newest.head);
-  if (status.has_error(ErrorCode::kObjectNotInPrerequisiteState)) co_return std::optional(state.archived_lsn);
-  SIDEDB_CO_TRY(status);
-  // A timeline that never became restorable is deleted before the earlier ones.
-  co_return newest.head.is_restorable() ? std::nullopt : newest.head.last_shared_lsn;
+  if (!state.timeline || has_claim(state, newest.head.claim_id)) {
+    const Status status = co_await confirm_log_end(resources, newest.head);
+    // A timeline that never became restorable is deleted before the earlier ones.
+    if (status) co_return newest.head.is_restorable() ? std::nullopt : newest.head.last_shared_lsn;
+    if (!status.has_error(ErrorCode::kObjectNotInPrerequisiteState)) co_return status.get_error();
+  }
+  SIDEDB_CO_TRY(co_await skip_lost_positions(resources, newest.head.log_end.lsn));
+  co_return std::optional(state.archived_lsn);
 }
 
 Task<Result<bool>> detect_other_writer(ArchiverResources& resources, const Archive& archive, const BackupState& state) {

@@ -16,7 +16,8 @@ Result<TimelineHead> read_own_head(const Timeline& timeline, const BackupState& 
 // kObjectNotInPrerequisiteState if the log lacks the end of head. Otherwise the log reader continues from there.
 Task<Status> confirm_log_end(ArchiverResources& resources, const TimelineHead& head);
 
-// The value of TimelineHead::last_shared_lsn for a new timeline.
+// The value of TimelineHead::last_shared_lsn for a new timeline. If the log has lost archived records, it first skips
+// their positions.
 Task<Result<std::optional<Lsn>>> find_last_shared_lsn(ArchiverResources& resources, const Archive& archive,
                                                       const BackupState& state);
 

@@ -85,6 +85,7 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     // The base's record is in the catalog of the present log, so it needs no confirmation.
     log_end_ = {head_.log_end.term, std::max(head_.log_end.lsn, state_->base_lsn)};
     SIDEDB_CO_TRY(check_head_has_log(log_end_.lsn, state_->archived_lsn));
+    SIDEDB_CO_TRY(co_await run_blocking(resources_.pool, [&] { return check_finished_images_exist(); }));
     chunk_ = {log_end_.lsn, log_end_.lsn};
     chunk_clock_ = archived_clock_ = head_.clock;
     std::erase_if(head_.segments, [&](const LogSegment& segment) { return segment.begin_lsn >= log_end_.lsn; });
@@ -92,11 +93,32 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     co_return co_await confirm_log_end(resources_, head_);
   }
 
-  // Fails after the store was set back to an earlier state.
+  // These three fail after the store was set back to an earlier state.
   static Status check_head_has_log(Lsn head_lsn, Lsn archived_lsn) {
     if (head_lsn >= archived_lsn) return Ok{};
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "its head ends at LSN {}, but LSN {} was archived",
                       head_lsn, archived_lsn);
+  }
+
+  Status check_head_is_latest(const TimelineHead& stored) const {
+    SIDEDB_TRY(check_head_has_log(stored.log_end.lsn, head_.log_end.lsn));
+    if (is_head_uncertain_ || stored.write_time == head_.write_time) return Ok{};
+    return Error{ErrorCode::kObjectNotInPrerequisiteState, "its head is not the last one that was written"};
+  }
+
+  // Blocks. An image begins only after a head lists it.
+  Status check_finished_images_exist() const {
+    for (const PendingImage& image : head_.pending_images) {
+      if (std::ranges::count(state_->pending_images, image.lsn, &PendingImage::lsn) > 0) continue;
+      for (const auto& [table, kind] : image.tables) {
+        const std::string name = timeline_.format_index_name({image.lsn, table, kind});
+        const Result<ObjectInfo> index = timeline_.archive.get_store().get_object_info(name);
+        SIDEDB_TRY(timeline_.archive.check_identity());
+        if (index.has_error(ErrorCode::kUndefinedFile)) return timeline_.archive.make_damage_error(name, "is missing");
+        SIDEDB_TRY(index);
+      }
+    }
+    return Ok{};
   }
 
   void report_restorable_time() const {
@@ -188,7 +210,7 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     // Shows that these records belong to the timeline, and so have requested their images. It precedes the upload, so
     // that a stopped backup gets no chunk without a head.
     SIDEDB_CO_TRY(co_await refresh_state());
-    const Status continuity = stored ? check_head_has_log(stored->log_end.lsn, head_.log_end.lsn) : stored.get_error();
+    const Status continuity = stored ? check_head_is_latest(*stored) : stored.get_error();
     if (continuity.has_error(ErrorCode::kObjectNotInPrerequisiteState)) end_timeline(continuity.get_error().message);
     if (!continuity.has_error(ErrorCode::kDataCorrupted)) SIDEDB_CO_TRY(continuity);  // the next head replaces it
     // A chunk that does not fit must not hold back the head, which expiry needs.
@@ -239,6 +261,9 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
       head.first = first_position_;
     while (head.segments.size() > 1 && head.segments[1].begin_lsn <= head.first.lsn)
       head.segments.erase(head.segments.begin());
+    head.pending_images = state_->pending_images;
+    std::erase_if(head.pending_images,
+                  [&](const PendingImage& image) { return image.is_optional || finished_images_.contains(image.lsn); });
     std::erase_if(head.clock.steps, [&](const ClockStep& step) { return step.lsn <= head.first.lsn; });
     return head;
   }
@@ -253,6 +278,7 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     for (; !chunk_ends_.empty() && chunk_ends_.front().lsn < incomplete_lsn; chunk_ends_.pop_front())
       complete_position_ = chunk_ends_.front();
     const TimelineHead head = make_next_head();
+    is_head_uncertain_ = true;
     SIDEDB_CO_TRY(co_await run_blocking(resources_.log_pool, [&]() -> Status {
       SIDEDB_TRY(timeline_.write_head(head));
       if (head.epoch != head_.epoch) std::ignore = timeline_.delete_heads_before(head.epoch);  // readers skip them
@@ -260,6 +286,7 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     }));
     if (!head_.is_restorable() && head.is_restorable()) maintenance_time_ = 0;  // earlier timelines can now expire
     head_ = head;
+    is_head_uncertain_ = false;
     report_restorable_time();
     get_archiver_status().head_time = get_unix_microseconds();
     ++get_archiver_status().head_count;
@@ -377,7 +404,9 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
   std::string end_reason_;
   std::map<std::string, std::string> errors_;  // by activity
 
-  TimelineHead head_;           // as it was last written, and with the segment of this claim
+  TimelineHead head_;  // as it was last written, and with the segment of this claim
+  // The store may have a later head: one whose write has failed, or the last one of a former archiver.
+  bool is_head_uncertain_ = true;
   bool is_store_full_ = false;  // the last head did not fit
   LogPosition log_end_;
   LogChunk chunk_;  // the records after log_end_

@@ -1,6 +1,7 @@
 """The archiver after an outage or a rollback of the archive's volume."""
 
 import shutil
+import signal
 
 import pytest
 from support.backups import SMALL_CLUSTER
@@ -34,8 +35,8 @@ def test_archiver_without_the_volume_is_replaced_after_an_outage(create_cluster,
     assert_backup_recovers(source)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the end of the log reveals an earlier state")
-def test_volume_that_is_set_back_to_before_an_image_gets_a_new_timeline(create_cluster, tmp_path):
+@pytest.mark.parametrize("stops_cluster", [True, False])
+def test_volume_that_is_set_back_to_before_an_image_gets_a_new_timeline(create_cluster, tmp_path, stops_cluster):
     source = start_backup(create_cluster(*SMALL_CLUSTER), tmp_path)
     publish_lsn = publish_load_without_loader(source)
     wait_until(lambda: max(list_log_objects(source), default=0) >= publish_lsn, "a log object has the publish")
@@ -46,8 +47,9 @@ def test_volume_that_is_set_back_to_before_an_image_gets_a_new_timeline(create_c
     earlier_archive = shutil.copytree(source.archive_path, tmp_path / "earlier", ignore=shutil.ignore_patterns(".*"))
     source.start_node("loader-1")
     wait_until(lambda: read_backup_status(source)["pending_images"] == 0, "the load's rows are archived")
-    source.stop()
-    shutil.rmtree(source.archive_path)
+    archiver = read_backup_status(source)["archiver"]
+    source.stop() if stops_cluster else source.signal_node(archiver, signal.SIGSTOP)
+    source.archive_path.rename(tmp_path / "later")
     earlier_archive.rename(source.archive_path)
-    source.start()
+    source.start() if stops_cluster else source.signal_node(archiver, signal.SIGCONT)
     assert_backup_recovers(source)

@@ -320,6 +320,8 @@ def test_earlier_directories_begin_a_timeline_beside_the_abandoned_one(source, t
     source.start()
     assert (read_backup_status(source)["restorable_lsn"] or 0) < abandoned_lsn
     assert_backup_recovers(source)
+    load_options = ["--table=items", "--on-conflict=keep-newer", f"--since={abandoned_lsn}", "-"]
+    assert "lost or restored" in source.run_command("load", *load_options, input="k,v\n1,\n", check=False).stderr
     options = ["--from", source.url, "--table=items", "--as=abandoned", f"--lsn={abandoned_lsn}"]
     timeline = re.search(r"--timeline (\d+)", source.run_command("restore", *options, check=False).stderr)[1]
     source.run_command("restore", *options, f"--timeline={timeline}")
