@@ -238,6 +238,12 @@ class Restorer {
     co_return co_await create_table(objects, **source, name);
   }
 
+  // Precedes the publish, so that no insert beside the restored rows gets one of their values.
+  Task<Status> advance_sequences(AdvanceSequences step) {
+    if (!step.last_values.empty()) SIDEDB_CO_TRY(co_await propose_step({std::move(step)}));
+    co_return Ok{};
+  }
+
   Task<Status> create_table(const ArchivedObjects& objects, const Table& archived, const QualifiedName& name) {
     SIDEDB_CO_ASSIGN(FinishTableRestore step, plan_table_restore(objects, archived, name));
     SIDEDB_CO_TRY(check_table_can_be_added(objects.get_target(), step.table, step.sequences));
@@ -248,6 +254,7 @@ class Restorer {
     SIDEDB_CO_TRY(co_await drop_staging_tables(layout.name));
     const auto source = std::make_shared<const Table>(make_copy_source(objects, archived, layout));
     SIDEDB_CO_ASSIGN(const TablePointer staging, co_await stage_table(source, std::move(layout)));
+    SIDEDB_CO_TRY(co_await advance_sequences(plan_shared_sequence_advance(objects, archived, step.table)));
     step.table = adopt_staging_maps(std::move(step.table), *staging);
     SIDEDB_CO_TRY(co_await finish_restore({step}, staging->id));
     report_notice(fmt::format("table \"{}\" was created without foreign keys, triggers and grants", name));
@@ -256,15 +263,20 @@ class Restorer {
         report_notice(
             fmt::format("column \"{}\" has lost its default, which used a sequence", archived.columns[i].name));
     }
+    for (size_t i = 0; i < archived.checks.size(); ++i) {
+      if (step.table.checks[i].is_validated == archived.checks[i].is_validated) continue;
+      report_notice(
+          fmt::format("check \"{}\" is NOT VALID, because its function may give other results in this "
+                      "cluster; run ALTER TABLE ... VALIDATE CONSTRAINT",
+                      archived.checks[i].name));
+    }
     co_return Ok{};
   }
 
   Task<Status> replace_rows(const ArchivedObjects& objects, const Table& archived, TablePointer current) {
     SIDEDB_CO_TRY(check_columns_match(objects, archived, *current));
     SIDEDB_CO_ASSIGN(std::vector<LayerSlice> slices, co_await list_slices(archived.id));
-    // Before the publish, so that no insert beside the restored rows gets one of their values.
-    if (AdvanceSequences step = plan_sequence_advance(objects, archived, *current); !step.last_values.empty())
-      SIDEDB_CO_TRY(co_await propose_step({std::move(step)}));
+    SIDEDB_CO_TRY(co_await advance_sequences(plan_sequence_advance(objects, archived, *current)));
     const auto source = std::make_shared<const Table>(make_copy_source(objects, archived, *current));
     SIDEDB_CO_ASSIGN(const LoadResult load,
                      co_await load_rows({source, current}, std::move(slices), table_label_, LoadMode::kReplaceTable));

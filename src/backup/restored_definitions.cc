@@ -52,6 +52,36 @@ bool has_same_label_order(const ArchivedObjects& objects, const UserObject& arch
   return true;
 }
 
+// Whether the expressions of archived give the same results in restored, apart from their functions.
+bool has_same_rules(const ArchivedObjects& objects, const Table& archived, const Table& restored) {
+  const auto has_same_order = [&](const UserObjectPointer& object) { return has_same_label_order(objects, *object); };
+  return archived.environment.character_rules == restored.environment.character_rules &&
+         std::ranges::all_of(archived.environment.objects, has_same_order);
+}
+
+// Loaders call no SQL or PL/pgSQL function, so such a check stays valid only if nothing that it uses has changed.
+void invalidate_unverified_checks(const ArchivedObjects& objects, const Table& archived, Table& restored) {
+  const auto is_unverified = [&](uint32_t source_oid) {
+    const UserObjectPointer source = find_user_routine(objects.get_source(), source_oid);
+    if (!source || !source->has_body()) return false;
+    const uint32_t oid = objects.find_oid(source_oid).value_or(0);
+    const UserObjectPointer target = find_user_routine(objects.get_target(), oid);
+    return !has_same_rules(objects, archived, restored) || !target ||
+           (!objects.is_identical(source_oid, oid) && target->get_routine()->body != source->get_routine()->body);
+  };
+  for (size_t i = 0; i < archived.checks.size(); ++i) {
+    if (std::ranges::any_of(list_named_oids(archived.checks[i].expression), is_unverified))
+      restored.checks[i].is_validated = false;
+  }
+}
+
+void add_sequence_advance(AdvanceSequences& step, const Sequence& source, const Sequence& target) {
+  const std::optional<int64_t> last_value = get_last_used_value(source);
+  if (!last_value || (source.increment > 0) != (target.increment > 0)) return;
+  int64_t& planned = step.last_values.try_emplace(target.id, *last_value).first->second;
+  planned = target.increment > 0 ? std::max(planned, *last_value) : std::min(planned, *last_value);
+}
+
 }  // namespace
 
 FinishFullRestore plan_full_restore(const Catalog& source,
@@ -71,8 +101,10 @@ FinishFullRestore plan_full_restore(const Catalog& source,
   return step;
 }
 
-Result<FinishTableRestore> plan_table_restore(const ArchivedObjects& objects, Table table, const QualifiedName& name) {
+Result<FinishTableRestore> plan_table_restore(const ArchivedObjects& objects, const Table& archived,
+                                              const QualifiedName& name) {
   const Catalog& source = objects.get_source();
+  Table table = archived;
   FinishTableRestore step;
   const bool is_renamed = name != QualifiedName{table.schema_name, table.name};
   if (!is_renamed) step.sequences = list_owned_sequences(source, table);
@@ -101,26 +133,19 @@ Result<FinishTableRestore> plan_table_restore(const ArchivedObjects& objects, Ta
   table.is_populated = true;
   table.has_disabled_foreign_keys = false;
   step.table = std::move(table);
-  return rebind_table(objects, std::move(step));
+  SIDEDB_ASSIGN(step, rebind_table(objects, std::move(step)));
+  invalidate_unverified_checks(objects, archived, step.table);
+  return step;
 }
 
 Table make_restore_layout(const ArchivedObjects& objects, const Table& archived, const Table& restored) {
   Table layout = make_staging_layout(restored);
-  const auto has_same_order = [&](const UserObjectPointer& object) { return has_same_label_order(objects, *object); };
-  if (archived.environment.character_rules == restored.environment.character_rules &&
-      std::ranges::all_of(archived.environment.objects, has_same_order))
-    return layout;
+  if (has_same_rules(objects, archived, restored)) return layout;
   for (size_t i = 0; i < layout.indexes.size(); ++i) {
     layout.indexes[i].is_unique = restored.indexes[i].is_unique;
     layout.indexes[i].are_nulls_distinct = restored.indexes[i].are_nulls_distinct;
   }
-  // Loaders call no SQL or PL/pgSQL function.
-  const Catalog loader_catalog = make_expression_catalog(restored);
-  const auto is_known = [&](uint32_t oid) { return find_user_object(loader_catalog, oid) != nullptr; };
-  for (const CheckConstraint& check : restored.checks) {
-    if (check.is_validated && std::ranges::all_of(list_named_oids(check.expression), is_known))
-      layout.checks.push_back(check);
-  }
+  std::ranges::copy_if(restored.checks, std::back_inserter(layout.checks), &CheckConstraint::is_validated);
   return layout;
 }
 
@@ -157,11 +182,22 @@ AdvanceSequences plan_sequence_advance(const ArchivedObjects& objects, const Tab
         return find_target_sequence(objects, candidate.id) == &objects.get_target().sequences.at(target.id);
       });
       if (source == sources.end()) source = sources.begin();
-      if (source == sources.end() || (source->increment > 0) != (target.increment > 0)) continue;
-      const std::optional<int64_t> last_value = get_last_used_value(*source);
-      if (!last_value) continue;
-      int64_t& planned = step.last_values.try_emplace(target.id, *last_value).first->second;
-      planned = target.increment > 0 ? std::max(planned, *last_value) : std::min(planned, *last_value);
+      if (source != sources.end()) add_sequence_advance(step, *source, target);
+    }
+  }
+  return step;
+}
+
+AdvanceSequences plan_shared_sequence_advance(const ArchivedObjects& objects, const Table& archived,
+                                              const Table& restored) {
+  AdvanceSequences step;
+  for (size_t i = 0; i < archived.columns.size(); ++i) {
+    if (restored.columns[i].default_value.kind == DefaultKind::kNone) continue;
+    for (const SequenceId id : list_default_sequences(objects.get_source(), archived.columns[i])) {
+      const Sequence& source = objects.get_source().sequences.at(id);
+      if (const Sequence* target = find_target_sequence(objects, id);
+          target != nullptr && source.owner_table != archived.id)
+        add_sequence_advance(step, source, *target);
     }
   }
   return step;

@@ -12,7 +12,8 @@ FinishFullRestore plan_full_restore(const Catalog& source,
 
 // An archived table as a new table of the target. It has no foreign keys or triggers. Under another name it also has no
 // sequences, and its indexes are named after it. A column loses a default whose sequence is missing.
-Result<FinishTableRestore> plan_table_restore(const ArchivedObjects& objects, Table table, const QualifiedName& name);
+Result<FinishTableRestore> plan_table_restore(const ArchivedObjects& objects, const Table& archived,
+                                              const QualifiedName& name);
 
 // The staging layout of restored, which plan_table_restore() has made of archived. If expressions can have other
 // results in the target, it has the constraints that the load must verify again.
@@ -26,5 +27,8 @@ Status check_columns_match(const ArchivedObjects& objects, const Table& archived
 
 // Keeps the sequences of current from repeating the values in the rows of archived, whose columns match.
 AdvanceSequences plan_sequence_advance(const ArchivedObjects& objects, const Table& archived, const Table& current);
+// The same for a new table, whose own sequences are restored with it.
+AdvanceSequences plan_shared_sequence_advance(const ArchivedObjects& objects, const Table& archived,
+                                              const Table& restored);
 
 }  // namespace sidedb

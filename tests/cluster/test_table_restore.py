@@ -113,9 +113,11 @@ def test_check_is_verified_if_labels_have_another_order(source, target):
     assert_restore_fails("grades_grade_check", target, source.url, source.first_lsn, "grades")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaders cannot evaluate a check that calls a function")
-def test_check_with_a_function_is_verified_if_labels_have_another_order(source, target):
-    assert_restore_fails("ratings_grade_check", target, source.url, source.first_lsn, "ratings")
+def test_check_with_a_function_is_not_valid_if_labels_have_another_order(source, target):
+    """Loaders cannot evaluate it."""
+    assert '"ratings_grade_check" is NOT VALID' in restore_table(target, source.url, source.first_lsn, "ratings").stderr
+    with pytest.raises(psycopg.errors.CheckViolation):
+        execute_sql(target, "ALTER TABLE ratings VALIDATE CONSTRAINT ratings_grade_check")
 
 
 def test_pg_depend_has_the_objects_of_literals(source):

@@ -1,7 +1,5 @@
 """Restores of one table into a cluster whose catalog or sequences have changed since the archived position."""
 
-import pytest
-from psycopg import errors
 from support.backups import SMALL_CLUSTER, execute_sql, query_rows, wait_until_restorable
 
 
@@ -37,7 +35,6 @@ def test_own_archive_is_bound_by_name_after_a_full_restore(create_cluster, tmp_p
     assert query_rows(staging, "SELECT state::text, price FROM orders ORDER BY 1") == [("new", 100), ("shipped", 100)]
 
 
-@pytest.mark.xfail(strict=True, raises=errors.UniqueViolation, reason="only a restore in place advances sequences")
 def test_dropped_table_advances_its_shared_sequence(create_cluster, tmp_path):
     cluster, url = create_cluster(*SMALL_CLUSTER), f"file://{tmp_path}/archive"
     lsn = archive_schema(
