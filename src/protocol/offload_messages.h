@@ -71,6 +71,14 @@ struct RunOffloadedQuery {
   uint64_t maximum_bytes = 0;
 };
 
+// Returns the next rows of a query's result, and none after the last. The query ends when the connection closes.
+struct FetchOffloadedRows {
+  static constexpr std::string_view kMethod = "scan_worker.fetch_offloaded_rows";
+  using Response = OffloadedRows;
+  uint64_t stream_id = 0;
+  std::optional<OffloadedQuery> query;  // only in the first request of stream_id
+};
+
 // Runs a load of the query's result up to its publish, and returns the number of rows. The load then waits for
 // PublishQueryLoad, and aborts if this request's connection closes first.
 struct PrepareQueryLoad {

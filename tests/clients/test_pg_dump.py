@@ -1,8 +1,5 @@
 """pg_dump reads a cluster, and PostgreSQL restores its output."""
 
-import os
-
-import pytest
 from support.cluster import run_program
 
 SCHEMA = """
@@ -44,23 +41,10 @@ def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postg
             assert reference.execute(query).fetchall() == administrator.execute(query).fetchall()
 
 
-@pytest.mark.parametrize(
-    "session_options",
-    [
-        "-c sidedb.statement_row_budget=1000000000",
-        pytest.param(
-            "", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="COPY TO has a row budget")
-        ),
-    ],
-)
-def test_dump_has_all_rows_of_a_table_beyond_the_row_budget(cluster, session_options, tmp_path):
-    url = cluster.get_status()["primary_url"]
-    script_path = tmp_path / "dump.sql"
-    environment = {**os.environ, "PGOPTIONS": session_options}
-    with cluster.connect_primary() as primary:
-        primary.execute("CREATE TABLE dumped_rows AS SELECT 'dumped ' || generate_series(1, 100001) AS name")
-        try:
-            run_program("pg_dump", url, "--table=dumped_rows", "--file", script_path, env=environment)
-        finally:
-            primary.execute("DROP TABLE dumped_rows")
-    assert sum(line.startswith("dumped ") for line in script_path.read_text().splitlines()) == 100001
+def test_dump_has_all_rows_of_a_table_beyond_the_row_budget(cluster, administrator):
+    administrator.execute("CREATE TABLE dumped_rows AS SELECT 'dumped ' || generate_series(1, 100001) AS name")
+    try:
+        dump = run_program("pg_dump", cluster.primary_url, "--table=dumped_rows").stdout
+    finally:
+        administrator.execute("DROP TABLE dumped_rows")
+    assert len({line for line in dump.splitlines() if line.startswith("dumped ")}) == 100001

@@ -61,6 +61,24 @@ Task<Result<OffloadedRows>> SessionOffload::run_query(RunOffloadedQuery request)
   co_return co_await call_any_worker(request, connection);
 }
 
+Task<Status> SessionOffload::stream_query(OffloadedQuery query, RowsConsumer consume_rows) {
+  WorkerConnection connection;
+  FetchOffloadedRows request{get_environment().draw_random(), std::move(query)};
+  SIDEDB_CO_ASSIGN(OffloadedRows rows, co_await call_any_worker(request, connection));
+  request.query.reset();
+  while (!rows.messages.empty()) {
+    SIDEDB_CO_TRY(co_await consume_rows(rows));
+    const auto response = start_task(connection.channel->call(request, kWatchedCallTimeout));
+    Result<OffloadedRows> next_rows = co_await wait_for_worker(*connection.worker, response);
+    if (!next_rows && is_node_failure(next_rows.get_error())) {
+      co_return Error{ErrorCode::kSerializationFailure, "the scan worker of a large result has failed",
+                      next_rows.get_error().message, "Retry the statement."};
+    }
+    SIDEDB_CO_ASSIGN(rows, std::move(next_rows));
+  }
+  co_return Ok{};
+}
+
 Task<Result<uint64_t>> SessionOffload::fill_staging_table(PrepareQueryLoad request) {
   // The worker's driver sees only durable tables.
   SIDEDB_CO_TRY(co_await wait_until_durable(session_.shared_.sequencer.get_visible_lsn()));

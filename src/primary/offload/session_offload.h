@@ -18,6 +18,7 @@ class SessionOffload final : public OffloadService {
 
   Task<Result<TransactionView>> export_view(std::vector<MapId> tables) override;
   Task<Result<OffloadedRows>> run_query(RunOffloadedQuery request) override;
+  Task<Status> stream_query(OffloadedQuery query, RowsConsumer consume_rows) override;
   Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) override;
   Task<Result<uint64_t>> prepare_load(PrepareQueryLoad request) override;
   void set_publish_timeouts(PublishTimeouts timeouts) override { load_->timeouts = timeouts; }

@@ -3,6 +3,7 @@
 #include "scan/offload/message_buffer.h"
 #include "scan/offload/offloaded_statement.h"
 #include "scan/offload/query_loads.h"
+#include "scan/offload/query_streams.h"
 
 namespace sidedb {
 namespace {
@@ -43,6 +44,8 @@ Task<Result<OffloadedRows>> run_query(ScanServices services, RunOffloadedQuery r
 
 void add_offload_handlers(RpcServer& server, const ScanServices& services) {
   server.add_handler<RunOffloadedQuery>(std::bind_front(run_query, services));
+  server.add_handler<FetchOffloadedRows>(
+      std::bind_front(&QueryStreams::fetch_rows, std::make_shared<QueryStreams>(services)));
   const auto loads = std::make_shared<QueryLoads>(services);
   server.add_handler<PrepareQueryLoad>(std::bind_front(&QueryLoads::prepare_load, loads));
   server.add_handler<PublishQueryLoad>(std::bind_front(&QueryLoads::publish_load, loads));

@@ -3,68 +3,20 @@
 #include "pgwire/copy_messages.h"
 #include "records/copy_text.h"
 #include "scan/load_privileges.h"
-#include "scan/offload/message_buffer.h"
-#include "scan/offload/offloaded_statement.h"
+#include "scan/offload/result_stream.h"
 
 namespace sidedb {
 namespace {
 
-constexpr uint64_t kChunkBytes = uint64_t{256} << 10;
-
-// Runs a query while its result is read, in COPY's text format. The driver stores all of it before the load begins, so
-// a loader's repeated task gets the same rows.
-class ResultStream final : public MessageBuffer {
- public:
-  ResultStream(const DataRowEncoder& encoder, OffloadedStatement& statement)
-      : MessageBuffer(encoder, statement.get_computation_control()), statement_(statement) {
-    spawn(run_query());
-  }
-
-  // As InputStream.
-  Task<Result<std::string>> read_chunk() {
-    while (!status_ && !is_flushing_) co_await reader_notifier_.wait_without_timeout();
-    if (status_) SIDEDB_CO_TRY(*status_);
-    const std::string messages = take_messages();
-    is_flushing_ = false;
-    writer_notifier_.notify();
-    std::string chunk;
-    chunk.reserve(messages.size());
-    for (std::string_view rest = messages; const auto message = split_message(rest);) chunk += message->body;
-    co_return chunk;
-  }
-
-  // Precedes the destruction.
-  Task<> stop_query() {
-    is_stopped_ = true;
-    if (!status_) statement_.interrupt(make_stop_error());
-    writer_notifier_.notify();
-    while (!status_) co_await reader_notifier_.wait_without_timeout();
-  }
-
-  bool should_flush() const override { return get_buffered_bytes() >= kChunkBytes; }
-  Task<Status> flush() override {
-    is_flushing_ = true;
-    reader_notifier_.notify();
-    while (is_flushing_ && !is_stopped_) co_await writer_notifier_.wait_without_timeout();
-    if (is_stopped_) co_return make_stop_error();
-    co_return Ok{};
-  }
-
- private:
-  static Error make_stop_error() { return {ErrorCode::kQueryCanceled, "the query's load has ended"}; }
-
-  Task<> run_query() {
-    status_ = co_await statement_.execute_query(*this);
-    reader_notifier_.notify();
-  }
-
-  OffloadedStatement& statement_;
-  std::optional<Status> status_;  // set when the query has ended
-  bool is_flushing_ = false;
-  bool is_stopped_ = false;
-  Notifier reader_notifier_;
-  Notifier writer_notifier_;
-};
+// As InputStream, in COPY's text format. The driver stores all of it before the load begins, so a loader's repeated
+// task gets the same rows.
+Task<Result<std::string>> read_copy_text(ResultStream& stream) {
+  SIDEDB_CO_ASSIGN(const std::string messages, co_await stream.read_messages());
+  std::string chunk;
+  chunk.reserve(messages.size());
+  for (std::string_view rest = messages; const auto message = split_message(rest);) chunk += message->body;
+  co_return chunk;
+}
 
 // The client knows neither the load nor the options of `sidedb load`.
 Error convert_load_error(Error error, const SessionAuthorization& authorization, const Table& table) {
@@ -159,7 +111,7 @@ Task<Status> QueryLoads::run_load(PrepareQueryLoad request, std::shared_ptr<Runn
   const std::vector formats(statement.get_columns().size(), WireFormat::kText);
   ResultStream stream({statement.get_columns(), formats, {}, &format}, statement);
   options.inputs.push_back({.table = table->name,
-                            .read_stream = [&] { return stream.read_chunk(); },
+                            .read_stream = [&] { return read_copy_text(stream); },
                             .stream_name = "the query's result",
                             .resolved_table = table});
   options.is_canceled = &state->is_canceled;

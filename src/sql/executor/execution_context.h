@@ -27,6 +27,8 @@ struct TransactionProperties {
   std::shared_ptr<ForeignKeyQueue> foreign_key_queue;  // null until it is needed
   bool is_deferrable = false;                          // only shown: a read-only transaction never fails to serialize
   int64_t statement_timestamp = start_timestamp;
+  // What the system relations show under a transaction snapshot. Null without one, and after the transaction's own DDL.
+  CatalogPointer snapshot_catalog;
 };
 
 // The part of a session that outlives statements.
@@ -106,6 +108,7 @@ struct ExecutionContext {
   // For offloading, which an empty text excludes. The plan's literals were read in literal_time_zone.
   std::string_view statement_text;
   TimeZone literal_time_zone;
+  bool is_copied_to_client = false;  // a worker can then stream a result of any size
 
   // The state that a part of the plan keeps between its executions. It is created on first use.
   template <typename State>

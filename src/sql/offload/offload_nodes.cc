@@ -31,6 +31,7 @@ class OffloadNode final : public PlanNode {
                             RowConsumer consume_row) const override {
     if (context.get_row_budget() == UINT64_MAX) return input_->produce_rows(context, expected_row_count, consume_row);
     if (shape_.command_tag != "SELECT") record_insert_start(plan_, context);
+    if (context.is_copied_to_client && shape_.command_tag == "SELECT") return produce_copied_rows(context, consume_row);
     if (context.session->settings.force_offload != 0) [[unlikely]]
       return try_workers_first(context, expected_row_count, consume_row);
     return try_input_first(context, expected_row_count, consume_row);
@@ -58,6 +59,56 @@ class OffloadNode final : public PlanNode {
     const Result<OffloadedRows> rows = co_await run_on_workers(context);
     if (!rows) co_return combine_offload_errors(status.get_error(), rows.get_error());
     co_return co_await produce_offloaded_rows(context, *rows, consume_row);
+  }
+
+  // A worker takes over before the first row is sent: when the input exceeds the row budget or fills the buffer.
+  Task<Status> produce_copied_rows(ExecutionContext& context, RowConsumer consume_row) const {
+    DeferredOutput output(layout_, context, consume_row, kAllRows, /*maximum_bytes=*/UINT64_MAX);
+    std::optional<Error> refusal;
+    // Returns false, and sets refusal, if no worker can run the query.
+    const auto try_streaming = [&]() -> Task<Result<bool>> {
+      bool has_rows = false;
+      const Status status = co_await stream_from_worker(context, consume_row, has_rows);
+      if (status) co_return true;
+      if (has_rows || !is_offload_refusal(status.get_error())) co_return status.get_error();
+      refusal = status.get_error();
+      co_return false;
+    };
+    bool is_streamed = false;
+    const auto add_row = [&]() -> Task<Result<Flow>> {
+      if (!output.is_buffering() || output.get_buffered_bytes() < maximum_buffered_bytes_)
+        co_return co_await output.add_current_row();
+      SIDEDB_CO_TRY(co_await output.add_current_row());
+      SIDEDB_CO_ASSIGN(is_streamed, co_await try_streaming());
+      if (is_streamed) co_return Flow::kStop;
+      co_return co_await output.end_buffering();
+    };
+    const Status status = co_await input_->produce_rows(context, kAllRows, add_row);
+    if (!status && has_reason(status.get_error(), kRowBudgetExceeded)) {
+      if (!refusal) {
+        SIDEDB_CO_ASSIGN(is_streamed, co_await try_streaming());
+      }
+      co_return is_streamed ? Status(Ok{}) : combine_offload_errors(status.get_error(), *refusal);
+    }
+    if (status && !is_streamed && output.is_buffering()) SIDEDB_CO_TRY(co_await output.end_buffering());
+    co_return status;
+  }
+
+  Task<Status> stream_from_worker(ExecutionContext& context, RowConsumer consume_row, bool& has_rows) const {
+    QueryOffloader offloader(plan_, context);
+    SIDEDB_CO_TRY(offloader.check_is_possible(shape_.command_tag));
+    SIDEDB_CO_ASSIGN(OffloadedQuery query, co_await offloader.describe_query(shape_.select_list, shape_.types));
+    const auto consume_uncounted_row = [&] {
+      context.memory_row_count = 0;
+      return consume_row();
+    };
+    const auto consume_rows = [&](const OffloadedRows& rows) -> Task<Status> {
+      has_rows = true;
+      SIDEDB_CO_TRY(co_await produce_offloaded_rows(context, rows, consume_uncounted_row));
+      context.buffered_memory.remove_bytes(rows.messages.size());
+      co_return Ok{};
+    };
+    co_return co_await offloader.get_service().stream_query(std::move(query), consume_rows);
   }
 
   Task<Status> produce_offloaded_rows(ExecutionContext& context, const OffloadedRows& rows,

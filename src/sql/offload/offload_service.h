@@ -1,6 +1,8 @@
 // The part of an EngineSession that runs a statement's query on scan workers.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "pgwire/excluded_row_count.h"
 #include "protocol/offload_messages.h"
 #include "runtime/environment.h"
@@ -29,6 +31,10 @@ class OffloadService {
   virtual Task<Result<TransactionView>> export_view(std::vector<MapId> tables) = 0;
   // kUnavailable if no worker is.
   virtual Task<Result<OffloadedRows>> run_query(RunOffloadedQuery request) = 0;
+  // Awaits consume_rows with each part of a result of any size. After the first part, a worker's failure is
+  // kSerializationFailure.
+  using RowsConsumer = absl::FunctionRef<Task<Status>(const OffloadedRows&)>;
+  virtual Task<Status> stream_query(OffloadedQuery query, RowsConsumer consume_rows) = 0;
 
   // These two choose the request's label, and return the number of rows.
   virtual Task<Result<uint64_t>> fill_staging_table(PrepareQueryLoad request) = 0;

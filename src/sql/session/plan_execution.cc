@@ -276,6 +276,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     if (!try_suspend_query(plan, context, portal)) SIDEDB_CO_TRY(co_await buffer_rows(*plan, context, portal));
     co_return co_await static_cast<PendingResult&>(*portal.state).write_rows(writer);
   }
+  context.is_copied_to_client = writer.get_encoder().copy_format != nullptr;
   const RunningStatement running(session, plan.get(), &context);
   const absl::Cleanup free_node_states = [&] {
     if (context.node_states.empty()) return;
