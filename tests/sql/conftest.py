@@ -2,6 +2,23 @@ import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from psycopg.conninfo import make_conninfo
+from support.cluster import FORCED_SETTINGS, run_program
+
+
+@pytest.fixture(scope="module")
+def cluster(cluster, postgres):
+    """PostgreSQL must restore the dump of the schema that the module leaves."""
+    yield cluster
+    if FORCED_SETTINGS:
+        return
+    dump = run_program("pg_dump", cluster.primary_url, "--schema-only", "--no-owner", "--no-privileges").stdout
+    with postgres.connect() as connection:
+        connection.execute("CREATE DATABASE restored_schema TEMPLATE template0")
+    errors = run_program(
+        "psql", "--no-psqlrc", make_conninfo(postgres.url, dbname="restored_schema"), input=dump
+    ).stderr
+    assert "ERROR" not in errors, errors
 
 
 @pytest.fixture(params=["sidedb", "postgres"])

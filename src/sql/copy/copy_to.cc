@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "sql/copy/copy_options.h"
 #include "sql/parser/quoting.h"
 #include "types/binary_format.h"
@@ -9,20 +11,20 @@
 namespace sidedb {
 namespace {
 
-// The select list of a COPY without column names, which omits generated columns. Only a query shows the catalog on
-// both endpoints.
-Task<Result<std::string>> write_stored_columns(SessionHandler& session, std::string relation, ResultWriter& writer) {
-  const std::string query = fmt::format(
-      "SELECT coalesce(string_agg(quote_ident(attname), ', ' ORDER BY attnum) FILTER (WHERE attgenerated = ''), '') "
-      "FROM pg_catalog.pg_attribute WHERE attrelid = to_regclass({}) AND attnum > 0 AND NOT attisdropped "
-      "HAVING bool_or(attgenerated <> '')",
-      quote_literal(relation));
+// A COPY without column names omits them. Only a query shows the catalog on both endpoints.
+Task<Result<std::set<std::string>>> list_generated_columns(SessionHandler& session, std::string relation,
+                                                           ResultWriter& writer) {
+  const std::string query =
+      fmt::format("SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = to_regclass({}) AND attgenerated <> ''",
+                  quote_literal(relation));
   Portal portal;
   SIDEDB_CO_ASSIGN(portal.statement, co_await session.prepare_statement(query, {}));
   ValueRows rows;
   MemoryCharge memory;
   SIDEDB_CO_TRY(co_await collect_rows(session, portal, writer, kNoRowLimit, rows, memory));
-  co_return rows.empty() ? "*" : rows[0][0].get_string();
+  std::set<std::string> names;
+  for (const std::vector<Value>& row : rows) names.emplace(row[0].get_string());
+  co_return names;
 }
 
 Task<Result<WireStatementPointer>> prepare_source_query(SessionHandler& session, const ParsedStatement& statement,
@@ -39,8 +41,12 @@ Task<Result<WireStatementPointer>> prepare_source_query(SessionHandler& session,
   for (const ParseNode* node : SIDEDB_NODE_LIST(copy, attlist)) targets.push_back(quote_identifier(get_string(*node)));
   if (targets.empty()) {
     const std::string locking_query = "SELECT * FROM " + relation;
-    SIDEDB_CO_TRY(co_await session.prepare_statement(locking_query, {}));
-    SIDEDB_CO_ASSIGN(targets.emplace_back(), co_await write_stored_columns(session, relation, writer));
+    SIDEDB_CO_ASSIGN(const WireStatementPointer all_columns, co_await session.prepare_statement(locking_query, {}));
+    SIDEDB_CO_ASSIGN(const auto generated_names, co_await list_generated_columns(session, relation, writer));
+    if (generated_names.empty()) co_return co_await session.prepare_statement(locking_query, {});
+    for (const ResultColumn& column : all_columns->columns) {
+      if (!generated_names.contains(column.name)) targets.push_back(quote_identifier(column.name));
+    }
   }
   const std::string query = fmt::format("SELECT {} FROM {}", fmt::join(targets, ", "), relation);
   co_return co_await session.prepare_statement(query, {});

@@ -189,6 +189,7 @@ Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const
   }
   const RunningStatement running(session, nullptr, nullptr);
   DdlContext context(session, is_in_block);
+  const absl::Cleanup show_own_changes = [&] { session.transaction.snapshot_catalog = nullptr; };
   // Any role can run a statement that changes nothing, which must not block the others.
   const absl::Cleanup unlock_schema = [&] { session.engine.unlock_unchanged_schema(); };
   if (statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {  // with INTO

@@ -7,6 +7,7 @@ namespace sidedb {
 void SessionState::begin_statement() {
   if (!transaction.snapshot_object_id) {
     transaction.snapshot_object_id = engine.get_catalog()->last_object_id;
+    if (has_transaction_snapshot(transaction.isolation_level)) transaction.snapshot_catalog = engine.get_catalog();
     engine.set_isolation_level(transaction.isolation_level);
   }
   engine.begin_statement();

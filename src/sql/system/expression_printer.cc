@@ -10,6 +10,7 @@
 #include "sql/parser/quoting.h"
 #include "sql/system/object_literals.h"
 #include "sql/system/object_lookup.h"
+#include "sql/system/overloaded_calls.h"
 #include "sql/system/user_object_names.h"
 #include "types/object_reference.h"
 #include "types/oid_qualifier.h"
@@ -314,7 +315,7 @@ std::string print_stored_expression(const SystemCatalog& catalog, const Table& t
                                     SqlType type, bool is_pretty) {
   const std::string text = replace_oids_by_names(catalog, table, stored_text);
   Result<std::string> result = ExpressionPrinter(catalog, table, is_pretty).print_expression(text, type);
-  if (!result) result = is_pretty ? text : fmt::format("({})", text);
+  if (!result) result = add_argument_casts(catalog.get_catalog(), is_pretty ? text : fmt::format("({})", text));
   return print_user_object_names(catalog.get_catalog(), catalog.get_search_path(), *std::move(result));
 }
 

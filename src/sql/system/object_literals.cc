@@ -240,6 +240,13 @@ std::set<uint32_t> list_literal_oids(const Catalog& catalog, const Table& table,
   return oids;
 }
 
+std::set<uint32_t> list_literal_oids(const Catalog& catalog, const View& view) {
+  std::set<uint32_t> oids;
+  add_quoted_numbers(view.definition, oids);
+  std::erase_if(oids, [&](uint32_t oid) { return oid < kFirstUserOid || !has_object_literal(catalog, view, oid); });
+  return oids;
+}
+
 bool has_object_literal(const Catalog& catalog, const View& view, uint32_t oid) {
   if (!absl::StrContains(view.definition, std::to_string(oid))) return false;
   const auto tree = ParseTree::parse(view.definition);

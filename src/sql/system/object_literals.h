@@ -28,6 +28,7 @@ Result<std::string> map_catalog_literals(const Catalog& catalog, const Table& ta
 std::set<uint32_t> list_possible_oids(const Catalog& catalog);
 // The OIDs of users' objects in the literals of text. As in PostgreSQL, the elements of an array literal do not count.
 std::set<uint32_t> list_literal_oids(const Catalog& catalog, const Table& table, std::string_view text);
+std::set<uint32_t> list_literal_oids(const Catalog& catalog, const View& view);
 bool has_object_literal(const Catalog& catalog, const View& view, uint32_t oid);
 
 }  // namespace sidedb

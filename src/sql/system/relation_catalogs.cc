@@ -1,11 +1,15 @@
 // The tables of pg_catalog that describe relations and their parts.
 #include <algorithm>
 
+#include <absl/strings/match.h>
+
 #include "catalog/dependency.h"
+#include "sql/binder/from_binder.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/user_object_usage.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/object_definitions.h"
+#include "sql/system/object_literals.h"
 #include "sql/system/role_catalogs.h"
 #include "sql/system/routine_catalogs.h"
 #include "sql/system/user_object_catalogs.h"
@@ -260,11 +264,32 @@ void add_constraint_dependencies(const ConstraintEntry& constraint, SystemRowSin
   }
 }
 
-void add_rule_dependencies(const View& view, SystemRowSink add_row) {
+// Whether view reads a column of table that only the primary key in its GROUP BY determines.
+bool needs_primary_key(const Catalog& catalog, const View& view, const Table& table) {
+  if (table.primary_key.empty() || !absl::StrContainsIgnoreCase(view.definition, "group")) return false;
+  const auto can_bind = [&](const Catalog& candidate) {
+    Plan plan;
+    BindContext context(candidate, {}, plan);
+    return bind_view_query(context, view.definition, &view).is_ok();
+  };
+  const auto keyless_table = std::make_shared<Table>(table);
+  keyless_table->primary_key.clear();
+  Catalog keyless_catalog = catalog;
+  keyless_catalog.tables[table.id] = keyless_table;
+  return !can_bind(keyless_catalog) && can_bind(catalog);
+}
+
+void add_rule_dependencies(const Catalog& catalog, const View& view, SystemRowSink add_row) {
   const uint32_t oid = compute_oid(view.id);
   add_row({kPgRewriteOid, oid, 0, kPgClassOid, oid, 0, 'i'});
+  std::set<uint32_t> literal_oids = list_literal_oids(catalog, view);
+  for (const ViewRelation& source : view.relations) literal_oids.erase(compute_oid(source.object_id));
+  add_usage_dependencies(catalog, kPgRewriteOid, oid, 0, literal_oids, add_row);
   for (const ViewRelation& source : view.relations) {
     const uint32_t source_oid = compute_oid(source.object_id);
+    if (const auto table = catalog.find_table(source.object_id); table && needs_primary_key(catalog, view, *table))
+      add_row(
+          {kPgRewriteOid, oid, 0, kPgConstraintOid, compute_oid(source.object_id, OidKind::kKeyConstraint), 0, 'n'});
     if (std::ranges::none_of(source.columns, &ViewColumn::is_referenced))
       add_row({kPgRewriteOid, oid, 0, kPgClassOid, source_oid, 0, 'n'});
     for (const ViewColumn& column : source.columns) {
@@ -276,12 +301,7 @@ void add_rule_dependencies(const View& view, SystemRowSink add_row) {
 // pg_dump needs them to create an object before the default or check that uses it.
 void add_expression_dependencies(const Catalog& catalog, const Table& table, SystemRowSink add_row) {
   const auto add_rows = [&](uint32_t class_oid, uint32_t oid, const std::set<uint32_t>& used_oids) {
-    // By DependencyKind.
-    constexpr std::array<uint32_t, 5> kClassOids{kPgNamespaceOid, kPgClassOid, kPgTypeOid, kPgTypeOid, kPgProcOid};
-    for (const uint32_t used_oid : used_oids) {
-      if (const std::optional<Dependency> used = find_dependency(catalog, used_oid))
-        add_row({class_oid, oid, 0, kClassOids[static_cast<size_t>(used->kind)], used_oid, 0, 'n'});
-    }
+    add_usage_dependencies(catalog, class_oid, oid, 0, used_oids, add_row);
   };
   for (const Column& column : table.columns) {
     if (has_default_expression(column))
@@ -318,8 +338,10 @@ void generate_dependencies(const SystemCatalog& catalog, const RelationEntry& re
   }
   if (relation.system != nullptr || relation.kind == ClassKind::kIndex) return;
   add_row({kPgClassOid, relation.oid, 0, kPgNamespaceOid, catalog.find_schema(relation.schema_name)->oid, 0, 'n'});
+  if (const uint32_t type_oid = relation.get_row_type_oid(); type_oid != 0)
+    add_row({kPgTypeOid, type_oid, 0, kPgClassOid, relation.oid, 0, 'i'});
   if (relation.view != nullptr) {
-    add_rule_dependencies(*relation.view, add_row);
+    add_rule_dependencies(catalog.get_catalog(), *relation.view, add_row);
   } else if (relation.table != nullptr) {
     for (const ConstraintEntry& constraint : list_constraints(*relation.table))
       add_constraint_dependencies(constraint, add_row);

@@ -128,9 +128,9 @@ std::vector<ConstraintEntry> list_constraints(const Table& table) {
   return constraints;
 }
 
-SystemCatalog::SystemCatalog(const SessionState& session)
+SystemCatalog::SystemCatalog(const SessionState& session, CatalogPointer catalog)
     : session_(session),
-      catalog_(session.engine.get_catalog()),
+      catalog_(catalog ? std::move(catalog) : session.engine.get_catalog()),
       schemas_{{kCatalogSchemaOid, kCatalogSchemaName}, {kInformationSchemaOid, kInformationSchemaName}} {
   for (const Schema& schema : catalog_->schemas)
     schemas_.push_back({schema.id ? compute_oid(schema.id) : kInitialSchemaOid, schema.name, schema.comment});
@@ -246,6 +246,16 @@ const SystemCatalog& get_system_catalog(ExecutionContext& context) {
   static const char state_owner = 0;
   auto& catalog = context.get_node_state<std::optional<SystemCatalog>>(&state_owner);
   return catalog ? *catalog : catalog.emplace(*context.session);
+}
+
+const SystemCatalog& get_snapshot_catalog(ExecutionContext& context) {
+  static const char state_owner = 0;
+  auto& catalog = context.get_node_state<std::optional<SystemCatalog>>(&state_owner);
+  if (catalog) return *catalog;
+  const SystemCatalog& newest = get_system_catalog(context);
+  const CatalogPointer& snapshot = context.session->transaction.snapshot_catalog;
+  if (!snapshot || snapshot.get() == &newest.get_catalog()) return newest;
+  return catalog.emplace(*context.session, snapshot);
 }
 
 }  // namespace sidedb

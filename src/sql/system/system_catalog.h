@@ -100,7 +100,8 @@ struct SchemaEntry {
 // Belongs to one statement. The find_ functions return null for an unknown OID or name.
 class SystemCatalog {
  public:
-  explicit SystemCatalog(const SessionState& session);
+  // A null catalog means the newest one.
+  explicit SystemCatalog(const SessionState& session, CatalogPointer catalog = nullptr);
 
   const Catalog& get_catalog() const { return *catalog_; }
   const SessionState& get_session() const { return session_; }
@@ -142,6 +143,8 @@ class SystemCatalog {
 
 // Created on first use, so all parts of a statement see one catalog. context has a session.
 const SystemCatalog& get_system_catalog(ExecutionContext& context);
+// The one whose rows the system relations have. As in PostgreSQL, only they follow the transaction's snapshot.
+const SystemCatalog& get_snapshot_catalog(ExecutionContext& context);
 
 // The name that pg_attribute shows.
 inline std::string format_dropped_column_name(int64_t column_number) {

@@ -38,7 +38,7 @@ class SystemRelationNode : public PlanNode {
     };
     if (definition.generate_rows != nullptr) {
       const DetachableSection section;
-      definition.generate_rows(get_system_catalog(context), add_row);
+      definition.generate_rows(get_snapshot_catalog(context), add_row);
     }
     if (definition.generate_live_rows != nullptr)
       SIDEDB_CO_TRY(co_await definition.generate_live_rows(context, add_row));
@@ -46,7 +46,7 @@ class SystemRelationNode : public PlanNode {
     const Result<const MapSizes*> sizes = co_await get_sizes_if_referenced(context);
     for (const RelationEntry& relation : relations) {
       if (sizes && *sizes != nullptr) set_size_columns(find_relation_size(**sizes, relation), context.frame);
-      definition.generate_relation_rows(get_system_catalog(context), relation, add_row);
+      definition.generate_relation_rows(get_snapshot_catalog(context), relation, add_row);
       if (std::exchange(should_yield, false)) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     }
     co_return status;
@@ -77,7 +77,7 @@ class SystemRelationNode : public PlanNode {
   Result<std::span<const RelationEntry>> select_relations(ExecutionContext& context) const {
     if (scan_.relation->generate_relation_rows == nullptr) return std::span<const RelationEntry>();
     const DetachableSection section;
-    const SystemCatalog& catalog = get_system_catalog(context);
+    const SystemCatalog& catalog = get_snapshot_catalog(context);
     if (!scan_.relation_oid) return catalog.list_relations();
     SIDEDB_ASSIGN(const Value oid, evaluate_synchronously(*scan_.relation_oid, context));
     const RelationEntry* relation = oid.is_null() ? nullptr : catalog.find_relation(oid.get_integer());

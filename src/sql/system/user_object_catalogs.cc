@@ -1,5 +1,6 @@
 #include "sql/system/user_object_catalogs.h"
 
+#include "catalog/dependency.h"
 #include "catalog/user_object_lookup.h"
 #include "sql/ddl/user_object_usage.h"
 #include "sql/functions/extensions.h"
@@ -76,9 +77,11 @@ void generate_user_object_dependencies(const SystemCatalog& catalog, SystemRowSi
 
 void add_usage_dependencies(const Catalog& catalog, uint32_t class_oid, uint32_t oid, int64_t column_number,
                             const std::set<uint32_t>& used_oids, SystemRowSink add_row) {
+  // By DependencyKind.
+  constexpr std::array<uint32_t, 5> kClassOids{kPgNamespaceOid, kPgClassOid, kPgTypeOid, kPgTypeOid, kPgProcOid};
   for (const uint32_t used_oid : used_oids) {
-    if (const UserObjectPointer used = find_user_object(catalog, used_oid))
-      add_row({class_oid, oid, column_number, get_class_oid(*used), used_oid, 0, 'n'});
+    if (const std::optional<Dependency> used = find_dependency(catalog, used_oid))
+      add_row({class_oid, oid, column_number, kClassOids[static_cast<size_t>(used->kind)], used_oid, 0, 'n'});
   }
 }
 

@@ -16,6 +16,7 @@
 #include "sql/parser/quoting.h"
 #include "sql/parser/tokens.h"
 #include "sql/system/object_literals.h"
+#include "sql/system/overloaded_calls.h"
 #include "sql/system/user_object_names.h"
 
 namespace sidedb {
@@ -375,7 +376,8 @@ Result<std::string> print_view_query(const SystemCatalog& catalog, const Relatio
   printed_view.definition = text;
   const QueryNames query_names = collect_names(catalog.get_catalog(), printed_view, tree->get_statement(0));
   ViewTextEditor(catalog, printed_view, tokens, query_names).edit_text(text);
-  text = print_user_object_names(catalog.get_catalog(), catalog.get_search_path(), text.substr(tokens.front().begin));
+  text = add_argument_casts(catalog.get_catalog(), text.substr(tokens.front().begin));
+  text = print_user_object_names(catalog.get_catalog(), catalog.get_search_path(), std::move(text));
   if (query_names.has_view_column_names) return fmt::format(" {};", text);
   std::vector<std::string> names;
   names.reserve(view.view->columns.size());
