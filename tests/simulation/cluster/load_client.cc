@@ -47,7 +47,7 @@ std::vector<LoadInput> write_input_files(const LoadRecord& load) {
       if (!is_update) contents += fmt::format(",{}", key);
     }
     inputs.push_back({get_table_name(table), {fmt::format("/input/{}.csv", table)}});
-    SIDEDB_CHECK(replace_file(file_system, inputs.back().patterns.front(), contents));
+    SIDEDB_CHECK(replace_file(file_system, inputs.back().patterns.front(), contents + "\n"));
   }
   return inputs;
 }
