@@ -4,7 +4,7 @@ import re
 
 import pytest
 from psycopg import errors
-from support.loading import create_items_table, generate_items, run_load, write_csv
+from support.loading import create_items_table, generate_items, read_rows, run_load, write_csv
 
 OPTIONS = ["--log-nodes=1", "--page-servers=1", "--standbys=0"]
 # Every run must succeed, because the scheduler can leave the full node out of a single one.
@@ -34,6 +34,28 @@ def test_load_succeeds_beside_a_full_loader(create_cluster):
         assert run_load(cluster, f"--table=items_{index}", path)["rows"] == 20_000
         with cluster.connect_primary() as connection:
             assert connection.execute(f"SELECT count(*) FROM items_{index} WHERE id < 1000").fetchone() == (1000,)
+
+
+def test_another_loader_maps_the_file_of_a_full_loader(create_cluster):
+    cluster = create_cluster(*OPTIONS, "--loaders=2", "--scan-workers=0", settings=["loader.memory_bytes=4194304"])
+    private_directory = cluster.directory / "private"
+    private_directory.mkdir()
+    text, replacement_count = re.subn(
+        r"import_directories = .*",
+        f"import_directories = ['{private_directory}']",
+        cluster.cluster_file.read_text(),
+        count=1,
+    )
+    assert replacement_count == 1
+    cluster.cluster_file.write_text(text)
+    reserve_whole_disk(cluster, "loader-1")
+    rows = generate_items(range(20_000), 1, note_bytes=1000)
+    path = write_csv(private_directory / "items.csv", rows)
+    with cluster.connect_primary() as connection:
+        create_items_table(connection, "items")
+        run_load(cluster, "--table=items", "--on-workers", path)
+        assert read_rows(connection, "items") == sorted(rows)
+    assert all(cluster.get_node(name)["metrics"]["mapped_rows"] > 0 for name in ("loader-1", "loader-2"))
 
 
 def test_status_names_each_node_below_its_reserve(create_cluster):

@@ -1,5 +1,7 @@
 #include "bulk_load/driver/file_source.h"
 
+#include <ranges>
+
 #include <absl/strings/str_replace.h>
 
 #include "bulk_load/driver/decoding_stage.h"
@@ -183,7 +185,7 @@ class FileSource final : public InputSource {
   // The tasks of a decoded file stay on the loader that has its text, and on its helpers.
   Task<Result<LoaderPool::Slot>> acquire_slot(LoadContext& context, size_t split_index) override {
     ListedFile& listed = files_[splits_[split_index].file_index];
-    if (!listed.decoder) co_return co_await InputSource::acquire_slot(context, split_index);
+    if (!listed.decoder) co_return co_await acquire_reader_slot(context, split_index);
     if (!listed.helpers.empty()) {
       Result<LoaderPool::Slot> slot = co_await context.loaders->acquire_slot(list_readers(context, split_index));
       if (slot && !context.loaders->is_responsive(*listed.decoder)) listed.decoder = LoaderPool::get_loader(*slot);
@@ -273,7 +275,24 @@ class FileSource final : public InputSource {
   struct Split {
     size_t file_index = 0;
     SplitRange range;
+    NodeName text_source;  // if not empty, the reader from which the current attempt fetches its text
   };
+
+  // If the disks of all readers are full, each sends the text to one other loader. That bounds the texts in its memory.
+  Task<Result<LoaderPool::Slot>> acquire_reader_slot(LoadContext& context, size_t split_index) {
+    splits_[split_index].text_source.clear();
+    Result<LoaderPool::Slot> slot = co_await InputSource::acquire_slot(context, split_index);
+    if (!slot.has_error(ErrorCode::kDiskFull)) co_return std::move(slot);
+    while (!slot) {
+      const auto substitutes = context.loaders->choose_substitutes(get_file(split_index).readers);
+      if (substitutes.empty() || !LoaderPool::is_task_retryable(slot.get_error().code)) break;
+      const auto names = std::views::keys(substitutes);
+      slot = co_await context.loaders->acquire_slot({names.begin(), names.end()});
+      if (slot)
+        splits_[split_index].text_source = substitutes.at(context.loaders->get_name(LoaderPool::get_loader(*slot)));
+    }
+    co_return std::move(slot);
+  }
 
   Result<std::shared_ptr<const Table>> find_table(const LoadContext& context, const Catalog& catalog,
                                                   const std::string& name) const {
@@ -287,8 +306,9 @@ class FileSource final : public InputSource {
   const ListedFile& get_file(size_t split_index) const { return files_[splits_[split_index].file_index]; }
 
   FileSplit make_split(const LoadPlan& plan, size_t split_index) const {
-    const auto& [file_index, range] = splits_[split_index];
+    const auto& [file_index, range, text_source] = splits_[split_index];
     FileSplit split{files_[file_index].file, range, bindings_[file_index].layout};
+    split.decoder = text_source;
     split.layout.seed = plan.seed;
     split.layout.seed.split = static_cast<uint32_t>(split_index);
     auto assigned_values = plan.splits[split_index].sequence_values.begin();

@@ -168,6 +168,19 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& req
   return occupy_slot(*least_busy);
 }
 
+std::map<NodeName, NodeName> LoaderPool::choose_substitutes(const std::vector<NodeName>& names) const {
+  std::map<NodeName, NodeName> substitutes;
+  for (const LoaderState& full : loaders_) {
+    if (!full.disk_error || full.failure_time || std::ranges::count(names, full.config->name) == 0) continue;
+    const uint64_t seed = compute_checksum(full.config->name);
+    const auto best = std::ranges::max_element(loaders_, {}, [&](const LoaderState& state) {
+      return std::pair(state.accepts_tasks(), compute_checksum(state.config->name, seed));
+    });
+    if (best->accepts_tasks()) substitutes.emplace(best->config->name, full.config->name);
+  }
+  return substitutes;
+}
+
 LoaderHandle LoaderPool::adopt_loader(const NodeName& name) {
   const auto state = std::ranges::find(loaders_, name, [](const LoaderState& loader) { return loader.config->name; });
   return state == loaders_.end() || is_closed_ ? LoaderHandle{0, UINT64_MAX} : start_health_checks(*state);

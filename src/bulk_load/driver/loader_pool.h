@@ -37,6 +37,10 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   // A slot on one of candidates that runs no task. Null if there is none, or if tasks wait for slots.
   Slot try_acquire_idle_slot(const std::vector<NodeName>& candidates);
 
+  // For each of names that responds but has a full disk, one loader that accepts tasks. Maps those to their elements of
+  // names. The choice changes only if that loader fails.
+  std::map<NodeName, NodeName> choose_substitutes(const std::vector<NodeName>& names) const;
+
   // For a loader that holds map outputs of an earlier driver. The handle of an unknown name never has any.
   LoaderHandle adopt_loader(const NodeName& name);
 

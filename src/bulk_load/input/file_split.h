@@ -11,7 +11,7 @@ struct FileSplit {
   SplitRange range;
   RowLayout layout;
   std::optional<SplitText> text;  // nullopt: the loader reads the imported file
-  NodeName decoder;               // if not empty, the loader from which the file's decoded text is fetched
+  NodeName decoder;               // if not empty, the loader from which the text is fetched
 };
 
 }  // namespace sidedb
