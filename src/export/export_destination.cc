@@ -140,7 +140,7 @@ Task<Status> ExportDestination::publish_files(std::span<const ExportedFile> file
   std::atomic<bool> has_failed = false;
   const auto move_file = [&](const ExportedFile& file) -> Status {
     if (has_failed) return Ok{};
-    const Status status = store_->move_object(format_staging_name(file.name), file.name);
+    Status status = store_->move_object(format_staging_name(file.name), file.name);
     // Another driver may have moved it. Stores differ in their error for a missing source.
     if (status || store_->get_object_info(file.name)) return Ok{};
     has_failed = true;

@@ -57,6 +57,7 @@ Task<Result<std::vector<ExportPart>>> plan_table_export(SnapshotSource& snapshot
 Task<Result<EarlierRows>> read_earlier_rows(PageClient& page_client, const Table& table, const ExportSource& source,
                                             std::span<const KeyedVersion> versions) {
   std::vector<ColumnId> key_columns;
+  key_columns.reserve(table.primary_key.size());
   for (const KeyColumn& part : table.primary_key) key_columns.push_back(part.column);
   if (!source.since_lsn || !has_key_with_several_spellings(table, key_columns)) co_return EarlierRows();
   const TableCodec codec(table);

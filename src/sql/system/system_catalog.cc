@@ -128,9 +128,9 @@ std::vector<ConstraintEntry> list_constraints(const Table& table) {
   return constraints;
 }
 
-SystemCatalog::SystemCatalog(const SessionState& session, CatalogPointer catalog)
+SystemCatalog::SystemCatalog(const SessionState& session, const CatalogPointer& catalog)
     : session_(session),
-      catalog_(catalog ? std::move(catalog) : session.engine.get_catalog()),
+      catalog_(catalog ? catalog : session.engine.get_catalog()),
       schemas_{{kCatalogSchemaOid, kCatalogSchemaName}, {kInformationSchemaOid, kInformationSchemaName}} {
   for (const Schema& schema : catalog_->schemas)
     schemas_.push_back({schema.id ? compute_oid(schema.id) : kInitialSchemaOid, schema.name, schema.comment});

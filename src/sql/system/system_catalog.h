@@ -101,7 +101,7 @@ struct SchemaEntry {
 class SystemCatalog {
  public:
   // A null catalog means the newest one.
-  explicit SystemCatalog(const SessionState& session, CatalogPointer catalog = nullptr);
+  explicit SystemCatalog(const SessionState& session, const CatalogPointer& catalog = nullptr);
 
   const Catalog& get_catalog() const { return *catalog_; }
   const SessionState& get_session() const { return session_; }
