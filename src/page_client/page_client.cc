@@ -87,10 +87,9 @@ class RoutingPageClient final : public PageClient {
     const CatalogPointer catalog = co_await catalog_source_(read.map, false);
     if (const ShardMap* map = catalog->find_map(read.map)) {
       const Shard& shard = map->find_shard_for_key(read.key);
-      const PageServers& servers = get_page_servers();
-      const auto node =
-          servers.find(foreground_.selector.choose_server(shard.replicas, shard.id.value, get_monotonic_time()));
-      if (node != servers.end()) co_return co_await row_batcher_.read_row(*node->second, std::move(read));
+      const NodeConfig* node =
+          find_page_server(foreground_.selector.choose_server(shard.replicas, shard.id.value, get_monotonic_time()));
+      if (node != nullptr) co_return co_await row_batcher_.read_row(*node, std::move(read));
     }
     co_return co_await retry_row_read(std::move(read));
   }
@@ -194,8 +193,16 @@ class RoutingPageClient final : public PageClient {
     if (const Lsn version = cluster_.members.get_version(); std::exchange(membership_version_, version) != version) {
       page_servers_.clear();
       for (const NodeConfig* node : cluster_.list_nodes(Role::kPageServer)) page_servers_.emplace(node->name, node);
+      hashed_page_servers_ = {page_servers_.begin(), page_servers_.end()};
     }
     return page_servers_;
+  }
+
+  // Null if name is not a member.
+  const NodeConfig* find_page_server(const NodeName& name) {
+    get_page_servers();
+    const auto server = hashed_page_servers_.find(name);
+    return server == hashed_page_servers_.end() ? nullptr : server->second;
   }
 
   std::vector<NodeName> list_servers() {
@@ -307,9 +314,8 @@ class RoutingPageClient final : public PageClient {
     request_class.selector.record_start(server, start);
     std::optional<ResultOf<Request>> result;
     bool has_ended = false;
-    const PageServers& servers = get_page_servers();
-    if (const auto node = servers.find(server); node != servers.end()) {
-      RpcChannel& channel = request_class.channels.get_channel((node->second->*request_class.get_address)());
+    if (const NodeConfig* node = find_page_server(server)) {
+      RpcChannel& channel = request_class.channels.get_channel((node->*request_class.get_address)());
       std::shared_ptr<ProbeHandler> probe_handler;
       const std::optional<TimePoint> deadline = attempts->times.deadline;
       if (&request_class != &foreground_ || deadline) {
@@ -321,11 +327,11 @@ class RoutingPageClient final : public PageClient {
           has_ended = true;
           attempts->end_attempt(status.get_error());
         });
-        spawn(watch_server(*node->second, deadline, probe_handler));
+        spawn(watch_server(*node, deadline, probe_handler));
       }
       if constexpr (std::same_as<Request, ReadRange>) {
-        if (coalescer_ != nullptr && coalescer_->should_send_range_read(*node->second, *request)) {
-          result = co_await coalescer_->read_range(*node->second, *request, request_class.attempt_timeout);
+        if (coalescer_ != nullptr && coalescer_->should_send_range_read(*node, *request)) {
+          result = co_await coalescer_->read_range(*node, *request, request_class.attempt_timeout);
         }
       }
       if (!result) result = co_await send_request(channel, *request, request_class.attempt_timeout);
@@ -421,6 +427,7 @@ class RoutingPageClient final : public PageClient {
   RoutingCatalogSource catalog_source_;
   ReadCoalescer* coalescer_;  // may be null
   PageServers page_servers_;  // as of membership_version_
+  absl::flat_hash_map<NodeName, const NodeConfig*> hashed_page_servers_;
   Lsn membership_version_ = Lsn::get_maximum();
   RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms, /*latency_margin=*/1ms)};
   RequestClass bulk_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(1s, 20s)};

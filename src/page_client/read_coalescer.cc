@@ -1,5 +1,7 @@
 #include "page_client/read_coalescer.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "protocol/forwarded_read_messages.h"
 
 namespace sidedb {
@@ -29,14 +31,11 @@ bool ReadCoalescer::should_send_range_read(const NodeConfig& server, const ReadR
 
 Future<ReadCoalescer::Response> ReadCoalescer::read_rows(const NodeConfig& server, const ReadRows& request,
                                                          Duration timeout) {
+  const Future<Response> response;
   const std::scoped_lock lock(mutex_);
   schedule_send();
-  auto message = std::ranges::find_if(queued_messages_, [&](const Message& queued) {
-    return queued.server == &server && queued.request.reads.size() + request.reads.size() <= kMaximumReadsPerMessage;
-  });
-  if (message == queued_messages_.end()) message = queued_messages_.insert(message, {&server, timeout});
-  std::ranges::copy(request.reads, std::back_inserter(message->request.reads));
-  return message->callers.emplace_back(request.reads.size(), Future<Response>()).second;
+  queued_requests_.push_back({&server, timeout, &request, response});
+  return response;
 }
 
 Future<Result<RangeReadResult>> ReadCoalescer::read_range(const NodeConfig& server, ReadRange request,
@@ -47,26 +46,43 @@ Future<Result<RangeReadResult>> ReadCoalescer::read_range(const NodeConfig& serv
 }
 
 void ReadCoalescer::schedule_send() {
-  if (queued_messages_.empty() && queued_range_messages_.empty()) {
+  if (queued_requests_.empty() && queued_range_messages_.empty()) {
     spawn_on(loop_, [this] { return send_queued_messages(); });
   }
 }
 
 Task<> ReadCoalescer::send_queued_messages() {
   if (const Duration delay = send_time_ + send_interval_ - get_monotonic_time(); delay > 0s) co_await sleep_for(delay);
-  std::vector<Message> messages;
+  std::vector<QueuedRequest> requests;
   std::vector<RangeMessage> range_messages;
   {
     const std::scoped_lock lock(mutex_);
-    messages.swap(queued_messages_);
+    requests.swap(queued_requests_);
+    queued_requests_.reserve(requests.size());
     range_messages.swap(queued_range_messages_);
   }
+  std::vector<Message> messages = merge_requests(std::move(requests));
   send_time_ = get_monotonic_time();
   send_interval_ =
       std::min({mean_latency_ / kSendsPerRoundTrip, kMaximumSendInterval, std::ssize(messages) * kIntervalPerMessage});
   update_forwarding(messages.size());
   for (Message& message : messages) spawn(send_message(std::move(message)));
   for (RangeMessage& message : range_messages) spawn(send_message(std::move(message)));
+}
+
+std::vector<ReadCoalescer::Message> ReadCoalescer::merge_requests(std::vector<QueuedRequest> requests) {
+  std::vector<Message> messages;
+  messages.reserve(requests.size());  // so that the pointers stay valid
+  absl::flat_hash_map<const NodeConfig*, Message*> open_messages(requests.size());
+  for (auto& [server, timeout, request, caller] : requests) {
+    Message*& message = open_messages[server];
+    if (message == nullptr || message->request.reads.size() + request->reads.size() > kMaximumReadsPerMessage) {
+      message = &messages.emplace_back(server, timeout);
+    }
+    std::ranges::copy(request->reads, std::back_inserter(message->request.reads));
+    message->callers.emplace_back(request->reads.size(), std::move(caller));
+  }
+  return messages;
 }
 
 void ReadCoalescer::update_forwarding(size_t message_count) {

@@ -24,13 +24,20 @@ class ReadCoalescer {
   // Range reads are not merged, so they gain only while reads are forwarded. A long one would delay the others.
   bool should_send_range_read(const NodeConfig& server, const ReadRange& request) const;
 
-  // Like RpcChannel::call().
+  // Like RpcChannel::call(), but a request by reference must stay unchanged until the response.
   Future<Response> read_rows(const NodeConfig& server, const ReadRows& request, Duration timeout);
   Future<Result<RangeReadResult>> read_range(const NodeConfig& server, ReadRange request, Duration timeout);
 
   uint64_t get_forwarded_message_count() const { return forwarded_message_count_; }
 
  private:
+  struct QueuedRequest {
+    const NodeConfig* server = nullptr;
+    Duration timeout{};
+    const ReadRows* request = nullptr;
+    Future<Response> caller;
+  };
+
   struct Message {
     const NodeConfig* server = nullptr;
     Duration timeout{};
@@ -47,6 +54,7 @@ class ReadCoalescer {
 
   void schedule_send();  // requires mutex_
   Task<> send_queued_messages();
+  static std::vector<Message> merge_requests(std::vector<QueuedRequest> requests);
   void update_forwarding(size_t message_count);
   Task<> send_message(Message message);
   Task<> send_message(RangeMessage message);
@@ -56,7 +64,7 @@ class ReadCoalescer {
   EventLoop& loop_;
   const std::string local_host_;
   std::mutex mutex_;
-  std::vector<Message> queued_messages_;
+  std::vector<QueuedRequest> queued_requests_;
   std::vector<RangeMessage> queued_range_messages_;
   std::atomic<bool> is_forwarding_ = false;
   std::atomic<uint64_t> forwarded_message_count_ = 0;

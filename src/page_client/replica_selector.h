@@ -1,7 +1,8 @@
 // Tracks how page servers respond to one class of requests, to order a shard's replicas and to time hedged requests.
 #pragma once
 
-#include <map>
+#include <absl/container/node_hash_map.h>
+
 #include <vector>
 
 #include "common/ids.h"
@@ -66,7 +67,7 @@ class ReplicaSelector {
   std::optional<Duration> latency_margin_;
   Duration mean_latency_{};
   double hedge_debt_ = 0;  // hedges add to it, and every request repays a fraction
-  std::map<NodeName, ServerState> servers_;
+  absl::node_hash_map<NodeName, ServerState> servers_;
 };
 
 }  // namespace sidedb

@@ -2,6 +2,8 @@
 // server, with one hedge timer.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "page_client/read_coalescer.h"
 #include "page_client/replica_selector.h"
 #include "protocol/page_server_messages.h"
@@ -38,7 +40,7 @@ class RowReadBatcher {
   ReadCoalescer* coalescer_ = nullptr;
   const Duration timeout_;
   const RetryFunction retry_read_;
-  std::map<const NodeConfig*, Batch*> open_batches_;
+  absl::flat_hash_map<const NodeConfig*, Batch*> open_batches_;
 };
 
 }  // namespace sidedb
