@@ -259,10 +259,8 @@ Task<Status> ForeignKeyQueue::run_events(ExecutionContext& context) {
     return count - std::min(count, finished_count);
   };
   while (true) {
-    if (count_ready_events() == 0) {
+    if (count_ready_events() == 0)
       SIDEDB_CO_TRY(co_await TableTriggers::fire_events(context, triggers_, finished_count));
-      cache.clear();  // a trigger may have written children that were prefetched
-    }
     if (events_.empty()) events_.swap(moved_child_events_);
     if (events_.empty()) co_return Ok{};
     const size_t batch_size = std::min({events_.size(), kEventsPerBatch, count_ready_events()});
