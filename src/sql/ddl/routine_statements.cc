@@ -32,8 +32,7 @@ Result<RoutineParameter> read_routine_parameter(const DdlContext& context, const
   const CatalogPointer catalog = context.get_catalog();
   RoutineParameter parameter{.name = node.name,
                              .mode = kModes.at(node.mode - PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_IN)};
-  SIDEDB_ASSIGN(parameter.type, resolve_routine_type(*node.arg_type, *catalog, context.get_search_path()));
-  if (node.arg_type->pct_type == 0) SIDEDB_TRY(check_type_usage(context.get_session(), parameter.type));
+  SIDEDB_ASSIGN(parameter.type, resolve_permitted_type(context.get_session(), *node.arg_type));
   if (!is_row_type(parameter.type)) parameter.type = {parameter.type.id};
   if (node.arg_type->setof != 0 || parameter.type.id == TypeId::kVoid || parameter.type.id == kTriggerType)
     return make_routine_error("a parameter cannot be a set, void or a trigger");
@@ -83,9 +82,7 @@ Status set_result_type(const DdlContext& context, const PgQuery__CreateFunctionS
                        UserRoutine& routine) {
   routine.result_type = {TypeId::kVoid};
   if (statement.return_type != nullptr) {
-    SIDEDB_ASSIGN(const SqlType type,
-                  resolve_routine_type(*statement.return_type, *context.get_catalog(), context.get_search_path()));
-    if (statement.return_type->pct_type == 0) SIDEDB_TRY(check_type_usage(context.get_session(), type));
+    SIDEDB_ASSIGN(const SqlType type, resolve_permitted_type(context.get_session(), *statement.return_type));
     routine.result_type = is_row_type(type) ? type : SqlType{type.id};
     routine.returns_set = statement.return_type->setof != 0;
   }

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "sql/access/access_checks.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/parser/expression_text.h"
 #include "sql/routines/error_conditions.h"
@@ -182,14 +181,8 @@ class PlInterpreter {
   }
 
   Result<SqlType> resolve_declared_type(const PlDeclaration& declaration) const {
-    const CatalogPointer catalog = session_.engine.get_catalog();
-    const SearchPath& search_path = session_.connection.get_settings().get_search_path();
-    if (declaration.type) {
-      const PgQuery__TypeName& name = *ParsedExpression{declaration.type}.get_node().type_cast->type_name;
-      SIDEDB_ASSIGN(const SqlType type, resolve_routine_type(name, *catalog, search_path));
-      SIDEDB_TRY(check_type_usage(session_, type));
-      return type;
-    }
+    if (declaration.type)
+      return resolve_permitted_type(session_, *ParsedExpression{declaration.type}.get_node().type_cast->type_name);
     const std::vector<std::string_view> parts(declaration.copied_name.begin(), declaration.copied_name.end());
     const auto path = declaration.is_row_type ? std::nullopt : find_variable(frame_.names, declaration.scope, parts);
     const Variable* variable = path ? &frame_.variables[path->variable_index] : nullptr;
@@ -200,8 +193,7 @@ class PlInterpreter {
       SIDEDB_ASSIGN(const size_t index, find_field_index(*variable, path->field));
       type = variable->columns[index].type;
     } else {
-      SIDEDB_ASSIGN(type, resolve_copied_type(parts, declaration.is_row_type, *catalog, search_path));
-      if (declaration.is_row_type) SIDEDB_TRY(check_type_usage(session_, type));
+      SIDEDB_ASSIGN(type, resolve_permitted_type(session_, parts, declaration.is_row_type));
     }
     if (declaration.is_array && !is_array_type(type.id)) {
       SIDEDB_ASSIGN(type.id, resolve_array_type(type.id));

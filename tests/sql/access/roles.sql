@@ -243,3 +243,12 @@ RESET SESSION AUTHORIZATION; CREATE ROLE authors; CREATE ROLE callers
 ALTER DEFAULT PRIVILEGES FOR ROLE authors GRANT EXECUTE ON FUNCTIONS TO callers
 SELECT unnest(defaclacl)::text FROM pg_default_acl WHERE defaclrole = 'authors'::regrole
 ALTER DEFAULT PRIVILEGES FOR ROLE authors REVOKE EXECUTE ON FUNCTIONS FROM callers; DROP ROLE authors, callers
+
+-- Copying the type of a column needs USAGE on its table's schema.
+CREATE ROLE copier; CREATE SCHEMA vault; CREATE TABLE vault.keys (id int); CREATE SCHEMA AUTHORIZATION copier
+RESET ROLE; SET LOCAL ROLE copier; DO $$ DECLARE id vault.keys.id%TYPE; BEGIN END $$ -- error 42501
+RESET ROLE; SET LOCAL ROLE copier; CREATE FUNCTION f(vault.keys.id%TYPE) RETURNS int LANGUAGE sql AS 'SELECT 1' -- error 42501
+RESET ROLE; SET LOCAL ROLE copier; CREATE FUNCTION f() RETURNS vault.keys.id%TYPE LANGUAGE sql AS 'SELECT 1' -- error 42501
+GRANT USAGE ON SCHEMA vault TO copier
+RESET ROLE; SET LOCAL ROLE copier; DO $$ DECLARE id vault.keys.id%TYPE; BEGIN END $$
+DROP SCHEMA vault, copier CASCADE; DROP ROLE copier
