@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "storage/encoding/column_chunk.h"
+#include "storage/encoding/memory_prefetch.h"
 
 namespace sidedb {
 namespace {
@@ -12,6 +13,8 @@ constexpr uint64_t kMinimumRowsPerMatch = 32;
 constexpr uint64_t kMatchAllowance = 64;
 // Sending a match as a row takes about as much CPU as sending this many bytes of chunks, which a worker can also cache.
 constexpr uint64_t kChunkBytesPerMatch = 1024;
+// About the sizes of a page's strings, which every test reads, or its dictionary codes.
+constexpr size_t kPrefetchedChunkBytes = 768;
 
 }  // namespace
 
@@ -65,6 +68,11 @@ Result<std::optional<StripeMatches>> StripeFilter::match_rows(const Segment& seg
   StripeMatches matches;
   const size_t first_page = segment.get_first_page(stripe);
   for (size_t page = first_page; is_enabled() && page < segment.get_first_page(stripe + 1); ++page) {
+    for (const Condition& condition : conditions_) {
+      const StripeColumn& column = *columns[condition.column_index];
+      if (const size_t next_index = page - first_page + 1; next_index < column.end_offsets.size())
+        prefetch_bytes(column.get_chunk(next_index).substr(0, kPrefetchedChunkBytes));
+    }
     SIDEDB_TRY(match_page(segment, page, page - first_page, columns, matches.rows));
     matches.end_indexes.push_back(matches.rows.size());
     const uint64_t match_limit = std::min(tested_row_count_ / kMinimumRowsPerMatch, chunk_bytes_ / kChunkBytesPerMatch);

@@ -124,10 +124,13 @@ bool SubstringScreen::test_code_pair(const SymbolCodes& codes, size_t index) con
 }
 
 void SubstringScreen::test_strings(std::span<const SymbolCodes> strings, uint8_t* flags) const {
+  for (const SymbolCodes& codes : strings) {
+    __builtin_prefetch(codes.data + codes.begin * 3 / 2);
+    __builtin_prefetch(codes.data + codes.end * 3 / 2);
+  }
   if (has_fast_avx512()) {
     flag_candidates(strings, flags);
   } else {
-    for (const SymbolCodes& codes : strings) __builtin_prefetch(codes.data + codes.begin * 3 / 2);
     std::fill_n(flags, strings.size(), 1);
   }
   for (size_t i = 0; i < strings.size(); ++i) {
