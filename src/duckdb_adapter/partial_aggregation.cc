@@ -1,5 +1,7 @@
 // An optimizer rule that puts a PartialGroupTable on each thread below a GROUP BY. DuckDB's aggregate then only merges
 // their states, so it hashes each group about once per thread instead of each row. See journal/scan-cpu.md.
+#include <absl/strings/strip.h>
+
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/main/config.hpp>
 #include <duckdb/optimizer/optimizer.hpp>
@@ -12,6 +14,7 @@
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 #include <duckdb/planner/operator/logical_projection.hpp>
 
+#include "duckdb_adapter/distribution/aggregate_phases.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/partial_group_table.h"
 
@@ -149,9 +152,11 @@ bool is_mergeable(const duckdb::unique_ptr<duckdb::Expression>& expression) {
   const auto has_fixed_size = [](const auto& argument) {
     return duckdb::TypeIsConstantSize(argument->return_type.InternalType());
   };
-  return std::ranges::count(kMergeableAggregates, call.function.name) > 0 && !call.IsDistinct() && !call.filter &&
-         !call.order_bys && call.function.destructor == nullptr &&
-         (call.function.name == "count" || std::ranges::all_of(call.children, has_fixed_size));
+  std::string_view name = call.function.name;
+  const bool merges_states = absl::ConsumePrefix(&name, kStateMergePrefix);
+  return std::ranges::count(kMergeableAggregates, name) > 0 && !call.IsDistinct() && !call.filter && !call.order_bys &&
+         call.function.destructor == nullptr &&
+         (merges_states || name == "count" || std::ranges::all_of(call.children, has_fixed_size));
 }
 
 bool can_aggregate_partially(const duckdb::LogicalAggregate& aggregate) {

@@ -37,29 +37,38 @@ PartialGroupTable::PartialGroupTable(duckdb::ClientContext& context, const Group
     state_offsets_.push_back(state_offsets_.back() +
                              duckdb::AlignValue(aggregate->function.state_size(aggregate->function)));
   }
+  initial_states_.resize(state_offsets_.back() / sizeof(uint64_t));
+  for (size_t i = 0; i < specification.aggregates.size(); ++i) {
+    const duckdb::AggregateFunction& function = specification.aggregates[i]->function;
+    function.initialize(function, reinterpret_cast<duckdb::data_ptr_t>(initial_states_.data()) + state_offsets_[i]);
+  }
 }
 
-// Otherwise DuckDB would keep, and then spill, every row.
+// Otherwise DuckDB would keep, and then spill, every row. The table doubles each time, because skewed groups repeat
+// early, so that their estimate is too low.
 void PartialGroupTable::try_enlarge_table(uint64_t group_bytes) {
-  if (large_table_bytes_ > 0 || row_count_ == group_count_ || row_count_ >= group_count_ * kMinimumRowsPerGroup) return;
+  if (row_count_ == group_count_ || (large_table_bytes_ == 0 && row_count_ >= group_count_ * kMinimumRowsPerGroup))
+    return;
   // Among n rows of d equally likely groups, about n * n / 2d repeat a group.
   const uint64_t estimated_group_count = group_count_ * row_count_ / (2 * (row_count_ - group_count_));
   const uint64_t estimated_bytes = estimated_group_count * (group_bytes + kInternerBytesPerGroup);
   const uint64_t memory_bytes = buffer_manager_.GetMaxMemory();
   const uint64_t total_limit_bytes = memory_bytes / 100 * kLargeTablePercent;
-  const uint64_t added_bytes = std::min(2 * estimated_bytes, total_limit_bytes / thread_count_);
-  if (maximum_bytes_ < kMaximumTableBytes || added_bytes < estimated_bytes ||
+  const uint64_t limit_bytes = total_limit_bytes / thread_count_;
+  if (maximum_bytes_ < kMaximumTableBytes || limit_bytes < estimated_bytes ||
       buffer_manager_.GetUsedMemory() > memory_bytes / 2)
     return;
+  const uint64_t added_bytes = std::min(maximum_bytes_ + large_table_bytes_, limit_bytes - large_table_bytes_) / 2 * 2;
   // The interner takes about half of a table, and does not use DuckDB's allocator.
   buffer_manager_.ReserveMemory(added_bytes / 2);
-  large_table_bytes_ = added_bytes;
-  if (total_large_table_bytes.fetch_add(added_bytes) + added_bytes > total_limit_bytes) shrink_table();
+  large_table_bytes_ += added_bytes;
+  if (total_large_table_bytes.fetch_add(added_bytes) + added_bytes > total_limit_bytes) shrink_table(added_bytes);
 }
 
-void PartialGroupTable::shrink_table() {
-  buffer_manager_.FreeReservedMemory(large_table_bytes_ / 2);
-  total_large_table_bytes -= std::exchange(large_table_bytes_, 0);
+void PartialGroupTable::shrink_table(uint64_t size_bytes) {
+  buffer_manager_.FreeReservedMemory(size_bytes / 2);
+  total_large_table_bytes -= size_bytes;
+  large_table_bytes_ -= size_bytes;
 }
 
 void PartialGroupTable::clear_groups() {
@@ -68,7 +77,7 @@ void PartialGroupTable::clear_groups() {
   } else {
     interner_.reset();
     if (large_table_bytes_ > 0) states_.Reset();
-    shrink_table();
+    shrink_table(large_table_bytes_);
   }
   keys_.clear();
   group_count_ = row_count_ = emitted_chunk_count_ = 0;
@@ -96,21 +105,23 @@ void PartialGroupTable::add_rows(duckdb::DataChunk& input) {
   row_count_ += input.size();
   const size_t group_bytes = state_offsets_.back() + specification_.group_types.size() * kKeyBytesPerColumn;
   const uint64_t size_bytes = interner_ ? interner_->get_memory_bytes() + group_count_ * group_bytes : 0;
-  if (size_bytes >= maximum_bytes_) try_enlarge_table(group_bytes);
+  if (size_bytes >= maximum_bytes_ + large_table_bytes_) try_enlarge_table(group_bytes);
   is_full_ = !interner_ || size_bytes >= maximum_bytes_ + large_table_bytes_;
 }
 
 void PartialGroupTable::append_groups(duckdb::DataChunk& input, std::span<uint32_t> first_rows) {
   const size_t end_group = group_count_ + first_rows.size();
   if (const size_t size_bytes = end_group * state_offsets_.back(); size_bytes > states_.GetSize()) {
-    duckdb::AllocatedData larger = allocator_.Allocate(size_bytes + size_bytes / 2);
+    duckdb::AllocatedData larger = allocator_.Allocate(std::max(size_bytes, 2 * states_.GetSize()));
     std::copy_n(states_.get(), group_count_ * state_offsets_.back(), larger.get());
     states_ = std::move(larger);
   }
-  for (size_t i = 0; i < specification_.aggregates.size(); ++i) {
-    const duckdb::AggregateFunction& function = specification_.aggregates[i]->function;
-    for (size_t group = group_count_; group < end_group; ++group) function.initialize(function, get_state(group, i));
-  }
+  // Each copy doubles the initialized bytes.
+  duckdb::data_t* const new_states = get_state(group_count_, 0);
+  const size_t new_bytes = first_rows.size() * state_offsets_.back();
+  std::copy_n(reinterpret_cast<const duckdb::data_t*>(initial_states_.data()), state_offsets_.back(), new_states);
+  for (size_t offset = state_offsets_.back(); offset < new_bytes; offset *= 2)
+    std::copy_n(new_states, std::min(offset, new_bytes - offset), new_states + offset);
   group_count_ = end_group;
 
   while (!first_rows.empty()) {

@@ -8,7 +8,7 @@
 
 namespace sidedb {
 
-// Its states must be trivially copyable and destructible.
+// Its states must be trivially copyable and destructible, and begin as equal bytes.
 struct PartialAggregate {
   duckdb::AggregateFunction function;
   duckdb::unique_ptr<duckdb::FunctionData> bind_data;
@@ -30,7 +30,7 @@ class PartialGroupTable {
   // specification must outlive the table.
   PartialGroupTable(duckdb::ClientContext& context, const GroupingSpecification& specification);
   PartialGroupTable(const PartialGroupTable&) = delete;
-  ~PartialGroupTable() { shrink_table(); }
+  ~PartialGroupTable() { shrink_table(large_table_bytes_); }
 
   // input has the grouping columns, then the arguments of each aggregate. must_emit_groups() must be false.
   void add_rows(duckdb::DataChunk& input);
@@ -42,7 +42,7 @@ class PartialGroupTable {
  private:
   // These two change large_table_bytes_. group_bytes is the size of a group's key and states.
   void try_enlarge_table(uint64_t group_bytes);
-  void shrink_table();
+  void shrink_table(uint64_t size_bytes);
   void clear_groups();
   void append_groups(duckdb::DataChunk& input, std::span<uint32_t> first_rows);
   // groups has an element per row, or one for all rows.
@@ -59,6 +59,7 @@ class PartialGroupTable {
   duckdb::Allocator& allocator_;    // counts toward DuckDB's memory limit
   duckdb::ArenaAllocator arena_;
   std::vector<size_t> state_offsets_;      // in a group's states: one per aggregate, then their total size
+  std::vector<uint64_t> initial_states_;   // of one group
   std::optional<GroupInterner> interner_;  // nullopt if each row is a group
   std::deque<duckdb::DataChunk> keys_;     // by group number; all but the last are full
   duckdb::AllocatedData states_;

@@ -145,7 +145,7 @@ void convert_to_state_merge(BoundAggregateExpression& call, duckdb::ColumnBindin
   call.children.clear();
   call.children.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(state_type, states));
   duckdb::AggregateFunction& function = call.function;
-  function.name = "merge_" + function.name;
+  function.name = kStateMergePrefix + function.name;
   function.arguments = {state_type};
   function.update = merge_exported_states;
   function.simple_update = [](Vector inputs[], AggregateInputData& data, idx_t, data_ptr_t state, idx_t row_count) {

@@ -12,6 +12,9 @@
 
 namespace sidedb {
 
+// Precedes the original name of a call whose argument is an exported state.
+constexpr const char* kStateMergePrefix = "merge_";
+
 // Each pair is the table index and the column index of a ColumnBinding.
 struct StateConversion {
   std::pair<uint64_t, uint64_t> partial_call;

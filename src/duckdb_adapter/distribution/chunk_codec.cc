@@ -4,6 +4,7 @@
 #include <lz4.h>
 
 #include "duckdb_adapter/errors.h"
+#include "storage/encoding/vectorization.h"
 
 namespace sidedb {
 namespace {
@@ -38,22 +39,26 @@ void visit_fixed_size(PhysicalType type, Function function) {
 template <typename Getter>
 void append_differences(std::string& output, std::span<const uint32_t> indexes, Getter get_value) {
   if (indexes.empty()) return;
-  IntegerArray values(indexes.size());
-  int64_t minimum = INT64_MAX;
-  int64_t maximum = INT64_MIN;
-  for (size_t i = 0; i < indexes.size(); ++i) {
-    values[i] = get_value(indexes[i]);
-    minimum = std::min(minimum, values[i]);
-    maximum = std::max(maximum, values[i]);
-  }
+  IntegerArray storage(indexes.size());
+  int64_t* const values = storage.data();
+  const auto [minimum, maximum] = run_vectorized([=] {
+    for (size_t i = 0; i < indexes.size(); ++i) values[i] = get_value(indexes[i]);
+    int64_t least = INT64_MAX;
+    int64_t greatest = INT64_MIN;
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      least = std::min(least, values[i]);
+      greatest = std::max(greatest, values[i]);
+    }
+    return std::pair(least, greatest);
+  });
   const size_t width = (std::bit_width(static_cast<uint64_t>(maximum) - static_cast<uint64_t>(minimum)) + 7) / 8;
   append_varint(output, encode_zigzag(minimum));
   output.push_back(static_cast<char>(width));
   if (width == 0) return;
   const size_t begin = output.size();
-  output.resize(begin + width * values.size() + kPaddingBytes);
+  output.resize(begin + width * storage.size() + kPaddingBytes);
   char* destination = &output[begin];
-  for (const int64_t value : values) {
+  for (const int64_t value : storage) {
     store_fixed(destination, static_cast<uint64_t>(value) - static_cast<uint64_t>(minimum));
     destination += width;
   }
