@@ -24,3 +24,7 @@ among many, so on a saturated host the queues are empty.
 
 The workers' caches name chunks by their segment's content, so a worker can change replicas without losing them. An earlier rule of this kind was removed (`shared-scans.md`), because on one
 machine paced servers seem slow, and the other replica then reads the same disk. The new rule diverts only to another host, and only while some server that the worker uses is fast.
+
+## Measurement
+
+**Question.** On separate machines, how much of the analysts' rate does one slow worker host or page host take, with and without each rule, and do the rules cost anything when no host is slow?

@@ -294,6 +294,37 @@ Status BatchSelection::select_rows(KeyLoader load_keys) {
   return select_recent_rows(load_keys);
 }
 
+Status BatchSelection::remove_key(std::string_view key, KeyLoader load_keys, RowVisitor visit_row,
+                                  absl::FunctionRef<void(const Memtable::Version*)> visit_memtable) {
+  KeyBuffer buffer;
+  for (size_t run_index = 0; run_index < runs_.size(); ++run_index) {
+    RunState& run = runs_[run_index];
+    // The versions of a key may continue in the next page.
+    for (; run.removal_page_index < run.pages.size(); ++run.removal_page_index, run.removal_keys.reset()) {
+      PageState& page = run.pages[run.removal_page_index];
+      if (is_key_less(page.last_key, key)) continue;
+      if (is_key_less(key, page.minimum_key)) break;
+      if (!run.removal_keys) {
+        SIDEDB_ASSIGN(run.removal_keys, parse_keys(page, load_keys));
+      }
+      const KeyChunk& keys = *run.removal_keys;
+      for (size_t row = keys.find_row(key); row < page.row_count && keys.get_key(row, buffer) == key; ++row) {
+        page.selection[row / 64] &= ~(uint64_t{1} << row % 64);
+        SIDEDB_TRY(
+            visit_row(page.stripe_index, page.page, row, keys.get_header(row, view_.runs[run_index]->load_stamp)));
+      }
+      if (page.last_key != key) break;
+    }
+  }
+  for (MergeSource& source : std::span(sources_).subspan(runs_.size())) {
+    const auto entry = std::ranges::lower_bound(source.entries, key, is_key_less, &MemtableEntry::key);
+    if (entry == source.entries.end() || entry->key != key) continue;
+    source.selection[entry - source.entries.begin()] = 0;
+    visit_memtable(entry->version);
+  }
+  return Ok{};
+}
+
 std::string_view BatchSelection::get_page_selection(size_t stripe_index, size_t page) const {
   const PlannedStripe& stripe = plan_.stripes[stripe_index];
   if (!stripe.needs_merge) return {};

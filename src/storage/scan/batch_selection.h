@@ -21,6 +21,13 @@ class BatchSelection {
   // Call it once, before the other methods. load_keys may be called several times for a stripe, or never.
   Status select_rows(KeyLoader load_keys);
 
+  // Takes a stripe index, a page and a row of it.
+  using RowVisitor = absl::FunctionRef<Status(size_t, size_t, size_t, VersionHeader)>;
+  // Deselects all versions of key. It visits each of those in the merged stripes, and the newest visible one of each
+  // memtable. The keys of consecutive calls must ascend, within the plan's range.
+  Status remove_key(std::string_view key, KeyLoader load_keys, RowVisitor visit_row,
+                    absl::FunctionRef<void(const Memtable::Version*)> visit_memtable);
+
   // The bitmap (scan_batch_format.h) of a planned page of a stripe that is not skipped. Empty means all rows.
   std::string_view get_page_selection(size_t stripe_index, size_t page) const;
   std::vector<std::string_view> list_memtable_rows() const;
@@ -45,8 +52,10 @@ class BatchSelection {
     Bitmap selection{};
   };
   struct RunState {
-    std::optional<uint64_t> signature;  // set if it is settled; identifies the run and all settled runs
-    std::vector<PageState> pages;       // of the stripes whose needs_merge is set
+    std::optional<uint64_t> signature;     // set if it is settled; identifies the run and all settled runs
+    std::vector<PageState> pages;          // of the stripes whose needs_merge is set
+    size_t removal_page_index = 0;         // remove_key() has passed the earlier pages
+    std::optional<KeyChunk> removal_keys;  // of that page
   };
 
   // An entry of a memtable, and the page of a settled run that may have the best version of its key.

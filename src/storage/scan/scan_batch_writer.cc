@@ -1,16 +1,14 @@
 #include "storage/scan/scan_batch_writer.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <numeric>
 
 #include "common/serialization.h"
 #include "storage/encoding/chunk_checksum.h"
-#include "storage/encoding/column_chunk.h"
 #include "storage/encoding/column_encoder.h"
 #include "storage/encoding/memory_prefetch.h"
 #include "storage/scan/cell_filter.h"
+#include "storage/scan/page_row_reader.h"
 
 namespace sidedb {
 namespace {
@@ -96,22 +94,10 @@ void ScanBatchWriter::append_stripe(const Segment& segment, size_t stripe, std::
 
 Status ScanBatchWriter::add_page_rows(const Segment& segment, size_t page, size_t page_in_stripe,
                                       std::span<const StripeColumnPointer> columns, std::span<const uint16_t> rows) {
-  absl::InlinedVector<std::pair<ColumnId, ColumnChunk>, 8> chunks;
-  for (const size_t index : column_order_) {
-    const ColumnId column = request_.columns[index];
-    if (!chunks.empty() && chunks.back().first == column) continue;
-    SIDEDB_ASSIGN(const ColumnChunk chunk, segment.parse_chunk(*columns[index], column, page, page_in_stripe));
-    chunks.emplace_back(column, chunk);
-  }
-  std::string scratch;
+  SIDEDB_ASSIGN(PageRowReader reader,
+                PageRowReader::open_page(segment, page, page_in_stripe, request_.columns, columns));
   for (const uint16_t row : rows) {
-    std::string bytes;
-    RowWriter writer(bytes);
-    for (const auto& [column, chunk] : chunks) {
-      const std::optional<Cell> cell = chunk.read_cell(row, scratch);
-      if (!cell) return segment.make_chunk_error(page, column);
-      writer.append_cell(column, *cell);
-    }
+    SIDEDB_ASSIGN(std::string bytes, reader.read_row(row));
     add_owned_row(std::move(bytes));
   }
   return Ok{};

@@ -1,5 +1,6 @@
 // scan_range(): plans a batch, reads its stripes, merges their keys and writes the selected pages.
 #include "storage/scan/batch_selection.h"
+#include "storage/scan/deferred_rows.h"
 #include "storage/scan/scan_batch_writer.h"
 #include "storage/scan/scan_plan.h"
 #include "storage/scan/stripe_filter.h"
@@ -128,16 +129,12 @@ Status write_stripe(const LoadedStripe& stripe, size_t stripe_index, const Batch
   return Ok{};
 }
 
-}  // namespace
-
-Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request,
-                                std::span<const PrefetchedColumn> prefetched_columns) {
-  for (const ColumnId column : request.columns) {
-    if (column != kKeyColumn && column != kSelectionColumn) continue;
-    return make_error(ErrorCode::kInvalidParameterValue, "scan request names the reserved column id {}", column);
-  }
-  if (has_deferred_versions(view, request)) return scan_resolved_rows(view, request);
-  SIDEDB_ASSIGN(const ScanPlan plan, plan_scan(view, request));
+// view has no deferred run that affects request; deferred_runs has those. Returns nullopt if they have too many rows.
+Result<std::optional<ScanResponse>> scan_columns(const ShardView& view, const ShardView& deferred_runs,
+                                                 const ScanRequest& request,
+                                                 std::span<const PrefetchedColumn> prefetched_columns) {
+  SIDEDB_ASSIGN(ScanPlan plan, plan_scan(view, request));
+  for (PlannedStripe& stripe : plan.stripes) stripe.needs_merge |= !deferred_runs.runs.empty();
   std::vector<LoadedStripe> stripes(plan.stripes.size());
   StripeFilter filter(request);
   StripeReader reader(request, prefetched_columns);
@@ -146,10 +143,16 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
     return load_columns(request, filter, reader, find_readahead_end(plan, index), needs_keys, stripes[index]);
   };
   BatchSelection selections(view, plan, request.lsn);
-  SIDEDB_TRY(selections.select_rows([&](size_t index) -> Result<const StripeColumn*> {
+  const auto load_keys = [&](size_t index) -> Result<const StripeColumn*> {
     SIDEDB_TRY(load_stripe(index, /*needs_keys=*/true));
     return stripes[index].columns.back().get();
-  }));
+  };
+  SIDEDB_TRY(selections.select_rows(load_keys));
+  std::optional<std::vector<std::string>> resolved_rows{std::in_place};
+  if (!deferred_runs.runs.empty()) {
+    SIDEDB_ASSIGN(resolved_rows, resolve_deferred_rows(deferred_runs, request, plan, selections, reader, load_keys));
+    if (!resolved_rows) return std::nullopt;
+  }
   uint64_t expected_bytes = 0;
   for (size_t i = 0; i < stripes.size(); ++i) {
     if (plan.stripes[i].is_skipped) continue;
@@ -162,10 +165,36 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
     if (!plan.stripes[i].is_skipped) SIDEDB_TRY(write_stripe(stripes[i], i, selections, writer));
   }
   for (const std::string_view row : selections.list_memtable_rows()) writer.add_row(row);
+  for (const std::string& row : *resolved_rows) writer.add_row(row);
   SIDEDB_ASSIGN(std::string batch, writer.finish_batch());
   return ScanResponse{.batch = std::move(batch),
                       .resume_key = plan.range.end == request.range.end ? std::string() : plan.range.end,
                       .obsolete_segments = list_obsolete_segments(view, request)};
+}
+
+}  // namespace
+
+Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request,
+                                std::span<const PrefetchedColumn> prefetched_columns) {
+  for (const ColumnId column : request.columns) {
+    if (column != kKeyColumn && column != kSelectionColumn) continue;
+    return make_error(ErrorCode::kInvalidParameterValue, "scan request names the reserved column id {}", column);
+  }
+  const auto is_deferred = [&](const RunPointer& run) { return has_deferred_versions(*run, request); };
+  ShardView deferred_runs{view.range};
+  std::ranges::copy_if(view.runs, std::back_inserter(deferred_runs.runs), is_deferred);
+  std::optional<ScanResponse> response;
+  if (deferred_runs.runs.empty()) {
+    SIDEDB_ASSIGN(response, scan_columns(view, deferred_runs, request, prefetched_columns));
+  } else if (std::ranges::count(deferred_runs.runs, RunKind::kDeleteAll, &SortedRun::kind) == 0) {
+    ShardView other_runs = view;
+    std::erase_if(other_runs.runs, is_deferred);
+    ScanRequest unbounded_request = request;
+    unbounded_request.bounds.clear();  // an update may bring any row within them
+    SIDEDB_ASSIGN(response, scan_columns(other_runs, deferred_runs, unbounded_request, prefetched_columns));
+  }
+  if (!response) return scan_resolved_rows(view, request);
+  return *std::move(response);
 }
 
 }  // namespace sidedb

@@ -64,8 +64,7 @@ Result<ScanResponse> scan_by_cursor(const ShardView& view, const ScanRequest& re
   SIDEDB_ASSIGN(const auto cursor, VersionCursor::open_cursor(view, options));
   ScanBatchWriter writer(request, 0);
   uint64_t row_bytes = 0;
-  for (size_t key_count = 1; cursor->has_next_key() && key_count <= kMaximumKeysPerBatch &&
-                             row_bytes <= request.target_bytes * kRowBytesPerBatchByte;
+  for (size_t key_count = 1; cursor->has_next_key() && !is_resolved_batch_full(request, key_count, row_bytes);
        ++key_count) {
     if (key_count % kRowsPerPacingCall == 0) pace_bulk_thread();
     SIDEDB_TRY(cursor->read_next_key());
@@ -92,10 +91,12 @@ Lsn find_deferred_base_lsn(const ShardView& view) {
   return base_lsn;
 }
 
-bool has_deferred_versions(const ShardView& view, const ScanRequest& request) {
-  return std::ranges::any_of(view.runs, [&](const RunPointer& run) {
-    return run->is_deferred() && run->load_stamp->is_visible_at(request.lsn) && run->overlaps_range(request.range);
-  });
+bool has_deferred_versions(const SortedRun& run, const ScanRequest& request) {
+  return run.is_deferred() && run.load_stamp->is_visible_at(request.lsn) && run.overlaps_range(request.range);
+}
+
+bool is_resolved_batch_full(const ScanRequest& request, size_t key_count, uint64_t row_bytes) {
+  return key_count > kMaximumKeysPerBatch || row_bytes > request.target_bytes * kRowBytesPerBatchByte;
 }
 
 Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest& request) {

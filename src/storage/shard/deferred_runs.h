@@ -9,8 +9,10 @@ namespace sidedb {
 // merge must keep the history from there on.
 Lsn find_deferred_base_lsn(const ShardView& view);
 
-// Whether a deferred run may affect the rows of request.
-bool has_deferred_versions(const ShardView& view, const ScanRequest& request);
+// Whether run is deferred, and may affect the rows of request.
+bool has_deferred_versions(const SortedRun& run, const ScanRequest& request);
+// Whether a batch that resolves its rows one by one ends before its key number key_count, counting from 1.
+bool is_resolved_batch_full(const ScanRequest& request, size_t key_count, uint64_t row_bytes);
 // As scan_range(), but row by row. Blocks.
 Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest& request);
 // The same, from only the row blocks in request.range, for a view with corrupt pages elsewhere.

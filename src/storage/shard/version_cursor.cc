@@ -324,6 +324,7 @@ Status VersionCursor::read_next_key() {
       order_source(0);
     }
   } while (!sources_.empty() && compare_keys(sources_.front()->get_key(), key_) == 0);
+  if (options_.add_other_versions) SIDEDB_TRY(options_.add_other_versions(key_, versions_));
   if (!deferred_versions_.empty() || !delete_all_versions_.empty()) SIDEDB_TRY(resolve_deferred_versions());
   if (versions_.size() == 2) {
     if (versions_[0].header.stamp < versions_[1].header.stamp) std::swap(versions_[0], versions_[1]);

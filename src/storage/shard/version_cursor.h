@@ -41,6 +41,8 @@ struct CursorOptions {
   PageLoader load_page = read_segment_page;    // for PageAccess::kCached
   std::span<const CodedColumn> coded_columns;  // for kDecoded
   ColumnSelection resolved_columns;            // those that the rows of deferred runs must have
+  // If it is set, it appends each key's versions from outside the view, whose rows stay valid until the next key.
+  std::function<Status(std::string_view key, std::vector<VersionReference>& versions)> add_other_versions;
 };
 
 // Not thread-safe. The view must outlive it.

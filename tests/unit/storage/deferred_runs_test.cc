@@ -1,8 +1,11 @@
 #include "storage/shard/deferred_runs.h"
 
+#include <random>
 #include <ranges>
 
 #include "common/row_update.h"
+#include "storage/cache/chunk_cache.h"
+#include "storage/scan/scan_batch.h"
 #include "storage_fixture.h"
 
 namespace sidedb {
@@ -93,6 +96,67 @@ TEST_F(DeferredRunsTest, AnExtractUpdateLeavesATombstoneForAKeyWithoutARow) {
       EXPECT_THAT(scan_keys_below(4, 30), UnorderedElementsAre(make_integer_row(0, 10), make_integer_row(-2, 10)));
     });
   }
+}
+
+TEST_F(DeferredRunsTest, ScanSendsTheUnchangedRowsAsChunks) {
+  view.runs = {build_load(0, 20'000, 1, 10)};
+  add_updates({make_row_version(7, {}, make_integer_row(-7, {}))}, make_stamp(20));
+  const ScanResponse response = *scan_range(view, {{}, Lsn(20), {ColumnId(1), ColumnId(2)}});
+  EXPECT_FALSE((*ScanBatch::parse_bytes(response.batch))->get_segment_spans().empty());
+}
+
+TEST_F(DeferredRunsTest, ScansEqualPointReadsInRandomHistories) {
+  constexpr uint64_t kKeyCount = 6000;
+  constexpr uint64_t kLastLsn = 80;
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto memtable = std::make_shared<Memtable>();
+    view = {{}, {memtable}, {build_load(0, kKeyCount, 1 + seed % 2, 1)}};
+    for (uint64_t lsn = 10; lsn <= kLastLsn; lsn += 10) {
+      enum : uint8_t { kUpdate, kExtractUpdate, kDelete, kLoad, kFlush, kCommit, kStepCount };
+      const uint64_t step = random() % kStepCount;
+      std::vector<KeyedVersion> versions;
+      for (uint64_t key = random() % 9; key < kKeyCount; key += 1 + random() % (seed % 3 == 0 ? 3 : 40)) {
+        const bool is_tombstone = step == kDelete || (step >= kLoad && random() % 4 == 0);
+        const std::string row = step <= kExtractUpdate ? make_integer_row({}, lsn) : make_integer_row(key + lsn, lsn);
+        // Some keys of a flush have two versions, which a page boundary may separate.
+        if (step == kFlush && random() % 2 == 0) versions.push_back(make_row_version(key, make_stamp(lsn + 1), row));
+        const VersionStamp stamp = step == kFlush ? make_stamp(lsn) : VersionStamp();
+        versions.push_back(is_tombstone ? make_tombstone(key, stamp) : make_row_version(key, stamp, row));
+      }
+      // A load may take precedence from before earlier steps.
+      const VersionStamp load_stamp{Lsn(random() % 3 == 0 ? lsn - 8 - random() % (lsn / 10) * 10 + lsn / 20 : lsn),
+                                    Lsn(lsn)};
+      if (step == kCommit) {
+        for (const auto& [key, version] : versions) memtable->insert_version(key, version.kind, Lsn(lsn), version.row);
+      } else if (step >= kLoad) {
+        view.runs.push_back(build_run(versions, step == kLoad ? std::optional(load_stamp) : std::nullopt));
+      } else {
+        add_updates(versions, load_stamp, step == kExtractUpdate ? RunKind::kExtractUpdates : RunKind::kColumnUpdates);
+      }
+    }
+    ChunkCache chunk_cache(1 << 20);
+    for (uint64_t lsn = 20; lsn <= kLastLsn; lsn += 20) {
+      std::vector<std::string> expected_rows;
+      for (uint64_t key = 0; key < kKeyCount; ++key) {
+        if (std::string row = read_key(key, lsn); !row.empty()) expected_rows.push_back(std::move(row));
+      }
+      std::ranges::sort(expected_rows);
+      for (const uint32_t target_bytes : {200, 1 << 20}) {
+        std::vector<std::string> rows = *scan_all_rows(
+            view, {{}, Lsn(lsn), {ColumnId(1), ColumnId(2), ColumnId(3)}, {}, target_bytes}, &chunk_cache);
+        std::ranges::sort(rows);
+        EXPECT_TRUE(rows == expected_rows) << "seed " << seed << ", LSN " << lsn << ", target_bytes " << target_bytes;
+      }
+    }
+  }
+}
+
+TEST_F(DeferredRunsTest, ScanFindsARowThatAnUpdateMovesWithinItsBounds) {
+  view.runs = {build_load(0, 20'000, 1, 10)};
+  add_updates({make_row_version(7, {}, make_integer_row({}, 99))}, make_stamp(20));
+  const ScanRequest request{{}, Lsn(20), {ColumnId(1), ColumnId(2)}, {{ColumnId(2), int64_t{99}}}};
+  EXPECT_THAT(*scan_all_rows(view, request), testing::Contains(make_integer_row(7, 99)));
 }
 
 TEST_F(DeferredRunsTest, DeleteAllHidesOnlyEarlierRows) {
