@@ -88,3 +88,14 @@ def test_rolled_back_writes_beside_a_cursor_do_not_accumulate(tmp_path):
         initial_bytes = measure_resident_bytes_after(range(10))
         assert measure_resident_bytes_after(range(10, 70)) - initial_bytes < 4 * memory_bytes
         assert connection.execute("FETCH ALL FROM open_cursor").fetchall() == [("first",)]
+
+
+def test_scan_session_continues_after_a_cancel_that_a_handler_names(cluster):
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        primary.execute("""CREATE TABLE canceled_scans AS SELECT 1 AS id;
+            CREATE FUNCTION loop_until_cancel() RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN LOOP END LOOP; EXCEPTION WHEN query_canceled THEN RETURN 0; END'""")
+        query = "SET LOCAL statement_timeout = 500; SELECT loop_until_cancel()"
+        outcome = run_simple_query(scan, query)
+        assert scan.execute("TABLE canceled_scans").fetchall() == [(1,)]
+        assert outcome.sqlstate == "57014"

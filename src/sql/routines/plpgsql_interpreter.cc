@@ -201,6 +201,12 @@ class PlInterpreter {
     return type;
   }
 
+  // A scan, whose engine has no offload service, has also interrupted its reader and its connection's context.
+  bool can_clear_interrupt() const {
+    return session_.interruption && session_.interruption->code == ErrorCode::kQueryCanceled &&
+           session_.engine.get_offload_service() != nullptr;
+  }
+
   Task<Result<Outcome>> run_action(const PlBlock& block, std::string_view /*label*/) {
     for (const PlDeclaration& declaration : block.declarations) {
       SIDEDB_CO_ASSIGN(const SqlType type, resolve_declared_type(declaration));
@@ -214,8 +220,7 @@ class PlInterpreter {
     if (block.handlers.empty()) co_return co_await run_statements(block.body);
     std::optional<Subtransaction> subtransaction(std::in_place, session_);
     const Result<Outcome> outcome = co_await run_statements(block.body);
-    const bool is_canceled = outcome.has_error(ErrorCode::kQueryCanceled) && session_.interruption &&
-                             session_.interruption->code == ErrorCode::kQueryCanceled;
+    const bool is_canceled = outcome.has_error(ErrorCode::kQueryCanceled) && can_clear_interrupt();
     if (outcome || (session_.interruption && !is_canceled)) co_return outcome;
     const auto handler = std::ranges::find_if(
         block.handlers, [&](const PlHandler& candidate) { return is_handled_by(candidate, outcome.get_error()); });
