@@ -42,7 +42,7 @@ struct Settings {
   // only adds to their cost; the tests turn it on. See journal/forced-offloading.md.
   uint64_t force_offload = 0;
   OnlineSetting slow_transaction_ms = 1000;  // a slower one is logged with its time by cause; 0 logs none
-  uint64_t latency_target_percent = 125;     // the accepted p95 during bulk work, relative to the unloaded one
+  uint64_t latency_target_percent = 140;     // the accepted p95 during bulk work, relative to the unloaded one
   OnlineSetting publish_warmup_ms = 5'000;   // before a publish, cached keys are checked against the load for this long
   OnlineSetting publish_timeout_ms = 10'000;  // after it, a publish that transactions still block is kLockNotAvailable
   // A publish may delay sessions with long transactions for this long, so that it ends although such transactions

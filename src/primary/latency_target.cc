@@ -12,7 +12,7 @@ constexpr double kTailFraction = 0.05;
 // Rare long stalls, as on a rate-limited disk, miss that percentile. The 99th has a looser target of its own.
 constexpr double kOutlierFraction = 0.01;
 // Times the target of the 95th. With the default target_percent, the product stays below the promised ratio of 2.
-constexpr double kMinimumOutlierFactor = 1.25;
+constexpr double kMinimumOutlierFactor = 1.125;
 // A flush or the host slows single ticks whatever the limits are. So the 95th counts with its median in this many.
 constexpr size_t kMedianTicks = 5;
 // At low transaction rates, one slow sample is not evidence of interference.

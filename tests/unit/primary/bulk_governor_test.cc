@@ -100,8 +100,8 @@ class BulkBudgetTest : public testing::Test {
   }
 
   std::array<SimulatedMachine, 2> machines_{{{"page-1"}, {"page-2"}}};
-  BulkGovernor governor_{
-      ClusterConfig{{{"page-1", Role::kPageServer, "first"}, {"page-2", Role::kPageServer, "second"}}}, Settings()};
+  const ClusterConfig cluster_{{{"page-1", Role::kPageServer, "first"}, {"page-2", Role::kPageServer, "second"}}};
+  BulkGovernor governor_{cluster_, Settings{.latency_target_percent = 125}};
   LatencyHistogram histogram_;
   std::mt19937 random_{1};
   std::lognormal_distribution<double> noise_{0, 0.3};
@@ -166,6 +166,7 @@ TEST_F(BulkBudgetTest, LimitsCoresThatShowOnlyAsDiskDelaysBeforeTheDiskIsAtItsMi
 }
 
 TEST_F(BulkBudgetTest, KeepsThe99thPercentileBelowTwiceItsUnloadedValueIfThe95thIsUnaffected) {
+  governor_ = BulkGovernor(cluster_, Settings());
   thread_capacity_ = INFINITY;
   noise_ = std::lognormal_distribution<double>(0, 0.1);
   tail_delay_per_thread_ = 100us;
