@@ -2,6 +2,7 @@
 
 import contextlib
 
+import pytest
 from psycopg import errors
 from support.known_bugs import check_result, mark_known_bug
 
@@ -36,6 +37,21 @@ def test_enum_variable_follows_a_renamed_label(administrator):
             INSERT INTO legs VALUES (chosen);
         END $$""")
     check_result(administrator.execute("SELECT carrier::text FROM legs").fetchall(), [("ship",)])
+
+
+def test_enum_variable_cannot_store_a_label_that_was_rolled_back(administrator):
+    administrator.execute("CREATE TYPE deck AS ENUM ('upper'); CREATE TABLE cabins (deck deck)")
+    with pytest.raises(errors.InvalidTextRepresentation):
+        administrator.execute("""
+            DO $$ DECLARE chosen deck; BEGIN
+                BEGIN
+                    ALTER TYPE deck ADD VALUE 'lower';
+                    chosen := 'lower';
+                    RAISE EXCEPTION 'undo';
+                EXCEPTION WHEN raise_exception THEN
+                    INSERT INTO cabins VALUES (chosen);
+                END;
+            END $$""")
 
 
 def test_view_over_a_table_function_keeps_its_columns(administrator):

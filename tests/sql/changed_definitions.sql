@@ -41,6 +41,7 @@ DO $$ DECLARE chosen carrier; BEGIN FOREACH chosen IN ARRAY '{train,ship}'::carr
 SELECT carrier::text, count(*) FROM town_legs GROUP BY carrier ORDER BY 1;
 CREATE FUNCTION rename_carrier() RETURNS carrier LANGUAGE plpgsql AS $$ BEGIN ALTER TYPE carrier RENAME VALUE 'ferry' TO 'barge'; RETURN 'barge'; END $$;
 SELECT rename_carrier() = 'ferry';
+DO $$ DECLARE label text; BEGIN FOREACH label IN ARRAY '{train,barge}'::carrier[] LOOP IF label = 'train' THEN ALTER TYPE carrier RENAME VALUE 'barge' TO 'raft'; END IF; PERFORM label::carrier; END LOOP; END $$;
 
 CREATE SCHEMA overrides;
 CREATE SCHEMA drafts;

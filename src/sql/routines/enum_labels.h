@@ -8,8 +8,11 @@
 
 namespace sidedb {
 
-// Gives the enum values in value, also those in arrays and records, the labels that they have in user_objects. A value
-// that is not defined there is unchanged.
-Status update_enum_labels(const SharedMap<ObjectId, UserObjectPointer>& user_objects, TypeId type, Value& value);
+// For a value that its type lacks: its ADD VALUE was rolled back, or is later than the definition.
+enum class UndefinedEnumValue : uint8_t { kFail, kKeep };
+
+// Gives the enum values in value, also those in arrays and records, the labels that they have in user_objects.
+Status update_enum_labels(const SharedMap<ObjectId, UserObjectPointer>& user_objects, TypeId type, Value& value,
+                          UndefinedEnumValue policy = UndefinedEnumValue::kFail);
 
 }  // namespace sidedb

@@ -33,7 +33,8 @@ Task<Result<NestedResult>> run_routine_call(const FunctionCall& call) {
   SIDEDB_CO_ASSIGN(NestedResult result, co_await call_routine(*call.context.session, std::move(routine_call)));
   for (std::vector<Value>& row : result.rows) {
     for (size_t i = 0; i < row.size(); ++i)
-      SIDEDB_CO_TRY(update_enum_labels(function.user_objects, result.columns[i].type.id, row[i]));
+      SIDEDB_CO_TRY(
+          update_enum_labels(function.user_objects, result.columns[i].type.id, row[i], UndefinedEnumValue::kKeep));
   }
   if (function.columns.empty() || have_same_columns(result.columns, function.columns)) co_return result;
   // DDL has changed the row type since the call was bound.

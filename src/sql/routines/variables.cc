@@ -33,6 +33,7 @@ Result<Value> convert_assigned_value(SessionState& session, Value value, SqlType
     return record.get_value();
   }
   if (source.id == target.id && target.modifier < 0) return value;
+  SIDEDB_TRY(update_enum_labels(catalog->user_objects, source.id, value));
   const SessionSettings& settings = session.connection.get_settings();
   if (!is_cast_allowed(source.id, target.id, CastContext::kAssignment)) {
     value = Value::make_string(format_value(source.id, value, settings.get_text_options()));
