@@ -11,13 +11,14 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MINIMUM_STEP_SECONDS = 3
 LAST_HOST_COUNT = 3
 POOL_COUNT = 6
-# By the end of a step's name: the hosts that do its work, and the metric that counts it.
-WORK_METRICS = {
-    ": map": ("worker", "mapped_rows"),
-    ": build": ("worker", "built_segments"),
-    "compaction": ("page", "merged_bytes"),
-    "last publish": ("page", "merged_bytes"),
-}
+# A step's suffix, the hosts that do its work, and the metric that counts it. A step's last entry gives its 90%.
+WORK_METRICS = [
+    (": map", "worker", "mapped_rows"),
+    (": build", "worker", "built_segments"),
+    (": build", "page", "staged_bytes"),
+    ("compaction", "page", "merged_bytes"),
+    ("last publish", "page", "merged_bytes"),
+]
 # A metric's last change in a step is polled up to this long after the step's end.
 POLL_DELAY_SECONDS = 3
 
@@ -109,7 +110,7 @@ def print_finish_times(trace: NightTrace, step: Step, group: str, metric: str) -
 def print_step(trace: NightTrace, step: Step) -> None:
     print(f"{step.name}: {step.end_time - step.start_time:.1f} s")
     end_time = step.end_time
-    for suffix, (group, metric) in WORK_METRICS.items():
+    for suffix, group, metric in WORK_METRICS:
         if step.name.endswith(suffix):
             end_time = print_finish_times(trace, step, group, metric)
     for group in ("worker", "page", "primary", "log", "client"):
