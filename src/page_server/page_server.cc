@@ -201,7 +201,8 @@ class PageServer : public Node {
         confirmation_service_(store_, *directory_, prepared_loads_, executors.range_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),
         read_forwarder_(cluster, config, binding_, row_service_),
-        scan_service_(store_, prepared_loads_, executors.scan_pool, executors.probe_pool),
+        scan_service_(store_, prepared_loads_, staging_.get_upload_backlog(), executors.scan_pool,
+                      executors.probe_pool),
         metadata_service_(store_, *directory_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
 
   Status recover_labels() { return labels_.recover_labels(); }

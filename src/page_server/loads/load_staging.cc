@@ -209,6 +209,8 @@ Task<Status> LoadStaging::upload_part(UploadPart request) {
   }
   SIDEDB_CO_ASSIGN(const StagedLoadPointer staged, co_await get_open_load(request.load, Lsn()));
   Upload& upload = get_or_create_upload(*staged, request.name);
+  upload_backlog_.record_part(upload.start_time,
+                              staged->uploads.size() - std::min(staged->uploads.size(), staged->segments.size()));
   const Semaphore::Permit upload_permit = co_await upload.mutex.acquire();
   if (staged->segments.contains(make_object_file_name(request.load, request.name))) co_return Ok{};
   const Semaphore::Permit pool_permit = co_await pool_slots_.acquire();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "page_server/loads/prepared_loads.h"
+#include "page_server/loads/upload_backlog.h"
 #include "page_server/persistence/checkpointer.h"
 #include "page_server/transfer/file_transfer.h"
 #include "protocol/load_preview_messages.h"
@@ -30,6 +31,7 @@ class LoadStaging {
   Task<Result<GetLoadKeyFilters::Response>> get_key_filters(GetLoadKeyFilters request);
 
   std::vector<SegmentPointer> list_segments() const;
+  const UploadBacklog& get_upload_backlog() const { return upload_backlog_; }
 
   // Thread-safe.
   uint64_t get_staged_bytes() const { return staged_bytes_; }
@@ -39,6 +41,7 @@ class LoadStaging {
     SegmentReceiver receiver;
     Semaphore mutex{1};  // keeps the parts in their order of arrival
     uint64_t counted_bytes = 0;
+    TimePoint start_time = get_monotonic_time();
   };
 
   // Requests share its ownership, and its files are collected only after the last of them has ended.
@@ -82,6 +85,7 @@ class LoadStaging {
   Semaphore pool_slots_;       // keeps the pool's queue short, so that scans get their share
   Semaphore update_mutex_{1};  // held from check_updated_rows() until its load is in prepared_loads_
   MemoryQuota queued_parts_;
+  UploadBacklog upload_backlog_;
   std::map<LoadId, StagedLoadPointer> loads_;
   std::atomic<uint64_t> staged_bytes_ = 0;
 };

@@ -12,6 +12,13 @@ constexpr Duration kApplyTimeout = 1s;
 constexpr size_t kMaximumQueuedRequests = 4096;
 constexpr size_t kMaximumProbeResponseBytes = 1 << 20;
 constexpr uint32_t kMaximumTargetBytes = 8 << 20;
+// A load waits for its slowest replica, whereas a scan can use another. So beside a backlog of uploads a batch takes
+// this many slots, for twice its duration. That also frees what no budget covers: the event loop and the network
+// interface.
+constexpr uint64_t kSlotsBesideUploadBacklog = 4;
+constexpr Duration kMaximumSlotDelay = 200ms;
+
+Task<> release_slots_after(Semaphore::Permit /*slots*/, Duration delay) { co_await sleep_for(delay); }
 
 }  // namespace
 
@@ -53,7 +60,9 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
     if (source.extent.read_bytes == 0) disk_slot.reset();  // another batch has read the columns
   }
   const KeyRange requested_range = std::exchange(request.range, source.extent.range);
-  const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
+  Semaphore::Permit pool_slot =
+      co_await pool_slots_.acquire(upload_backlog_.is_active() ? kSlotsBesideUploadBacklog : 1);
+  const TimePoint start_time = get_monotonic_time();
   Result<ScanResponse> response =
       co_await run_blocking(pool_, [&] { return sidedb::scan_range(source.contents, request, recent_columns); });
   // A batch reads whole stripes, so the damage may be outside its range.
@@ -61,6 +70,9 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
     store_.report_read_error(response.get_error());
     response = co_await run_blocking(pool_, [&] { return scan_row_blocks(source.contents, request); });
   }
+  if (upload_backlog_.is_active())
+    spawn(release_slots_after(std::move(pool_slot),
+                              std::min<Duration>(get_monotonic_time() - start_time, kMaximumSlotDelay)));
   if (!response) co_return store_.report_read_error(response.get_error());
   if (response->resume_key.empty() && request.range.end != requested_range.end)
     response->resume_key = request.range.end;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "page_server/loads/prepared_loads.h"
+#include "page_server/loads/upload_backlog.h"
 #include "page_server/reads/disk_slot_queue.h"
 #include "page_server/reads/read_snapshot.h"
 #include "page_server/reads/scan_history.h"
@@ -14,9 +15,11 @@ namespace sidedb {
 // Belongs to the bulk loop.
 class ScanService {
  public:
-  ScanService(ReplicaStore& store, const PreparedLoads& prepared_loads, Executor& pool, Executor& probe_pool)
+  ScanService(ReplicaStore& store, const PreparedLoads& prepared_loads, const UploadBacklog& upload_backlog,
+              Executor& pool, Executor& probe_pool)
       : store_(store),
         prepared_loads_(prepared_loads),
+        upload_backlog_(upload_backlog),
         pool_(pool),
         probe_pool_(probe_pool),
         pool_slots_(store.get_config().settings.thread_count + 1),
@@ -45,6 +48,7 @@ class ScanService {
 
   ReplicaStore& store_;
   const PreparedLoads& prepared_loads_;
+  const UploadBacklog& upload_backlog_;
   Executor& pool_;
   // One foreground thread: probes use the page cache, whose locks an idle-priority thread must not hold.
   Executor& probe_pool_;

@@ -394,6 +394,36 @@ TEST_F(PageServerLoadTest, ConcurrentUploadsLeaveTheReservedDiskSpace) {
   EXPECT_LE(disk.get_used_bytes(), upload_limit_bytes);
 }
 
+TEST_F(PageServerLoadTest, ScansAreSlowerOnlyWhileUploadsAreBacklogged) {
+  const Lsn lsn = write_rows(0, 10);
+  const TestLoad load = begin_load(100, 100);
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  const auto upload_parts = [&](uint32_t segment_count) {
+    for (uint32_t task = 0; task < segment_count; ++task)
+      ASSERT_TRUE(call_bulk(kServerA, UploadPart{load.manifest.load, {task}, 0, std::string(kBlockSize, 'x')}));
+  };
+  const auto measure_scans = [&] {
+    return simulation.run_task(get_machine("client"), [&]() -> Task<double> {
+      RpcChannel channel(config.find_node(kServerA)->get_bulk_address());
+      const TimePoint start_time = get_monotonic_time();
+      std::vector<Task<Result<ScanResponse>>> scans;
+      scans.reserve(200);
+      for (int i = 0; i < 200; ++i) scans.push_back(channel.call(ScanRange{kTable, {{}, lsn, {ColumnId(1)}}}, 30s));
+      for (const auto& response : co_await wait_for_all(std::move(scans))) EXPECT_TRUE(response);
+      co_return (get_monotonic_time() - start_time) / 1.0s;
+    });
+  };
+  measure_scans();
+  const double idle_seconds = measure_scans();
+  upload_parts(10);
+  EXPECT_LT(measure_scans(), 1.4 * idle_seconds);
+  simulation.run_for(3s);
+  upload_parts(1);
+  EXPECT_GT(measure_scans(), 1.8 * idle_seconds);
+  simulation.run_for(1s);
+  EXPECT_LT(measure_scans(), 1.4 * idle_seconds);
+}
+
 TEST_F(PageServerLoadTest, RefusesCorruptObjectsAndInvalidRequests) {
   const TestLoad load = begin_load(0, 100);
   TestLoad corrupt = load;
