@@ -159,7 +159,7 @@ Single runs of 405b6710 on a quiet 32-core machine, with 7 SQL loops, 256 closed
 - At 30,000/s the loops are about 80% busy without their polling, so the p99 of 9-14 ms is probably queueing.
 
 `bench/experiments/cold_error_paths.patch` replaces the `std::variant` in `Result` and marks its error paths as cold. In two files, `plan_execution.cc` and `query_processor.cc`, the code outside
-the cold sections shrank by 35% and 22%, and one compilation took 10% and 16% less time. No executable was linked, so its effect on a transaction is unknown.
+the cold sections shrank by 35% and 22%, and one compilation took 10% and 16% less time. It was [timed later](#after-the-release).
 
 Not built: confirming a `REPEATABLE READ` snapshot once. A later statement also shows the newest catalog, sequences and locks, so each of those would need to request its own round.
 
@@ -176,3 +176,25 @@ Not built: confirming a `REPEATABLE READ` snapshot once. A later statement also 
 - Caching whole encoded pages on the primary would remove most misses of this table, but only because it fits in memory.
 - Profile-guided optimization would tune the executable to the benchmark, and triple the build.
 - A transaction creates about a hundred coroutine frames. Waking other processes is 5–12%.
+
+## After the release
+
+**Question:** have the several hundred fixes since 405b6710 raised the CPU time of a booking, and what do the build changes gain? The machines have no instruction counters, and the local one was
+too busy to resolve 5%. So two clusters ran at once on each of four virtual machines of 8 cores, with one saturated SQL loop, 96 clients and 400,000 rows. The figures are the medians of seven
+ratios of the primary's CPU time for a booking, as "user time; all".
+
+| Builds | Pipelined | Interactive | Pipelined, by the gateway | Interactive, by the gateway |
+| --- | --- | --- | --- | --- |
+| 6d92323e over 405b6710 | 1.00; 0.97 | 1.03; 1.01 | 1.02; 1.00 | 0.99; 1.00 |
+| 099c0184 over 405b6710 | 0.95; 0.96 | 0.99; 0.97 | 1.01; 0.99 | 1.01; 1.03 |
+| With `cold_error_paths.patch` over without, first machine | 0.95; 0.97 | 0.91; 0.97 | 0.94; 0.93 | 0.93; 0.95 |
+| The same, second machine | 0.93; 0.92 | 0.96; 0.98 | 0.93; 0.95 | 0.95; 0.97 |
+
+- **The fixes cost nothing that this method resolves.** The gateway's own time was within 4% too. The booking mix calls no routine, so it does not time the statement views' work for those.
+- **The patch saves 4-9% of the user time,** and 2-3% of an interactive booking, half of which is the kernel's. The executable's code shrinks by 4.5%.
+- **Link-time optimization no longer links.** With the patch, GCC's whole-program stage had 66 GB after 8 minutes, and was ended. Its warnings at `runtime/rpc.h` are about the names of coroutine frame fields,
+  which the `SIDEDB_CO_` macros number differently in each file.
+
+**What stands in the way of interactive clients.** On the fastest of these machines, an interactive booking took 53 µs of user time and 57 of the kernel's; a pipelined one took 33 and 18. The difference is
+4.3 more round trips, each with one `recv`, one `send` and a share of a wake-up, and none of those calls is redundant. In a profile, no user function had 3% of a SQL loop, and the execution of plans had a fifth.
+So halving all user code would save a quarter. Only fewer system calls could do more, which needs a gateway that multiplexes sessions.
