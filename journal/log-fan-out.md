@@ -13,4 +13,4 @@ parts of large transactions. A sorted index of each entry was rejected by calcul
 
 **No gain is shown.** The 116 further servers cost both builds 19 s, so at this rate the cost is in the requests, one per reader every 5 ms, and not in the
 parsing. By calculation parsing takes 0.4 cores on each log node at 30,000 bookings/s; that remains to be measured. The primary's polling was left as it is,
-since its cost is within the noise. Packets were not counted.
+since its cost is within the noise. Packets were [counted later](read-forwarding.md#the-log-nodes).
