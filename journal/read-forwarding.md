@@ -59,7 +59,7 @@ The same timer makes a backlog expensive: once transactions take 40 ms, each get
 | Any failure makes the primary ask the server directly | Errors then come only from the old path, and a partition between two page servers fails no read |
 | A group keeps its forwarder while that responds and is not slow | With rotation, the responses of two sends could not share a packet |
 | Hedges of row reads stay direct | They do not depend on the forwarder |
-| It starts at 30 messages for a send, and ends at 21 | The send interval is half of the latency, so a fast network never gets there. Neither do 30 servers |
+| It starts at 30 servers in a send, and ends at 21 | The send interval is half of the latency, so a fast network never gets there. The first version counted messages, so one statement with thousands of misses could start it in any cluster |
 
 ## Result
 

@@ -16,10 +16,10 @@ constexpr Duration kIntervalPerMessage = 170us;
 constexpr Duration kMaximumLatencySample = 10ms;
 constexpr int kLatencySmoothingSamples = 64;
 // Forwarding costs a read one more round trip, so it starts only when it saves most of the packets. These are mean
-// numbers of messages in a send, which are great only if the read rate and the latency both are.
-constexpr double kForwardingStartMessageCount = 2.5 * ForwarderSelector::kGroupCount;
-constexpr double kForwardingEndMessageCount = 1.75 * ForwarderSelector::kGroupCount;
-constexpr int kMessageCountSmoothingSamples = 64;
+// numbers of servers in a send, which are great only if the read rate and the latency both are.
+constexpr double kForwardingStartServerCount = 2.5 * ForwarderSelector::kGroupCount;
+constexpr double kForwardingEndServerCount = 1.75 * ForwarderSelector::kGroupCount;
+constexpr int kServerCountSmoothingSamples = 64;
 constexpr uint32_t kMaximumForwardedRangeRows = 32;
 
 }  // namespace
@@ -65,7 +65,7 @@ Task<> ReadCoalescer::send_queued_messages() {
   send_time_ = get_monotonic_time();
   send_interval_ =
       std::min({mean_latency_ / kSendsPerRoundTrip, kMaximumSendInterval, std::ssize(messages) * kIntervalPerMessage});
-  update_forwarding(messages.size());
+  update_forwarding(messages);
   for (Message& message : messages) spawn(send_message(std::move(message)));
   for (RangeMessage& message : range_messages) spawn(send_message(std::move(message)));
 }
@@ -77,7 +77,7 @@ std::vector<ReadCoalescer::Message> ReadCoalescer::merge_requests(std::vector<Qu
   for (auto& [server, timeout, request, caller] : requests) {
     Message*& message = open_messages[server];
     if (message == nullptr || message->request.reads.size() + request->reads.size() > kMaximumReadsPerMessage) {
-      message = &messages.emplace_back(server, timeout);
+      message = &messages.emplace_back(server, timeout, /*is_first_for_server=*/message == nullptr);
     }
     std::ranges::copy(request->reads, std::back_inserter(message->request.reads));
     message->callers.emplace_back(request->reads.size(), std::move(caller));
@@ -85,9 +85,10 @@ std::vector<ReadCoalescer::Message> ReadCoalescer::merge_requests(std::vector<Qu
   return messages;
 }
 
-void ReadCoalescer::update_forwarding(size_t message_count) {
-  mean_message_count_ += (static_cast<double>(message_count) - mean_message_count_) / kMessageCountSmoothingSamples;
-  is_forwarding_ = mean_message_count_ > (is_forwarding_ ? kForwardingEndMessageCount : kForwardingStartMessageCount);
+void ReadCoalescer::update_forwarding(const std::vector<Message>& messages) {
+  const auto server_count = std::ranges::count_if(messages, &Message::is_first_for_server);
+  mean_server_count_ += (static_cast<double>(server_count) - mean_server_count_) / kServerCountSmoothingSamples;
+  is_forwarding_ = mean_server_count_ > (is_forwarding_ ? kForwardingEndServerCount : kForwardingStartServerCount);
 }
 
 template <typename Read>

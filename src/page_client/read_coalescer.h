@@ -41,6 +41,7 @@ class ReadCoalescer {
   struct Message {
     const NodeConfig* server = nullptr;
     Duration timeout{};
+    bool is_first_for_server = false;  // in its send
     ReadRows request;
     std::vector<std::pair<size_t, Future<Response>>> callers;  // each with its number of reads
   };
@@ -55,7 +56,7 @@ class ReadCoalescer {
   void schedule_send();  // requires mutex_
   Task<> send_queued_messages();
   static std::vector<Message> merge_requests(std::vector<QueuedRequest> requests);
-  void update_forwarding(size_t message_count);
+  void update_forwarding(const std::vector<Message>& messages);
   Task<> send_message(Message message);
   Task<> send_message(RangeMessage message);
   template <typename Read>
@@ -74,7 +75,7 @@ class ReadCoalescer {
   TimePoint send_time_;
   Duration send_interval_{};
   Duration mean_latency_{};
-  double mean_message_count_ = 0;  // of a send
+  double mean_server_count_ = 0;  // of a send
 };
 
 }  // namespace sidedb

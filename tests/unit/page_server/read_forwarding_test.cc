@@ -73,15 +73,17 @@ class ReadForwardingTest : public testing::Test, public PageServerCluster {
   const NodeName& get_name(size_t server_index) const { return config.nodes[server_index].name; }
 
   // Starts reads of the newest position beside writes for duration. Each must return the model's rows.
-  void start_reads(uint64_t reads_per_second, Duration duration) {
+  void start_reads(uint64_t steps_per_second, Duration duration) {
     ++pending_count_;
-    spawn_on(get_machine("reader").get_main_loop(), [this, reads_per_second, duration]() -> Task<> {
+    spawn_on(get_machine("reader").get_main_loop(), [this, steps_per_second, duration]() -> Task<> {
       EventQueue& events = simulation.get_events();
       for (const Duration end_time = events.get_time() + duration; events.get_time() < end_time;) {
-        const uint64_t key_number = events.draw_bits() % kReadKeyCount;
-        if (++period_.read_count % 100 == 0) write_rows(key_number, 1);
-        spawn(check_read(make_key(key_number), /*is_range=*/period_.read_count % 10 == 0));
-        co_await sleep_for(Duration(1s) / reads_per_second);
+        for (size_t i = 0; i < reads_per_step; ++i) {
+          const uint64_t key_number = events.draw_bits() % read_key_count;
+          if (++period_.read_count % 100 == 0) write_rows(key_number, 1);
+          spawn(check_read(make_key(key_number), /*is_range=*/period_.read_count % 10 == 0));
+        }
+        co_await sleep_for(Duration(1s) / steps_per_second);
       }
       --pending_count_;
     });
@@ -95,10 +97,13 @@ class ReadForwardingTest : public testing::Test, public PageServerCluster {
     return std::exchange(period_, {});
   }
 
-  Period run_reads(uint64_t reads_per_second, Duration duration) {
-    start_reads(reads_per_second, duration);
+  Period run_reads(uint64_t steps_per_second, Duration duration) {
+    start_reads(steps_per_second, duration);
     return finish_reads();
   }
+
+  uint64_t read_key_count = kReadKeyCount;  // reads choose among the first keys
+  size_t reads_per_step = 1;
 
  private:
   Task<> check_read(std::string key, bool is_range) {
@@ -134,6 +139,12 @@ TEST_F(ReadForwardingTest, OnlyAHighRateIsForwardedAndThenTakesFewPackets) {
   EXPECT_LT(busy.write_count, busy.read_count / 4);
   run_reads(1000, 200ms);
   EXPECT_EQ(run_reads(1000, 100ms).forwarded_message_count, 0);
+}
+
+TEST_F(ReadForwardingTest, ManyMessagesToFewServersAreNotForwarded) {
+  read_key_count = 2 * kKeysPerShard;
+  reads_per_step = 1200;
+  EXPECT_EQ(run_reads(500, 200ms).forwarded_message_count, 0);
 }
 
 TEST_F(ReadForwardingTest, ReadsAreExactWhileForwardersFailAndServersLag) {
