@@ -7,9 +7,14 @@
 namespace sidedb {
 namespace {
 
-[[gnu::always_inline]] inline uint64_t match_special_characters(std::span<const char> text, size_t offset,
-                                                                char delimiter, char quote) {
-  return match_characters({text.data(), text.size()}, offset, delimiter, quote, '\n', '\r');
+// Positions are written in groups of this size, so that the loop's length does not depend on each block's field count.
+constexpr size_t kPositionGroupSize = 8;
+
+// Bit i of the result is the parity of bits 0 to i.
+uint64_t compute_prefix_parity(uint64_t mask) {
+#pragma GCC unroll 6
+  for (int shift = 1; shift < 64; shift *= 2) mask ^= mask << shift;
+  return mask;
 }
 
 // prefix is the text before a quote that is inside a quoted section.
@@ -65,92 +70,126 @@ Error make_unquoted_terminator_error(char character) {
   return error;
 }
 
-TextField make_field(std::span<char> field, size_t quote_count, std::string_view null_text, char quote, char escape) {
-  const std::string_view text(field.data(), field.size());
-  if (quote_count == 0) return {text, text == null_text};
-  if (quote_count == 2 && escape == quote && field.front() == quote && field.back() == quote) {
-    return {.text = {field.data() + 1, field.size() - 2}, .is_quoted = true};
+// quotes has the quotes of the block at offset. Returns those that no escape precedes.
+uint64_t remove_escaped_quotes(uint64_t quotes, std::string_view text, size_t offset, bool is_in_quotes, char escape) {
+  for (uint64_t mask = quotes; mask != 0; mask &= mask - 1) {
+    if (is_in_quotes && ends_with_escape(text.substr(0, offset + std::countr_zero(mask)), escape)) {
+      quotes ^= mask & -mask;
+    } else {
+      is_in_quotes = !is_in_quotes;
+    }
   }
-  return {.text = remove_quotes(field, quote, escape), .is_quoted = true};
+  return quotes;
+}
+
+size_t count_unescaped_quotes(std::string_view field, char quote, char escape) {
+  size_t count = 0;
+  for (size_t i = field.find(quote); i != std::string_view::npos; i = field.find(quote, i + 1))
+    count += escape == quote || count % 2 == 0 || !ends_with_escape(field.substr(0, i), escape);
+  return count;
 }
 
 }  // namespace
 
-void CsvTokenizer::start_text(std::span<char> text) {
-  Tokenizer::start_text(text);
-  pending_mask_ = text.empty() ? 0 : match_special_characters(text, 0, syntax_.delimiter, syntax_.quote);
-  block_offset_ = 0;
+inline CsvTokenizer::RecordExtent CsvTokenizer::find_field_ends() {
+  const std::string_view text(text_.data(), text_.size());
+  RecordExtent record;
+  uint64_t quoted = 0;
+  for (size_t offset = record_begin_;; offset += kCharacterMaskBytes) {
+    uint64_t quotes = match_characters(text, offset, syntax_.quote);
+    const uint64_t line_ends = match_characters(text, offset, '\n', '\r');
+    uint64_t delimiters = match_characters(text, offset, syntax_.delimiter);
+    // Most blocks of a long field need no more work.
+    if ((quotes | line_ends | delimiters) == 0 && offset + kCharacterMaskBytes < text.size()) {
+      const size_t next =
+          find_character(text, offset + kCharacterMaskBytes, syntax_.quote, syntax_.delimiter, '\n', '\r');
+      offset = next - kCharacterMaskBytes;
+      continue;
+    }
+    if (syntax_.escape != syntax_.quote) [[unlikely]]
+      quotes = remove_escaped_quotes(quotes, text, offset, quoted >> 63, syntax_.escape);
+    quoted = compute_prefix_parity(quotes) ^ -(quoted >> 63);
+    const uint64_t record_ends = line_ends & ~quoted;
+    const uint64_t record_mask = ~record_ends & (record_ends - 1);
+    record.quote_count += std::popcount(quotes & record_mask);
+    if ((line_ends & record_mask) != 0) [[unlikely]]
+      line_offset_ += std::popcount(match_characters(text, offset, syntax_.line_terminator) & record_mask);
+
+    if (field_ends_.size() <= record.delimiter_count + kCharacterMaskBytes) [[unlikely]]
+      field_ends_.resize(record.delimiter_count + 2 * kCharacterMaskBytes);
+    size_t* output = &field_ends_[record.delimiter_count];
+    delimiters &= ~quoted & record_mask;
+    record.delimiter_count += std::popcount(delimiters);
+    do {
+#pragma GCC unroll 8
+      for (size_t i = 0; i < kPositionGroupSize; ++i, delimiters &= delimiters - 1)
+        *output++ = offset + std::countr_zero(delimiters | uint64_t{1} << 63);
+    } while (delimiters != 0);
+
+    if (record_ends != 0 || offset + kCharacterMaskBytes >= text.size() ||
+        record.delimiter_count > kMaximumFieldCount) {
+      record.end = std::min(offset + std::countr_zero(record_ends), text.size());
+      return record;
+    }
+  }
+}
+
+Status CsvTokenizer::check_record_end(const RecordExtent& record) const {
+  const auto is_newline_at = [&](size_t position) { return position < text_.size() && text_[position] == '\n'; };
+  if (record.delimiter_count > kMaximumFieldCount) return make_field_count_error();
+  if (record.end == text_.size()) {
+    if (record.quote_count % 2 == 1) return make_error(ErrorCode::kBadCopyFileFormat, "unterminated CSV quoted field");
+  } else if (const char character = text_[record.end]; syntax_.has_crlf_terminator
+                                                           ? character != '\r' || !is_newline_at(record.end + 1)
+                                                           : character != syntax_.line_terminator) {
+    return make_unquoted_terminator_error(character);
+  }
+  return record.delimiter_count < kMaximumFieldCount ? Status(Ok{}) : make_field_count_error();
+}
+
+Status CsvTokenizer::remove_field_quotes(size_t field_count) {
+  for (size_t i = 0, begin = record_begin_; i < field_count; begin = field_ends_[i++] + 1) {
+    const std::span<char> field = text_.subspan(begin, field_ends_[i] - begin);
+    const std::string_view text(field.data(), field.size());
+    const size_t quote_count = count_unescaped_quotes(text, syntax_.quote, syntax_.escape);
+    const bool is_enclosed = quote_count == 2 && text.front() == syntax_.quote && text.back() == syntax_.quote;
+    if (quote_count == 0 || (is_enclosed && syntax_.escape == syntax_.quote)) continue;
+    if (!is_enclosed) SIDEDB_TRY(check_quote_placement(text, syntax_));
+    fields_[i] = {.text = remove_quotes(field, syntax_.quote, syntax_.escape), .is_quoted = true};
+  }
+  return Ok{};
 }
 
 Result<std::span<const TextField>> CsvTokenizer::read_record() {
+  const RecordExtent record = find_field_ends();
+  field_ends_[record.delimiter_count] = record.end;
+  const Status end_status = check_record_end(record);
+  // The error of a preceding field comes first.
+  const size_t field_count = std::min<size_t>(record.delimiter_count + end_status.is_ok(), kMaximumFieldCount);
+  if (fields_.size() < field_count) fields_.resize(field_count);
+
   // Local copies stay in registers across the stores to fields_.
-  const std::span<char> text = text_;
-  const char delimiter = syntax_.delimiter;
+  const char* const text = text_.data();
   const char quote = syntax_.quote;
-  const char escape = syntax_.escape;
-  const char terminator = syntax_.line_terminator;
   const std::string_view null_text = syntax_.null_text;
-  uint64_t mask = pending_mask_;
-  size_t block_offset = block_offset_;
-  size_t field_begin = record_begin_;
-  size_t field_count = 0;
-  size_t quote_count = 0;
-  bool has_carriage_return = false;
-
-  while (true) {
-    // Most fields have no quote, and end with a delimiter.
-    if (quote_count == 0) {
-      TextField* field = fields_.data() + field_count;
-      for (const TextField* const end = fields_.data() + fields_.size(); mask != 0 && field != end; mask &= mask - 1) {
-        const size_t position = block_offset + std::countr_zero(mask);
-        if (text[position] != delimiter) break;
-        const std::string_view value(&text[field_begin], position - field_begin);
-        *field++ = {value, value == null_text};
-        field_begin = position + 1;
-      }
-      field_count = field - fields_.data();
-    }
-    if (mask == 0 && block_offset + kCharacterMaskBytes < text.size()) {
-      block_offset += kCharacterMaskBytes;
-      mask = match_special_characters(text, block_offset, delimiter, quote);
-      continue;
-    }
-    const bool is_end_of_text = mask == 0;
-    const size_t position = is_end_of_text ? text.size() : block_offset + std::countr_zero(mask);
-    const char character = is_end_of_text ? terminator : text[position];
-    mask &= mask - 1;
-
-    if (character == quote) {
-      if (escape == quote || quote_count % 2 == 0 || !ends_with_escape({text.data(), position}, escape)) ++quote_count;
-    } else if (quote_count % 2 == 1) {
-      if (is_end_of_text) return make_error(ErrorCode::kBadCopyFileFormat, "unterminated CSV quoted field");
-      line_offset_ += character == terminator;
-    } else if (character != delimiter && character != terminator) [[unlikely]] {
-      if (!syntax_.has_crlf_terminator || position + 1 == text.size() || text[position + 1] != '\n') {
-        return make_unquoted_terminator_error(character);
-      }
-      has_carriage_return = true;
-    } else if (character == terminator && syntax_.has_crlf_terminator && !has_carriage_return && !is_end_of_text) {
-      return make_unquoted_terminator_error(character);
-    } else {
-      if (field_count == fields_.size()) [[unlikely]] {
-        if (field_count == kMaximumFieldCount) return make_field_count_error();
-        fields_.emplace_back();
-      }
-      const std::span<char> field = text.subspan(field_begin, position - field_begin - has_carriage_return);
-      if (quote_count != 0 && (quote_count != 2 || field.front() != quote || field.back() != quote)) [[unlikely]]
-        SIDEDB_TRY(check_quote_placement({field.data(), field.size()}, syntax_));
-      fields_[field_count++] = make_field(field, quote_count, null_text, quote, escape);
-      field_begin = position + 1;
-      quote_count = 0;
-      if (character == terminator) break;
-    }
+  const size_t* const ends = field_ends_.data();
+  TextField* const fields = fields_.data();
+  size_t enclosed_count = 0;
+  for (size_t i = 0, begin = record_begin_; i < field_count; begin = ends[i++] + 1) {
+    const std::string_view value(text + begin, ends[i] - begin);
+    const bool is_enclosed = value.size() >= 2 && value.front() == quote && value.back() == quote;
+    // GCC would build a whole TextField on the stack, and then wait to load its flags from two separate stores.
+    fields[i].text = {value.data() + is_enclosed, value.size() - 2 * size_t{is_enclosed}};
+    fields[i].is_null = value == null_text && !is_enclosed;
+    fields[i].is_quoted = is_enclosed;
+    enclosed_count += is_enclosed;
   }
-  line_offset_ += field_begin <= text.size();
-  record_begin_ = std::min(field_begin, text.size());
-  pending_mask_ = mask;
-  block_offset_ = block_offset;
-  return std::span<const TextField>(fields_.data(), field_count);
+  if (record.quote_count != 2 * enclosed_count || (syntax_.escape != quote && record.quote_count != 0))
+    SIDEDB_TRY(remove_field_quotes(field_count));
+  SIDEDB_TRY(end_status);
+  line_offset_ += record.end < text_.size();
+  record_begin_ = std::min(record.end + 1 + syntax_.has_crlf_terminator, text_.size());
+  return std::span<const TextField>(fields, field_count);
 }
 
 }  // namespace sidedb

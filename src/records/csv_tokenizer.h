@@ -11,13 +11,22 @@ class CsvTokenizer final : public Tokenizer {
  public:
   using Tokenizer::Tokenizer;
 
-  void start_text(std::span<char> text) override;
   Result<std::span<const TextField>> read_record() override;
 
  private:
-  // The delimiters, quotes and line terminators of the block at block_offset_ that have not been processed.
-  uint64_t pending_mask_ = 0;
-  size_t block_offset_ = 0;
+  struct RecordExtent {
+    size_t end = 0;              // of its last field: the first unquoted CR or LF, or the end of the text
+    size_t delimiter_count = 0;  // unquoted ones; the search ends once they exceed kMaximumFieldCount
+    size_t quote_count = 0;      // unescaped ones
+  };
+
+  // Of the record at record_begin_. Writes its delimiters to field_ends_, and counts its quoted line terminators.
+  RecordExtent find_field_ends();
+  Status check_record_end(const RecordExtent& record) const;
+  // Corrects those of the first field_count fields that have other quotes than an enclosing pair.
+  Status remove_field_quotes(size_t field_count);
+
+  std::vector<size_t> field_ends_;
 };
 
 }  // namespace sidedb

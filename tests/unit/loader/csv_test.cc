@@ -70,6 +70,25 @@ TEST(CsvTokenizerTest, CountsQuotedLines) {
   EXPECT_EQ(tokenizer.get_line_offset(), 3);
 }
 
+TEST(CsvTokenizerTest, QuotesAndEscapesWorkAtEveryOffsetOfABlock) {
+  for (const char escape : {'"', '\\'}) {
+    for (size_t size = 1; size < 200; ++size) {
+      const std::string padding(size, 'x');
+      std::string text = fmt::format("{0},\"{0}{1}\",\n{0}\",\"{0}\"\n{0}", padding, escape);
+      CsvTokenizer tokenizer(TextSyntax{.escape = escape});
+      tokenizer.start_text(text);
+      std::vector<std::string> values;
+      while (!tokenizer.is_at_end()) {
+        const Result<std::span<const TextField>> fields = tokenizer.read_record();
+        ASSERT_TRUE(fields) << size;
+        for (const TextField& field : *fields) values.emplace_back(field.text);
+      }
+      EXPECT_EQ(values, (std::vector{padding, fmt::format("{0}\",\n{0}", padding), padding, padding}));
+      EXPECT_EQ(tokenizer.get_line_offset(), 2);
+    }
+  }
+}
+
 TEST(CsvTokenizerTest, ReadsGeneratedRecords) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     auto [text, records] = generate_csv(seed, seed % 20, seed % 3 == 0);
