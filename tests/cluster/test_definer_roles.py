@@ -191,23 +191,6 @@ def test_session_copies_into_its_own_temporary_table(guest):
     assert guest.execute("TABLE drafts").fetchall() == [(1, 5)]
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "CREATE FUNCTION f(regclass DEFAULT '{}') RETURNS int LANGUAGE sql AS 'SELECT 1'",
-        "CREATE TRIGGER t BEFORE INSERT ON own FOR EACH ROW WHEN (NEW.id = '{}'::regclass) EXECUTE FUNCTION keep_row()",
-    ],
-)
-def test_stored_regclass_name_needs_its_schema(guest, statement):
-    guest.execute("""
-        CREATE TABLE own (id oid);
-        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'""")
-    with pytest.raises(errors.FeatureNotSupported, match="without a schema"):
-        guest.execute(statement.format("own"))
-    guest.execute(statement.format(f"{guest.info.user}.own"))
-
-
-@pytest.mark.xfail(strict=True, raises=errors.UndefinedTable, reason="the literal is stored as a name")
 def test_regclass_default_of_a_parameter_follows_a_rename(guest):
     guest.execute(f"""
         CREATE TABLE own ();

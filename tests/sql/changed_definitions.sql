@@ -101,7 +101,36 @@ DELETE FROM fleets WHERE id = 1;
 CREATE TRIGGER require_fleet AFTER DELETE ON ship_cabins FOR EACH ROW EXECUTE FUNCTION require_fleet();
 DELETE FROM fleets WHERE id = 2;
 
-DROP TABLE fleets, fleet_ships, ship_cabins;
+CREATE TABLE drafts.voyages ();
+CREATE TABLE voyage_notes (relation oid);
+SET search_path = drafts, public;
+CREATE FUNCTION public.describe_relation(regclass DEFAULT 'voyages', int DEFAULT 'voyages'::regclass::int * 0) RETURNS text LANGUAGE sql AS 'SELECT $1::text';
+CREATE FUNCTION public.skip_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER skip_note BEFORE INSERT ON voyage_notes FOR EACH ROW WHEN (NEW.relation = 'voyages'::regclass) EXECUTE FUNCTION skip_note();
+CREATE SEQUENCE note_numbers;
+CREATE TRIGGER count_note AFTER INSERT ON voyage_notes WHEN (nextval('note_numbers') < 0) EXECUTE FUNCTION skip_note();
+SET search_path = overrides, public;
+CREATE SEQUENCE note_numbers;
+CREATE TABLE voyages ();
+ALTER TABLE drafts.voyages RENAME TO old_voyages;
+CREATE TABLE drafts.voyages ();
+ALTER SEQUENCE drafts.note_numbers RENAME TO old_note_numbers;
+CREATE SEQUENCE drafts.note_numbers;
+SELECT describe_relation();
+INSERT INTO voyage_notes VALUES ('voyages'::regclass), ('drafts.voyages'::regclass), ('drafts.old_voyages'::regclass) RETURNING relation::regclass::text;
+SELECT pg_get_function_arguments('describe_relation'::regproc) LIKE '%DEFAULT ''drafts.old_voyages''::regclass, %';
+SELECT pg_get_triggerdef(oid) LIKE '%''drafts.old_voyages''::regclass%' FROM pg_trigger WHERE tgname = 'skip_note';
+DROP TABLE drafts.voyages, voyages;
+DROP TABLE drafts.old_voyages; -- error 2BP01
+DROP TABLE drafts.old_voyages CASCADE;
+SELECT describe_relation(); -- error 42883
+INSERT INTO voyage_notes VALUES (0);
+SELECT count(*) FROM pg_trigger WHERE tgname = 'skip_note';
+SELECT nextval('note_numbers'), nextval('drafts.note_numbers'), nextval('drafts.old_note_numbers');
+RESET search_path;
+DROP FUNCTION skip_note CASCADE;
+
+DROP TABLE voyage_notes, fleets, fleet_ships, ship_cabins;
 DROP SCHEMA overrides, drafts CASCADE;
 DROP TABLE towns, town_routes, town_stops, town_legs, chosen_carriers, town_members CASCADE;
 DROP TYPE carrier CASCADE;

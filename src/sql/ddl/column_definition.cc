@@ -149,18 +149,12 @@ Result<ColumnId> append_column(Table& table, Column column) {
 Result<ColumnDefault> build_column_default(const DdlContext& context, const Column& column,
                                            const ParseNode& expression) {
   const CatalogPointer catalog = context.get_catalog();
-  const auto qualify_name = [&](std::string_view text) -> Result<std::string> {
-    SIDEDB_ASSIGN(const QualifiedName name, parse_qualified_name(text));
-    SIDEDB_ASSIGN(const CatalogRelation relation, resolve_relation(*catalog, name, context.get_search_path()));
-    SIDEDB_TRY(check_relation_kind(relation, RelationKind::kSequence));
-    return format_sequence_name(*relation.sequence);
-  };
   ColumnDefault result;
   Plan plan;
   BindContext session_binding(*catalog, context.get_bind_options(DefinitionKind::kNew), plan);
   SIDEDB_ASSIGN(const ExpressionPointer value, bind_default_expression(session_binding, expression, column));
   SIDEDB_ASSIGN(const std::string text, format_expression(expression));
-  SIDEDB_ASSIGN(result.expression, map_sequence_names(text, qualify_name));
+  SIDEDB_ASSIGN(result.expression, qualify_sequence_names(context, text));
   SIDEDB_ASSIGN(result.expression, qualify_names_with_oids(context.get_session(), {}, result.expression));
   classify_default(*value, column, result);
   if (result.kind == DefaultKind::kConstant && column.type.modifier >= 0 && session_binding.has_local_time_literal()) {
@@ -192,6 +186,17 @@ Status resolve_default_objects(const DdlContext& context, ObjectId table, Column
                 replace_names_by_oids(context.get_session(), *definition, default_value.expression));
   if (text == default_value.expression) return Ok{};
   return context.edit_column(table, column, [&](Column& edited) { edited.default_value.expression = text; });
+}
+
+Result<std::string> qualify_sequence_names(const DdlContext& context, std::string_view expression) {
+  const CatalogPointer catalog = context.get_catalog();
+  const auto qualify_name = [&](std::string_view text) -> Result<std::string> {
+    SIDEDB_ASSIGN(const QualifiedName name, parse_qualified_name(text));
+    SIDEDB_ASSIGN(const CatalogRelation relation, resolve_relation(*catalog, name, context.get_search_path()));
+    SIDEDB_TRY(check_relation_kind(relation, RelationKind::kSequence));
+    return format_sequence_name(*relation.sequence);
+  };
+  return map_sequence_names(expression, qualify_name);
 }
 
 Result<ColumnDefault> rebuild_column_default(const DdlContext& context, const Column& column,

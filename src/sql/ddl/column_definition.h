@@ -36,5 +36,7 @@ bool does_default_use_sequence(const Catalog& catalog, const Column& column, Seq
 // The catalog's expressions are bound in UTC. Fails if that changes the meaning of one that was bound in the session's
 // time zone.
 Status check_independent_of_time_zone(const Expression& in_session_zone, const Expression& in_utc);
+// Adds the schema to the name in each call such as nextval('s').
+Result<std::string> qualify_sequence_names(const DdlContext& context, std::string_view expression);
 
 }  // namespace sidedb

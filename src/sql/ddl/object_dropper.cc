@@ -124,6 +124,21 @@ Task<Status> ObjectDropper::drop_dependent_expressions(uint32_t oid, std::string
       SIDEDB_CO_TRY(co_await context_.lock_table(id));
       SIDEDB_CO_TRY(co_await drop_constraint(id, check.name));
     }
+    for (const Trigger& trigger : table->triggers) {
+      if (!list_literal_oids(*catalog, *table, trigger.condition).contains(oid)) continue;
+      if (is_cascade_) SIDEDB_CO_TRY(co_await context_.lock_table(id));
+      SIDEDB_CO_TRY(drop_trigger(*table, trigger, description));
+    }
+  }
+  const auto has_literal = [&](const RoutineParameter& parameter) {
+    return list_literal_oids(*catalog, Table(), parameter.default_expression).contains(oid);
+  };
+  for (const auto& [id, object] : catalog->user_objects) {
+    if (object->get_routine() == nullptr || targets_.contains(id) ||
+        std::ranges::none_of(object->get_routine()->parameters, has_literal))
+      continue;
+    SIDEDB_CO_TRY(require_cascade(description, "function " + object->name));
+    SIDEDB_CO_TRY(co_await drop_user_object(id));
   }
   for (const std::shared_ptr<const View>& view : list_view_definitions(*catalog)) {
     const ObjectId id = view->id;

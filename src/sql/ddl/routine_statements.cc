@@ -14,6 +14,7 @@
 #include "sql/routines/routine_execution.h"
 #include "sql/routines/routine_types.h"
 #include "sql/session/setting_statements.h"
+#include "sql/system/object_literals.h"
 #include "sql/system/user_object_names.h"
 #include "types/record.h"
 
@@ -48,9 +49,11 @@ Result<RoutineParameter> read_routine_parameter(const DdlContext& context, const
     SIDEDB_TRY(binding.coerce_for_assignment(value, parameter.type, "argument of DEFAULT"));
   if (!plan.sequences.empty() || plan.calls_routines || binding.has_local_time_literal())
     return make_unsupported_error("a parameter's default with a sequence, a user-defined function or a local time");
-  SIDEDB_TRY(check_regclass_qualifiers(*catalog, context.get_search_path(), plan));
-  SIDEDB_ASSIGN(const std::string text, format_expression(*node.defexpr));
-  SIDEDB_ASSIGN(parameter.default_expression, qualify_names_with_oids(context.get_session(), {}, text));
+  SIDEDB_ASSIGN(std::string text, format_expression(*node.defexpr));
+  if (value->type.id == TypeId::kUnknown && is_object_reference_type(get_scalar_type(parameter.type.id)))
+    text += "::" + format_type_name(parameter.type.id);
+  SIDEDB_ASSIGN(text, qualify_names_with_oids(context.get_session(), {}, text));
+  SIDEDB_ASSIGN(parameter.default_expression, replace_names_by_oids(context.get_session(), {}, text));
   return parameter;
 }
 
@@ -187,17 +190,6 @@ Status check_replacement(const UserRoutine& previous, const UserRoutine& routine
 }
 
 }  // namespace
-
-Status check_regclass_qualifiers(const Catalog& catalog, const SearchPath& search_path, const Plan& plan) {
-  for (const QualifiedName& name : list_regclass_names(plan)) {
-    if (!name.schema_name.empty() || !find_relation(catalog, name, search_path)) continue;
-    Error error = make_unsupported_error(
-        fmt::format("regclass literal '{}' without a schema in a parameter's default or a trigger's condition", name));
-    error.hint = "Qualify the name with its schema.";
-    return error;
-  }
-  return Ok{};
-}
 
 Task<Status> create_routine(DdlContext& context, const PgQuery__CreateFunctionStmt& statement) {
   if (statement.sql_body != nullptr)

@@ -21,8 +21,4 @@ bool does_trigger_read_column(const Trigger& trigger, const Column& column);
 // Gives the conditions of table's triggers the column names that it has changed since previous.
 void follow_column_renames(const Table& previous, Table& table);
 
-// For a parameter's default or a trigger's condition, whose regclass literals are stored as names. It refuses one that
-// the search path of a later session could resolve to another relation.
-Status check_regclass_qualifiers(const Catalog& catalog, const SearchPath& search_path, const Plan& plan);
-
 }  // namespace sidedb

@@ -37,7 +37,7 @@ Status check_schema_name_unused(const Catalog& catalog, std::string_view name) {
   return make_error(ErrorCode::kDuplicateSchema, "schema \"{}\" already exists", name);
 }
 
-// Defaults name their sequences in their text.
+// Defaults and the conditions of triggers name their sequences in their text.
 Task<Status> set_sequence_name(DdlContext& context, Sequence sequence, const QualifiedName& name) {
   const CatalogPointer catalog = context.get_catalog();
   sequence.schema_name = name.schema_name;
@@ -56,6 +56,15 @@ Task<Status> set_sequence_name(DdlContext& context, Sequence sequence, const Qua
       SIDEDB_CO_TRY(co_await context.lock_table(table->get_object_id()));
       SIDEDB_CO_TRY(context.edit_column(table->get_object_id(), column.id,
                                         [&](Column& edited) { edited.default_value.expression = text; }));
+    }
+    for (size_t i = 0; i < table->triggers.size(); ++i) {
+      const std::string& condition = table->triggers[i].condition;
+      if (condition.empty()) continue;
+      SIDEDB_CO_ASSIGN(const std::string text, map_sequence_names(condition, map_name));
+      if (text == condition) continue;
+      SIDEDB_CO_TRY(co_await context.lock_table(table->get_object_id()));
+      SIDEDB_CO_TRY(
+          context.edit_table(table->get_object_id(), [&](Table& edited) { edited.triggers[i].condition = text; }));
     }
   }
   co_return context.change_catalog(PutSequence{std::move(sequence), SequencePart::kAllButPosition});

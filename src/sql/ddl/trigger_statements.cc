@@ -1,12 +1,14 @@
 // The statements on triggers.
 #include "sql/access/access_checks.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/ddl/column_definition.h"
 #include "sql/ddl/routine_statements.h"
 #include "sql/parser/expression_text.h"
 #include "sql/parser/quoting.h"
 #include "sql/parser/tokens.h"
 #include "sql/routines/routine_types.h"
 #include "sql/routines/table_triggers.h"
+#include "sql/system/object_literals.h"
 #include "sql/system/user_object_names.h"
 
 namespace sidedb {
@@ -41,7 +43,6 @@ Result<std::string> build_trigger_condition(const DdlContext& context, const Tab
     Plan plan;
     BindContext binding(*catalog, options, plan);
     SIDEDB_TRY(ExpressionBinder(binding, {"trigger WHEN conditions"}).bind_predicate(&condition));
-    SIDEDB_TRY(check_regclass_qualifiers(*catalog, context.get_search_path(), plan));
     if (binding.has_local_time_literal())
       return make_unsupported_error("a timestamptz literal without a UTC offset in a trigger's condition");
     for (const VariableBindings::Parameter& parameter : bindings.take_parameters()) {
@@ -53,11 +54,13 @@ Result<std::string> build_trigger_condition(const DdlContext& context, const Tab
     return std::move(plan.privilege_requirements);
   };
   SIDEDB_TRY(bind_condition(node, context.get_bind_options(DefinitionKind::kNew)));
-  SIDEDB_ASSIGN(const std::string text, format_expression(node));
+  SIDEDB_ASSIGN(std::string text, format_expression(node));
+  SIDEDB_ASSIGN(text, qualify_sequence_names(context, text));
   SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
-  return qualify_names_with_oids(
-      context.get_session(), text, kExpressionPrefix.size(),
-      [&](const BindOptions& options) { return bind_condition(parsed.get_node(), options); });
+  const auto bind_text = [&](const BindOptions& options) { return bind_condition(parsed.get_node(), options); };
+  SIDEDB_ASSIGN(const std::string qualified_text,
+                qualify_names_with_oids(context.get_session(), text, kExpressionPrefix.size(), bind_text));
+  return replace_names_by_oids(context.get_session(), table, qualified_text);
 }
 
 Result<ObjectId> resolve_trigger_function(const DdlContext& context, ParseNodeList name_parts) {

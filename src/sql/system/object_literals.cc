@@ -12,6 +12,7 @@
 #include "sql/constraints/stored_expressions.h"
 #include "sql/parser/expression_text.h"
 #include "sql/parser/tokens.h"
+#include "sql/routines/table_triggers.h"
 #include "sql/system/object_lookup.h"
 #include "types/array.h"
 #include "types/object_reference.h"
@@ -52,7 +53,10 @@ Result<LiteralTypes> find_object_literals(const ParseNode& root, std::span<const
 
 Result<LiteralTypes> find_object_literals(const Catalog& catalog, const Table& table, const ParseNode& root,
                                           std::span<const TypeId> types = kReferenceTypes) {
-  return find_object_literals(root, types, [&](const BindOptions& options) -> Status {
+  return find_object_literals(root, types, [&](BindOptions options) -> Status {
+    const std::vector<Variable> rows(2, make_null_row(table));  // for a trigger's condition
+    VariableBindings bindings(get_condition_names(), get_condition_names().size() - 1, rows, true);
+    options.variables = &bindings;
     RowExpressions expressions(std::make_shared<const Table>(table));
     BindContext context(catalog, options, expressions.get_plan());
     SIDEDB_TRY(ExpressionBinder(context, {"DEFAULT", {&expressions.get_plan().table_references.front()}})
@@ -223,6 +227,12 @@ std::set<uint32_t> list_possible_oids(const Catalog& catalog) {
   for (const auto& [map, table] : catalog.tables) {
     for (const Column& column : table->columns) add_quoted_numbers(column.default_value.expression, oids);
     for (const CheckConstraint& check : table->checks) add_quoted_numbers(check.expression, oids);
+    for (const Trigger& trigger : table->triggers) add_quoted_numbers(trigger.condition, oids);
+  }
+  for (const auto& [id, object] : catalog.user_objects) {
+    if (object->get_routine() == nullptr) continue;
+    for (const RoutineParameter& parameter : object->get_routine()->parameters)
+      add_quoted_numbers(parameter.default_expression, oids);
   }
   for (const auto& view : list_view_definitions(catalog)) add_quoted_numbers(view->definition, oids);
   return oids;

@@ -1,6 +1,6 @@
-// The regclass, regtype and regnamespace literals of defaults, CHECK constraints and views, and arrays of them. As in
-// PostgreSQL, they are stored as OIDs, so they follow renames and keep their objects from being dropped.
-// In all functions, text is a stored expression of table. The overloads for a view use its definition.
+// The regclass, regtype and regnamespace literals of defaults, CHECK constraints, triggers and views, and arrays of
+// them. As in PostgreSQL, they are stored as OIDs, so they follow renames and keep their objects from being dropped. In
+// all functions, text is a stored expression of table. The overloads for a view use its definition.
 #pragma once
 
 #include <set>

@@ -4,6 +4,7 @@
 
 #include "sql/parser/quoting.h"
 #include "sql/system/expression_printer.h"
+#include "sql/system/object_literals.h"
 #include "sql/system/object_lookup.h"
 #include "sql/system/overloaded_calls.h"
 #include "sql/system/routine_catalogs.h"
@@ -108,9 +109,10 @@ std::string format_trigger_definition(const SystemCatalog& catalog, int64_t oid,
       std::vector<std::string> arguments;
       arguments.reserve(trigger.arguments.size());
       for (const std::string& argument : trigger.arguments) arguments.push_back(quote_literal(argument));
-      const std::string condition =
-          print_user_object_names(catalog.get_catalog(), catalog.get_search_path(),
-                                  add_argument_casts(catalog.get_catalog(), trigger.condition));
+      const std::string condition = print_user_object_names(
+          catalog.get_catalog(), catalog.get_search_path(),
+          add_argument_casts(catalog.get_catalog(),
+                             replace_oids_by_names(catalog, *relation.table, trigger.condition)));
       return fmt::format(
           "CREATE TRIGGER {} {} {} ON {} FOR EACH {} {}EXECUTE FUNCTION {}({})", quote_identifier(trigger.name),
           (trigger.flags & kBefore) != 0 ? "BEFORE" : "AFTER", format_trigger_events(*relation.table, trigger),
