@@ -16,6 +16,8 @@ constexpr size_t kStragglerShareDivisor = 4;
 constexpr Duration kMaximumCheckInterval = 500ms;
 // Keys move only if their fragment then ends earlier by kStragglerMargin, and by this share of its time so far.
 constexpr int kMinimumGainDivisor = 8;
+// Batches arrive in bursts, so a fragment that waits for page servers also has a backlog now and then.
+constexpr size_t kMinimumSlowReportCount = 3;
 
 struct Attempt {
   FragmentId id = 0;
@@ -29,9 +31,9 @@ struct Attempt {
   // The remaining fields are for a shrinkable stage. Row counts are estimates.
   uint64_t row_count = 0;  // of items
   uint64_t moved_row_count = 0;
-  std::optional<std::vector<UnitSlice>> unread_slices;  // at progress_time; nullopt before the first request
+  std::vector<UnitSlice> unread_slices;  // at progress_time
   TimePoint progress_time;
-  bool waits_for_page_servers = false;
+  size_t slow_report_count = 0;  // consecutive responses in which it did not wait for page servers
   std::optional<Future<Result<ShrinkFragment::Response>>> shrink_response;  // while a request is outstanding
   // The idle workers that will get the keys which that request removes. Until then the output cannot be accepted.
   std::vector<WorkerIndex> receivers;
@@ -285,12 +287,12 @@ class StageRun {
 
   void request_moves(std::vector<Attempt*> attempts, std::span<const WorkerIndex> idle_workers) {
     std::erase_if(attempts, [](const Attempt* each) {
-      return !each->unread_slices || each->shrink_response || each->waits_for_page_servers;
+      return each->shrink_response || each->slow_report_count < kMinimumSlowReportCount;
     });
     const TimePoint now = get_monotonic_time();
     std::vector<FragmentProgress> progress;
     for (const Attempt* attempt : attempts) {
-      const uint64_t unread_count = std::min(sum_row_counts(*attempt->unread_slices), attempt->row_count);
+      const uint64_t unread_count = std::min(sum_row_counts(attempt->unread_slices), attempt->row_count);
       const double speed =
           compute_speed(attempt->row_count - unread_count, attempt->progress_time - attempt->start_time);
       const double later_row_count = speed * std::chrono::duration<double>(now - attempt->progress_time).count();
@@ -302,7 +304,7 @@ class StageRun {
       if (moves[index].receivers.empty()) continue;
       Attempt& attempt = *attempts[index];
       for (const size_t receiver : moves[index].receivers) attempt.receivers.push_back(idle_workers[receiver]);
-      const std::span<const UnitSlice> slices = *attempt.unread_slices;
+      const std::span<const UnitSlice> slices = attempt.unread_slices;
       size_t first_slice = slices.size();
       for (uint64_t row_count = 0; row_count < moves[index].row_count && first_slice > 0;)
         row_count += slices[--first_slice].row_count;
@@ -334,7 +336,7 @@ class StageRun {
       } else if (response) {
         if (!response->removed_ranges.empty()) move_ranges(attempt, response->removed_ranges, receivers);
         attempt.unread_slices = list_slices(attempt, response->unread_ranges);
-        attempt.waits_for_page_servers = response->waits_for_page_servers;
+        attempt.slow_report_count = response->waits_for_page_servers ? 0 : attempt.slow_report_count + 1;
         attempt.progress_time = get_monotonic_time();
       }
     }
