@@ -1,9 +1,9 @@
 // Measures storage on one thread, with the rows of the booking workload.
 //
-//   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges]
+//   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges | filters]
 //
 // With `layouts` it compares the layouts of a segment, and with `builds` what they cost a load and a merge. With
-// `merges` it repeats the merges of refreshes. OUTPUT_DIRECTORY must exist; it is left empty.
+// `merges` it repeats the merges of refreshes, and with `filters` a scan with three substring filters. OUTPUT_DIRECTORY must exist; it is left empty.
 #include <fmt/ranges.h>
 
 #include <ctime>
@@ -23,6 +23,7 @@ namespace {
 constexpr Lsn kReadLsn{1'000'000'000};
 constexpr int kLookupCount = 5'000;
 constexpr int kRepeatCount = 5;
+constexpr int kFilterRepeatCount = 200;
 constexpr size_t kSampleRowCount = 8192;
 constexpr uint64_t kScanCacheBytes = uint64_t{1} << 30;
 
@@ -59,9 +60,10 @@ struct ScanCost {
 };
 
 // The worker decodes every column of every row.
-ScanCost measure_scan(const ShardView& view, const std::vector<ColumnId>& columns) {
+ScanCost measure_scan(const ShardView& view, const std::vector<ColumnId>& columns, const std::vector<ColumnBounds>& bounds = {}) {
   ScanCost cost;
-  ScanRequest request{{}, kReadLsn, columns};
+  ScanRequest request{{}, kReadLsn, columns, bounds};
+  if (!bounds.empty()) request.target_bytes *= 4;  // as a scan worker does
   std::shared_ptr<const ScanBatch> batch;
   std::vector<DecodedColumn> decoded(columns.size());
   do {
@@ -151,6 +153,20 @@ class StorageBenchmark {
     measure_queries("compacted", {{}, {}, {compacted}});
     write_run("index compaction", rows_.size(), {}, {},
               [&](SegmentBuilder& builder) { *merge_versions({{}, {}, {index}}, {}, {kReadLsn}, builder); });
+  }
+
+  // Query 5 with its filters, which page servers apply. It reports the fastest of the repetitions.
+  void measure_filters() {
+    const ShardView view{{}, {}, {build_load("table", rows_, {}, Lsn(100))}};
+    const std::vector<ColumnId> columns = find_shipment_columns(kQueryColumns[4]);
+    const std::vector<ColumnBounds> bounds{{.column = columns[1], .substring = "lithium"},
+                                           {.column = columns[2], .substring = "Customs"},
+                                           {.column = columns[3], .substring = "Hamburg"}};
+    ScanCost best = measure_scan(view, columns, bounds);
+    for (int i = 0; i < kFilterRepeatCount; ++i)
+      best = std::ranges::min(best, measure_scan(view, columns, bounds), {}, &ScanCost::server_nanoseconds);
+    fmt::print("{} matches; server {:.2f} ns per row\n", best.row_count, best.server_nanoseconds / rows_.size());
+    measure_queries("unfiltered", view);
   }
 
   void compare_layouts() {
@@ -366,12 +382,14 @@ class StorageBenchmark {
 
 int main(int argc, char** argv) {
   const std::string_view mode = argc == 4 ? argv[3] : "";
-  if (argc != 3 && mode != "layouts" && mode != "builds" && mode != "merges") {
-    fmt::print(stderr, "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges]\n");
+  if (argc != 3 && mode != "layouts" && mode != "builds" && mode != "merges" && mode != "filters") {
+    fmt::print(stderr, "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges | filters]\n");
     return 2;
   }
   sidedb::StorageBenchmark benchmark(argv[1], argv[2]);
-  if (mode == "merges") {
+  if (mode == "filters") {
+    benchmark.measure_filters();
+  } else if (mode == "merges") {
     benchmark.measure_merges();
   } else if (mode == "builds") {
     benchmark.compare_builds();

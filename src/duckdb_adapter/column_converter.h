@@ -6,6 +6,7 @@
 #include <duckdb/common/types/vector.hpp>
 
 #include "storage/encoding/decoded_column.h"
+#include "storage/scan/code_set.h"
 #include "types/sql_type.h"
 
 namespace sidedb {
@@ -15,8 +16,7 @@ struct ConvertedDictionary {
   uint64_t id = 0;
   uint32_t null_code = 0;
   duckdb::Vector values;
-  // For a filtered column: whether each code passes. Empty until it is needed.
-  std::vector<uint8_t> matches;
+  std::unique_ptr<CodeSet> matches;  // for a filtered column; null until it is needed
 };
 
 enum class StringOwnership : uint8_t { kCopy, kView /* valid as long as the DecodedColumn's strings */ };

@@ -68,9 +68,16 @@ class PushedFilter final : public ColumnFilter {
 
 size_t PushedFilter::filter_codes(DecodedColumn& cells, std::span<uint32_t> rows) {
   ConvertedDictionary& dictionary = *converter_.convert_dictionary(cells, rows.size());
-  if (dictionary.matches.empty()) evaluate_filter(dictionary.values, dictionary.null_code + 1, dictionary.matches);
-  return retain_rows(
-      rows, [matches = dictionary.matches.data(), codes = cells.codes.data()](size_t i) { return matches[codes[i]]; });
+  if (!dictionary.matches) {
+    evaluate_filter(dictionary.values, dictionary.null_code + 1, matches_);
+    dictionary.matches = std::make_unique<CodeSet>();
+    for (uint32_t code = 0; code < matches_.size(); ++code) {
+      if (matches_[code] != 0) dictionary.matches->add_code(code);
+    }
+  }
+  uint8_t flags[kMaximumFilteredRows];
+  dictionary.matches->test_codes({cells.codes.data(), rows.size()}, flags);
+  return compact_rows(rows.data(), flags, rows.size());
 }
 
 size_t PushedFilter::filter_vector(DecodedColumn& cells, std::span<uint32_t> rows) {

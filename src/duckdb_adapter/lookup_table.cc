@@ -84,6 +84,10 @@ void LookupTable::finish_table() {
     next_rows_[row] = std::exchange(first_row, row);
   }
   if (!has_duplicate_keys_ && range == keys_.size() - 1) sort_rows_by_key();
+  for (Column& column : columns_) {
+    if (column.interner && column.values.size() <= UINT8_MAX)
+      column.narrow_codes.assign(column.codes.begin(), column.codes.end());
+  }
 }
 
 void LookupTable::sort_rows_by_key() {
@@ -147,7 +151,10 @@ void LookupTable::read_column(size_t column_index, std::span<const uint32_t> row
     std::ranges::copy(rows, selection.data());
     return output.Slice(column.values.data[0], selection, rows.size());
   }
-  std::ranges::transform(rows, selection.data(), [codes = column.codes.data()](uint32_t row) { return codes[row]; });
+  const auto read_codes = [&](const auto* codes) {
+    std::ranges::transform(rows, selection.data(), [codes](uint32_t row) { return codes[row]; });
+  };
+  column.narrow_codes.empty() ? read_codes(column.codes.data()) : read_codes(column.narrow_codes.data());
   output.Dictionary(column.values.data[0], column.values.size(), selection, rows.size());
   duckdb::DictionaryVector::SetDictionaryId(output, column.dictionary_id);
 }

@@ -35,6 +35,7 @@ class LookupTable {
     duckdb::DataChunk values;               // by row, or the distinct ones if there is an interner
     std::optional<GroupInterner> interner;  // for strings
     std::vector<uint32_t> codes;            // with an interner: the index in values of each row
+    std::vector<uint8_t> narrow_codes;      // the same if they fit, which saves cache misses
     std::string dictionary_id;
   };
 

@@ -215,23 +215,85 @@ void select_values(uint32_t* values, const uint16_t* indexes, size_t count) {
 #pragma GCC diagnostic push
 #pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
 #pragma GCC diagnostic ignored "-Wuninitialized"
+namespace {
+
+template <typename Output>
+struct ValueScaler {
+  // Each lane of words has the four bytes that cover a value, which begins at the lane's bit position modulo 8.
+  [[gnu::target("avx512f,avx512dq"), gnu::always_inline]] inline void store_values(__m512i words, __m512i bits,
+                                                                                   __mmask16 lanes,
+                                                                                   Output* output) const {
+    __m512i values = _mm512_and_si512(_mm512_srlv_epi32(words, _mm512_and_si512(bits, _mm512_set1_epi32(7))),
+                                      _mm512_set1_epi32((1 << width) - 1));
+    if constexpr (sizeof(Output) == sizeof(uint32_t)) {
+      if (divisor != 1) values = _mm512_mullo_epi32(values, _mm512_set1_epi32(static_cast<int>(divisor)));
+      _mm512_mask_storeu_epi32(output, lanes, _mm512_add_epi32(values, _mm512_set1_epi32(static_cast<int>(base))));
+    } else {
+      __m512i halves[] = {_mm512_cvtepu32_epi64(_mm512_castsi512_si256(values)),
+                          _mm512_cvtepu32_epi64(_mm512_extracti64x4_epi64(values, 1))};
+#pragma GCC unroll 2
+      for (size_t half = 0; half < 2; ++half) {
+        if (divisor != 1)
+          halves[half] = _mm512_mullo_epi64(halves[half], _mm512_set1_epi64(static_cast<int64_t>(divisor)));
+        _mm512_mask_storeu_epi64(output + 8 * half, lanes >> 8 * half,
+                                 _mm512_add_epi64(halves[half], _mm512_set1_epi64(static_cast<int64_t>(base))));
+      }
+    }
+  }
+
+  uint32_t width;
+  uint64_t base;
+  uint64_t divisor;
+};
+
+}  // namespace
+
 // Sixteen values take one byte permutation if they lie within 128 bytes, and a gather otherwise.
 template <typename Output>
 [[gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,bmi2")]] void unpack_scaled_values(
     const char* data, uint32_t width, const uint16_t* indexes, size_t count, uint64_t base, uint64_t divisor,
     Output* output) {
   constexpr size_t kLaneCount = 16;
+  constexpr __mmask16 kAllLanes = 0xffff;
   constexpr size_t kVectorBytes = sizeof(__m512i);
   const size_t size_bytes = ((indexes == nullptr ? count : indexes[count - 1] + size_t{1}) * width + 7) / 8;
   const __m512i widths = _mm512_set1_epi32(static_cast<int>(width));
-  const __m512i value_mask = _mm512_set1_epi32((1 << width) - 1);
   const __m512i first_bytes = _mm512_set4_epi32(0x0c0c0c0c, 0x08080808, 0x04040404, 0);
   const __m512i byte_offsets = _mm512_set1_epi32(0x03020100);
   const __m512i dense_bits =
       _mm512_mullo_epi32(_mm512_set_epi32(15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0), widths);
   const __m512i dense_bytes =
       _mm512_add_epi32(_mm512_shuffle_epi8(_mm512_srli_epi32(dense_bits, 3), first_bytes), byte_offsets);
-  for (size_t i = 0; i < count; i += kLaneCount) {
+  const ValueScaler<Output> scaler{width, base, divisor};
+  // Masked loads and stores are slow, so only the last groups use them.
+  size_t i = 0;
+  if (indexes == nullptr) {
+    for (size_t offset = 0; i + kLaneCount <= count && offset + kVectorBytes <= size_bytes;
+         i += kLaneCount, offset += kLaneCount * width / 8) {
+      scaler.store_values(_mm512_permutexvar_epi8(dense_bytes, _mm512_loadu_si512(data + offset)), dense_bits,
+                          kAllLanes, output + i);
+    }
+  } else {
+    for (; i + kLaneCount <= count; i += kLaneCount) {
+      const size_t offset = indexes[i] * width / 8;
+      if (offset + 2 * kVectorBytes > size_bytes) break;
+      const __m512i bits = _mm512_madd_epi16(
+          _mm512_cvtepu16_epi32(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(indexes + i))), widths);
+      const __m512i bytes = _mm512_srli_epi32(bits, 3);
+      __m512i words;
+      if (indexes[i + kLaneCount - 1] * width / 8 + sizeof(uint32_t) <= offset + 2 * kVectorBytes) {
+        const __m512i relative_bytes = _mm512_sub_epi32(bytes, _mm512_set1_epi32(static_cast<int>(offset)));
+        words = _mm512_permutex2var_epi8(
+            _mm512_loadu_si512(data + offset),
+            _mm512_add_epi32(_mm512_shuffle_epi8(relative_bytes, first_bytes), byte_offsets),
+            _mm512_loadu_si512(data + offset + kVectorBytes));
+      } else {
+        words = _mm512_i32gather_epi32(bytes, data, 1);
+      }
+      scaler.store_values(words, bits, kAllLanes, output + i);
+    }
+  }
+  for (; i < count; i += kLaneCount) {
     const size_t lane_count = std::min(kLaneCount, count - i);
     const __mmask16 lanes = _bzhi_u32(UINT32_MAX, lane_count);
     const size_t offset = (indexes == nullptr ? i : indexes[i]) * width / 8;
@@ -254,22 +316,7 @@ template <typename Output>
         words = _mm512_mask_i32gather_epi32(low, lanes, bytes, data, 1);
       }
     }
-    __m512i values =
-        _mm512_and_si512(_mm512_srlv_epi32(words, _mm512_and_si512(bits, _mm512_set1_epi32(7))), value_mask);
-    if constexpr (sizeof(Output) == sizeof(uint32_t)) {
-      if (divisor != 1) values = _mm512_mullo_epi32(values, _mm512_set1_epi32(static_cast<int>(divisor)));
-      _mm512_mask_storeu_epi32(output + i, lanes, _mm512_add_epi32(values, _mm512_set1_epi32(static_cast<int>(base))));
-    } else {
-      __m512i halves[] = {_mm512_cvtepu32_epi64(_mm512_castsi512_si256(values)),
-                          _mm512_cvtepu32_epi64(_mm512_extracti64x4_epi64(values, 1))};
-#pragma GCC unroll 2
-      for (size_t half = 0; half < 2; ++half) {
-        if (divisor != 1)
-          halves[half] = _mm512_mullo_epi64(halves[half], _mm512_set1_epi64(static_cast<int64_t>(divisor)));
-        _mm512_mask_storeu_epi64(output + i + 8 * half, lanes >> 8 * half,
-                                 _mm512_add_epi64(halves[half], _mm512_set1_epi64(static_cast<int64_t>(base))));
-      }
-    }
+    scaler.store_values(words, bits, lanes, output + i);
   }
 }
 #pragma GCC diagnostic pop

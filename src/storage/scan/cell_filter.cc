@@ -61,13 +61,30 @@ bool CellFilter::matches_cell(const Cell& cell) const {
          cell.integer <= get_integer_bound(bounds_.maximum, INT64_MAX);
 }
 
-const uint8_t* CellFilter::match_dictionary(const Dictionary& dictionary) {
+// The strings are searched as one text, and only one in which a match begins is tested.
+void CellFilter::visit_matches(std::span<const std::string_view> strings, absl::FunctionRef<void(size_t)> visit) const {
+  for (size_t index = 0; index < strings.size(); ++index) {
+    if (has_substring()) {
+      const std::string_view text(strings[index].data(), strings.back().end());
+      const size_t offset = find_substring(text, bounds_.substring);
+      if (offset == std::string_view::npos) return;
+      while (strings[index].end() <= text.data() + offset) ++index;
+      const bool is_inside = text.data() + offset >= strings[index].data() &&
+                             text.data() + offset + bounds_.substring.size() <= strings[index].end();
+      if (is_inside && !bounds_.minimum && !bounds_.maximum) {
+        visit(index);
+        continue;
+      }
+    }
+    if (matches_string(strings[index])) visit(index);
+  }
+}
+
+const CodeSet& CellFilter::match_dictionary(const Dictionary& dictionary) {
   if (dictionary_matches_.size() > kMaximumCachedDictionaries) dictionary_matches_.clear();
   const auto [entry, is_new] = dictionary_matches_.try_emplace(dictionary.get_id());
-  if (is_new) {
-    for (const std::string_view value : dictionary.get_values()) entry->second.push_back(matches_string(value));
-  }
-  return entry->second.data();
+  if (is_new) visit_matches(dictionary.get_values(), [&codes = entry->second](size_t code) { codes.add_code(code); });
+  return entry->second;
 }
 
 bool CellFilter::try_screen_rows(const ColumnChunk& chunk, RowSelection rows, uint8_t* flags) {
@@ -88,18 +105,10 @@ void CellFilter::match_strings(const DecodedColumn& cells, size_t row_count) {
       ++row;
       continue;
     }
-    // Strings that are adjacent in memory are searched as one text. Only a row in which a match begins is tested.
     size_t end_row = row + 1;
     while (end_row < row_count && is_string(end_row) && strings[end_row].data() == strings[end_row - 1].end())
       ++end_row;
-    for (; row < end_row; ++row) {
-      const std::string_view text(strings[row].data(), strings[end_row - 1].end());
-      const size_t offset = find_substring(text, bounds_.substring);
-      if (offset == std::string_view::npos) break;
-      while (strings[row].end() <= text.data() + offset) ++row;
-      const bool is_inside = text.data() + offset + bounds_.substring.size() <= strings[row].end();
-      string_matches_[row] = is_inside && ((!bounds_.minimum && !bounds_.maximum) || matches_string(strings[row]));
-    }
+    visit_matches({strings + row, strings + end_row}, [&](size_t index) { string_matches_[row + index] = 1; });
     row = end_row;
   }
 }
@@ -124,16 +133,16 @@ size_t CellFilter::filter_rows(const DecodedColumn& cells, std::span<Row> rows) 
   const bool has_bytes = cells.has_kind(CellKind::kBytes);
   uint8_t code_flags[kMaximumFilteredRows];
   if (has_bytes && cells.dictionary != nullptr) {
-    const uint8_t* const code_matches = match_dictionary(*cells.dictionary);
-    const uint32_t* const codes = cells.codes.data();
-    for (size_t i = 0; i < rows.size(); ++i) code_flags[i] = code_matches[codes[i]];
+    match_dictionary(*cells.dictionary).test_codes({cells.codes.data(), rows.size()}, code_flags);
   } else if (has_bytes) {
     match_strings(cells, rows.size());
+  } else {
+    std::fill_n(code_flags, rows.size(), 0);
   }
-  const uint8_t* const byte_flags = cells.dictionary != nullptr ? code_flags : string_matches_.data();
+  const uint8_t* const byte_flags = has_bytes && cells.dictionary == nullptr ? string_matches_.data() : code_flags;
   if (cells.has_only_kind(CellKind::kBytes)) return compact_rows(rows.data(), byte_flags, rows.size());
   const auto passes_without_integer = [=, kinds = cells.kinds.data()](size_t i) {
-    return (kinds[i] == CellKind::kAbsent) | (has_bytes ? (kinds[i] == CellKind::kBytes) & byte_flags[i] : 0);
+    return (kinds[i] == CellKind::kAbsent) | ((kinds[i] == CellKind::kBytes) & byte_flags[i]);
   };
   if (!cells.has_kind(CellKind::kInteger)) return retain_rows(rows, passes_without_integer);
   return retain_rows(rows, [=, kinds = cells.kinds.data()](size_t i) {

@@ -2,11 +2,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "common/result.h"
 #include "storage/encoding/bit_unpacking.h"
 #include "storage/encoding/column_chunk.h"
 #include "storage/encoding/vectorization.h"
+#include "storage/scan/code_set.h"
 #include "storage/scan/scan_request.h"
 #include "storage/scan/substring_screen.h"
 
@@ -61,12 +64,14 @@ class CellFilter {
 
  private:
   bool matches_string(std::string_view value) const;
-  const uint8_t* match_dictionary(const Dictionary& dictionary);
+  // Calls visit with the index of each matching string. The strings ascend within one block of memory.
+  void visit_matches(std::span<const std::string_view> strings, absl::FunctionRef<void(size_t)> visit) const;
+  const CodeSet& match_dictionary(const Dictionary& dictionary);
   // Sets string_matches_.
   void match_strings(const DecodedColumn& cells, size_t row_count);
 
   ColumnBounds bounds_;
-  absl::flat_hash_map<uint64_t, std::vector<uint8_t>> dictionary_matches_;  // by dictionary id and code
+  absl::node_hash_map<uint64_t, CodeSet> dictionary_matches_;  // by dictionary id
   uint64_t screen_dictionary_id_ = 0;
   std::shared_ptr<const SubstringScreen> screen_;  // for that dictionary
   std::vector<uint8_t> string_matches_;

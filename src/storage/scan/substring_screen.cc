@@ -2,6 +2,9 @@
 
 #include <immintrin.h>
 
+#include <numeric>
+
+#include "storage/encoding/bit_unpacking.h"
 #include "storage/encoding/vectorization.h"
 
 namespace sidedb {
@@ -10,6 +13,8 @@ namespace {
 constexpr uint32_t kContainsBit = 1 << 15;
 constexpr size_t kCodeMask = kSymbolCodeCount - 1;
 constexpr size_t kGroupCodeCount = 32;
+constexpr size_t kPairBytes = 2 * kSymbolCodeBits / 8;
+constexpr size_t kPackedStringCount = 256;
 // The last code of a group is only tested as a continuation, and an even step keeps the groups on byte boundaries.
 constexpr size_t kGroupStep = kGroupCodeCount - 2;
 
@@ -37,13 +42,17 @@ constexpr auto kCodeByteIndexes = [] {
       words, _mm512_sllv_epi16(_mm512_set1_epi16(1), _mm512_and_si512(group, _mm512_set1_epi16(15))));
 }
 
+// The codes that bytes starts with.
+[[gnu::target("avx512f,avx512bw,avx512vbmi"), gnu::always_inline]] inline __m512i unpack_group(__m512i bytes) {
+  constexpr __mmask64 kAllBytes = UINT64_MAX;
+  return _mm512_srlv_epi16(_mm512_maskz_permutexvar_epi8(kAllBytes, _mm512_loadu_si512(kCodeByteIndexes.data()), bytes),
+                           _mm512_set1_epi32(4 << 16));
+}
+
 // Bit i is set if an occurrence may begin at code i of the group that bytes starts with.
 [[gnu::target("avx512f,avx512bw,avx512vbmi"), gnu::always_inline]] inline uint32_t find_group_candidates(
     const SubstringScreen::CodeSets& sets, __m512i bytes) {
-  constexpr __mmask64 kAllBytes = UINT64_MAX;
-  const __m512i group =
-      _mm512_srlv_epi16(_mm512_maskz_permutexvar_epi8(kAllBytes, _mm512_loadu_si512(kCodeByteIndexes.data()), bytes),
-                        _mm512_set1_epi32(4 << 16));
+  const __m512i group = unpack_group(bytes);
   return find_codes(sets.containing.data(), group) |
          (find_codes(sets.beginning.data(), group) & find_codes(sets.continuing.data(), group) >> 1);
 }
@@ -108,18 +117,46 @@ bool SubstringScreen::test_code_pair(const SymbolCodes& codes, size_t index) con
   return std::max(index, codes.begin);
 }
 
-[[gnu::target("avx512f,avx512bw,avx512vbmi")]] void SubstringScreen::flag_candidates(
+// Most strings have far fewer codes than a group, so their pairs of codes are first copied next to each other. The
+// neighbours of a string's codes can only add candidates.
+[[gnu::target("avx512f,avx512bw,avx512vbmi,bmi2")]] void SubstringScreen::flag_candidates(
     std::span<const SymbolCodes> strings, uint8_t* __restrict flags) const {
-  for (const SymbolCodes& codes : strings) {
-    uint32_t candidates = 0;
-    for (size_t index = codes.begin / 2 * 2;; index += kGroupStep) {
-      const size_t code_count = std::min(codes.end - index, kGroupCodeCount);
-      const __mmask64 byte_mask = (uint64_t{1} << (code_count * 3 + 1) / 2) - 1;
-      const __m512i bytes = _mm512_maskz_loadu_epi8(byte_mask, codes.data + index * 3 / 2);
-      candidates |= find_group_candidates(code_sets_, bytes) & ((uint64_t{1} << code_count) - 1);
-      if (index + code_count == codes.end) break;
-    }
-    *flags++ = candidates != 0;
+  constexpr size_t kMaximumPairCount = sizeof(__m512i) / kPairBytes;
+  constexpr size_t kMaximumGroupCount = kPackedStringCount * 2 * kMaximumPairCount / kGroupCodeCount + 1;
+  char bytes[kPackedStringCount * kMaximumPairCount * kPairBytes + 2 * sizeof(__m512i)];
+  uint32_t first_codes[kPackedStringCount];
+  size_t pair_count = 0;
+  for (size_t i = 0; i < strings.size(); ++i) {
+    const SymbolCodes codes = strings[i];
+    const size_t count = std::min((codes.end + 1) / 2 - codes.begin / 2, kMaximumPairCount);
+    _mm512_storeu_si512(
+        bytes + pair_count * kPairBytes,
+        _mm512_maskz_loadu_epi8(_bzhi_u64(UINT64_MAX, count * kPairBytes), codes.data + codes.begin / 2 * kPairBytes));
+    first_codes[i] = 2 * pair_count + codes.begin % 2;
+    pair_count += count;
+  }
+  _mm512_storeu_si512(bytes + pair_count * kPairBytes, _mm512_setzero_si512());
+
+  // A bit for each code, and padding for the loads below.
+  uint32_t containing[kMaximumGroupCount + 2];
+  uint32_t beginning[kMaximumGroupCount + 2];
+  uint32_t continuing[kMaximumGroupCount + 2];
+  const size_t group_count = 2 * pair_count / kGroupCodeCount + 1;
+  for (size_t index = 0; index < group_count; ++index) {
+    const __m512i group = unpack_group(_mm512_loadu_si512(bytes + index * kGroupCodeCount / 2 * kPairBytes));
+    containing[index] = find_codes(code_sets_.containing.data(), group);
+    beginning[index] = find_codes(code_sets_.beginning.data(), group);
+    continuing[index] = find_codes(code_sets_.continuing.data(), group);
+  }
+  containing[group_count] = containing[group_count + 1] = continuing[group_count] = 0;
+  for (size_t index = 0; index < group_count; ++index)
+    containing[index] |= beginning[index] & (continuing[index] >> 1 | continuing[index + 1] << 31);
+
+  for (size_t i = 0; i < strings.size(); ++i) {
+    const size_t code_count = strings[i].end - strings[i].begin;
+    const auto candidates = load_fixed<uint64_t>(reinterpret_cast<const char*>(containing) + first_codes[i] / 8);
+    const bool is_truncated = code_count >= 2 * kMaximumPairCount;
+    flags[i] = static_cast<int>(is_truncated) | (_bzhi_u64(candidates >> first_codes[i] % 8, code_count) != 0);
   }
 }
 
@@ -128,13 +165,18 @@ void SubstringScreen::test_strings(std::span<const SymbolCodes> strings, uint8_t
     __builtin_prefetch(codes.data + codes.begin * 3 / 2);
     __builtin_prefetch(codes.data + codes.end * 3 / 2);
   }
-  if (has_fast_avx512()) {
-    flag_candidates(strings, flags);
-  } else {
-    std::fill_n(flags, strings.size(), 1);
-  }
-  for (size_t i = 0; i < strings.size(); ++i) {
-    if (flags[i] != 0) flags[i] = contains_pattern(strings[i]);
+  for (; !strings.empty(); strings = strings.subspan(std::min(strings.size(), kPackedStringCount))) {
+    const std::span part = strings.first(std::min(strings.size(), kPackedStringCount));
+    if (has_fast_avx512()) {
+      flag_candidates(part, flags);
+    } else {
+      std::fill_n(flags, part.size(), 1);
+    }
+    uint16_t candidates[kPackedStringCount];
+    std::iota(candidates, candidates + part.size(), 0);
+    for (const uint16_t i : std::span(candidates, compact_rows(candidates, flags, part.size())))
+      flags[i] = contains_pattern(part[i]);
+    flags += part.size();
   }
 }
 

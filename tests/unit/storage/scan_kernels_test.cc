@@ -7,6 +7,7 @@
 
 #include "storage/encoding/bit_unpacking.h"
 #include "storage/encoding/packed_integers.h"
+#include "storage/scan/code_set.h"
 #include "storage/scan/substring_screen.h"
 
 namespace sidedb {
@@ -79,6 +80,24 @@ TEST(ScanKernelsTest, AccumulationReportsASumBeyond32Bits) {
     const uint64_t expected_sum = std::accumulate(values.begin(), values.end(), uint64_t{0});
     ASSERT_EQ(accumulate_values(values.data(), count), expected_sum);
     ASSERT_EQ(values, expected);
+  }
+}
+
+TEST(ScanKernelsTest, CodeSetHasExactlyItsCodes) {
+  std::mt19937_64 random;
+  std::vector<uint32_t> codes(CodeSet::kCodeCount);
+  std::iota(codes.begin(), codes.end(), 0);
+  std::ranges::shuffle(codes, random);
+  for (const uint32_t end_code : {0U, 5U, 1024U, 1025U, CodeSet::kCodeCount}) {
+    CodeSet set;
+    std::vector<uint8_t> expected_flags;
+    for (const uint32_t code : codes) {
+      if (expected_flags.emplace_back(code + 1 == end_code || (code < end_code && random() % 2 == 0)))
+        set.add_code(code);
+    }
+    std::vector<uint8_t> flags(codes.size());
+    set.test_codes(codes, flags.data());
+    EXPECT_EQ(flags, expected_flags) << end_code;
   }
 }
 
