@@ -3,7 +3,8 @@
 //   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges | filters]
 //
 // With `layouts` it compares the layouts of a segment, and with `builds` what they cost a load and a merge. With
-// `merges` it repeats the merges of refreshes, and with `filters` a scan with three substring filters. OUTPUT_DIRECTORY must exist; it is left empty.
+// `merges` it repeats the merges of refreshes, and with `filters` a scan with three substring filters. OUTPUT_DIRECTORY
+// must exist; it is left empty.
 #include <fmt/ranges.h>
 
 #include <ctime>
@@ -60,7 +61,8 @@ struct ScanCost {
 };
 
 // The worker decodes every column of every row.
-ScanCost measure_scan(const ShardView& view, const std::vector<ColumnId>& columns, const std::vector<ColumnBounds>& bounds = {}) {
+ScanCost measure_scan(const ShardView& view, const std::vector<ColumnId>& columns,
+                      const std::vector<ColumnBounds>& bounds = {}) {
   ScanCost cost;
   ScanRequest request{{}, kReadLsn, columns, bounds};
   if (!bounds.empty()) request.target_bytes *= 4;  // as a scan worker does
@@ -383,7 +385,8 @@ class StorageBenchmark {
 int main(int argc, char** argv) {
   const std::string_view mode = argc == 4 ? argv[3] : "";
   if (argc != 3 && mode != "layouts" && mode != "builds" && mode != "merges" && mode != "filters") {
-    fmt::print(stderr, "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges | filters]\n");
+    fmt::print(stderr,
+               "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges | filters]\n");
     return 2;
   }
   sidedb::StorageBenchmark benchmark(argv[1], argv[2]);

@@ -26,6 +26,7 @@ struct FragmentInput {
   std::vector<SegmentBytes> segments;
   std::vector<OutputReference> outputs;
   std::optional<InputBound> bound;
+  uint64_t grace_period_ms = 0;  // for the workers of outputs; see WorkerLink::has_failed()
 };
 
 enum class FragmentOutcome : uint8_t {

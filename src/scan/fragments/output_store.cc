@@ -43,13 +43,15 @@ Task<Result<ExchangeSegments>> OutputStore::read_local_output(ReadFragmentOutput
   co_return read_segments();
 }
 
-Task<Result<ExchangeSegments>> OutputStore::read_output(const NodeName& worker, ReadFragmentOutput request) {
+Task<Result<ExchangeSegments>> OutputStore::read_output(const NodeName& worker, ReadFragmentOutput request,
+                                                        Duration grace_period) {
   if (worker == own_name_) co_return co_await read_local_output(request);
   SIDEDB_CO_ASSIGN(const NodeConfig* node, cluster_.get_node(worker));
-  co_return co_await get_link(*node).call_while_alive(request);
+  co_return co_await get_link(*node).call_while_alive(request, grace_period);
 }
 
-Task<FragmentResult> OutputStore::copy_output(WorkerLink& worker, FragmentId id, FragmentResult result) {
+Task<FragmentResult> OutputStore::copy_output(WorkerLink& worker, FragmentId id, FragmentResult result,
+                                              Duration grace_period) {
   const std::shared_ptr<ExchangeBuffer> buffer = create_output(id);
   ExchangeSegments part{.is_last = result.segments.has_value()};
   if (result.segments) part.segments = *std::exchange(result.segments, std::nullopt);
@@ -61,7 +63,7 @@ Task<FragmentResult> OutputStore::copy_output(WorkerLink& worker, FragmentId id,
     }
     if (part.is_last) co_return result;
     Result<ExchangeSegments> next =
-        co_await worker.call_while_alive(ReadFragmentOutput{id, kAllBuckets, part.next_position});
+        co_await worker.call_while_alive(ReadFragmentOutput{id, kAllBuckets, part.next_position}, grace_period);
     if (!next) co_return make_lost_input(worker.get_name(), next.get_error());
     part = *std::move(next);
   }
@@ -87,7 +89,8 @@ Task<FragmentResult> OutputStore::feed_outputs(ExchangeInputs& queues, FragmentI
     input.outputs.pop_back();
     for (ExchangeSegments part; !part.is_last;) {
       Result<ExchangeSegments> next =
-          co_await read_output(output.worker, {output.fragment, input.buckets, part.next_position});
+          co_await read_output(output.worker, {output.fragment, input.buckets, part.next_position},
+                               std::chrono::milliseconds(input.grace_period_ms));
       if (!next) {
         input.outputs.clear();
         co_return make_lost_input(output.worker, next.get_error());

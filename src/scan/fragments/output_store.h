@@ -30,12 +30,12 @@ class OutputStore {
   Task<Result<ExchangeSegments>> read_local_output(ReadFragmentOutput request);
   // Creates the output id from the result of worker's fragment id, reading what result lacks. It stops early if the new
   // output is dropped. The outcome is kInputLost if worker fails, and kFailed if the local disk does.
-  Task<FragmentResult> copy_output(WorkerLink& worker, FragmentId id, FragmentResult result);
+  Task<FragmentResult> copy_output(WorkerLink& worker, FragmentId id, FragmentResult result, Duration grace_period);
   // Adds the rows of input to its queue without finishing that. The outcome is kFinished or kInputLost.
   Task<FragmentResult> feed_input(std::shared_ptr<ExchangeInputs> queues, FragmentInput input);
 
  private:
-  Task<Result<ExchangeSegments>> read_output(const NodeName& worker, ReadFragmentOutput request);
+  Task<Result<ExchangeSegments>> read_output(const NodeName& worker, ReadFragmentOutput request, Duration grace_period);
   // Takes references from input.outputs until there are none.
   Task<FragmentResult> feed_outputs(ExchangeInputs& queues, FragmentInput& input);
 

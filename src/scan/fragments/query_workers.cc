@@ -6,6 +6,9 @@ namespace {
 // A fragment runs as long as its statement may. Probes and lease renewals find a worker that has failed.
 constexpr Duration kFragmentTimeout = 24h;
 constexpr Duration kNotificationTimeout = 3s;
+// The grace period is this share of the query's time so far, which bounds what a needless wait adds to it.
+constexpr int kGracePeriodDivisor = 4;
+constexpr Duration kMaximumGracePeriod = 15s;
 
 template <typename Request>
 Task<> notify_worker(WorkerLink& link, Request request) {
@@ -31,9 +34,18 @@ std::vector<NodeName> QueryWorkers::list_member_names() const {
   return names;
 }
 
+Duration QueryWorkers::compute_grace_period() const {
+  return std::min((get_monotonic_time() - start_time_) / kGracePeriodDivisor, kMaximumGracePeriod);
+}
+
 bool QueryWorkers::is_usable(WorkerIndex worker) {
-  if (links_[worker]->is_suspected()) has_failed_[worker] = true;
+  if (links_[worker]->is_suspected() && links_[worker]->has_failed(compute_grace_period())) has_failed_[worker] = true;
   return worker == own_index_ || !has_failed_[worker];
+}
+
+bool QueryWorkers::accepts_fragments(WorkerIndex worker) {
+  return is_usable(worker) && (worker == own_index_ || !links_[worker]->is_suspected()) &&
+         !disk_errors_.contains(worker);
 }
 
 Result<std::vector<WorkerIndex>> QueryWorkers::list_accepting_workers() {
@@ -102,7 +114,8 @@ Task<QueryWorkers::Completion> QueryWorkers::run_remote_fragment(WorkerIndex wor
   if (result->outcome != FragmentOutcome::kFinished || (!is_inline && !is_collected))
     co_return Completion{*std::move(result), worker};
   held_fragments_.emplace(id, own_index_);
-  Completion completion{co_await services_.outputs.copy_output(link, id, *std::move(result)), own_index_};
+  Completion completion{co_await services_.outputs.copy_output(link, id, *std::move(result), compute_grace_period()),
+                        own_index_};
   if (held_fragments_.erase({id, worker}) == 0) co_return Completion{{FragmentOutcome::kDropped}};
   if (!is_inline) release_on_worker(worker, {id});
   co_return completion;

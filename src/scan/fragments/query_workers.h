@@ -30,10 +30,12 @@ class QueryWorkers {
   WorkerIndex get_own_index() const { return own_index_; }
   const NodeName& get_name(WorkerIndex worker) const { return links_[worker]->get_name(); }
 
+  // How long the query waits for a suspected worker before it computes that worker's outputs again.
+  Duration compute_grace_period() const;
   // A worker that has failed once is not used for the rest of the query. This worker is always usable.
   bool is_usable(WorkerIndex worker);
-  // Whether the worker is usable, and has not lacked the disk space for a fragment of this query.
-  bool accepts_fragments(WorkerIndex worker) { return is_usable(worker) && !disk_errors_.contains(worker); }
+  // Whether the worker is usable, is not suspected, and has not lacked the disk space for a fragment of this query.
+  bool accepts_fragments(WorkerIndex worker);
   // Those that accept fragments, starting from this worker, and without the slow ones unless all are. If there is none,
   // the result is the error of a full disk.
   Result<std::vector<WorkerIndex>> list_accepting_workers();
@@ -65,6 +67,7 @@ class QueryWorkers {
 
   const FragmentServices services_;
   const SnapshotPointer snapshot_;
+  const TimePoint start_time_ = get_monotonic_time();
   std::vector<WorkerLink*> links_;
   std::vector<bool> has_failed_;
   std::map<WorkerIndex, Error> disk_errors_;

@@ -11,6 +11,7 @@ constexpr uint64_t kMaximumInlineInputBytes = uint64_t{512} << 10;
 FragmentInput build_input(ReaderId reader, const StageProgress& producer, BucketSet buckets,
                           const QueryWorkers& workers, WorkerIndex target, const OutputStore& local_outputs) {
   FragmentInput input{reader, producer.stage.bucket_count > 0 ? buckets : kAllBuckets};
+  input.grace_period_ms = workers.compute_grace_period() / 1ms;
   InputBound& bound = input.bound.emplace();
   uint64_t inline_bytes = 0;
   // Each consumer starts at another producer.

@@ -3,13 +3,14 @@
 namespace sidedb {
 namespace {
 
-constexpr Duration kProbeTimeout = 600ms;
+constexpr Duration kSuspicionDelay = 600ms;
+constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kProbePause = 500ms;
 
 }  // namespace
 
 void WorkerLink::suspect_worker() {
-  is_suspected_ = true;
+  suspicion_time_ = TimePoint::min();
   probe_worker();
 }
 
@@ -19,11 +20,22 @@ void WorkerLink::probe_worker() {
 
 Task<> WorkerLink::probe_until_answer() {
   do {
-    const Result<NodeStatus> status = co_await probe_channel_.call(GetNodeStatus{}, kProbeTimeout);
-    is_suspected_ = !status || status->is_recovering;
+    const GetNodeStatus request;
+    const auto response = start_task(probe_channel_.call(request, kProbeTimeout));
+    std::optional<Result<NodeStatus>> result = co_await response.wait_for(kSuspicionDelay);
+    if (!result) {
+      suspicion_time_ = suspicion_time_.value_or(get_monotonic_time());
+      result = co_await response;
+    }
+    const Result<NodeStatus>& status = *result;
+    if (status && !status->is_recovering) {
+      suspicion_time_.reset();
+    } else if (!status.has_error(ErrorCode::kTimeout)) {
+      suspicion_time_ = TimePoint::min();
+    }
     if (status) record_crash(*status);
     co_await sleep_for(kProbePause);
-  } while (is_suspected_ && cluster_.get_state(worker_.name) != MemberState::kRemoved);
+  } while (is_suspected() && cluster_.get_state(worker_.name) != MemberState::kRemoved);
   is_probing_ = false;
 }
 

@@ -20,7 +20,12 @@ class WorkerLink {
   RpcChannel& get_channel() { return channel_; }
 
   // A suspected worker gets no fragments. It stays suspected until it answers a probe.
-  bool is_suspected() const { return is_suspected_; }
+  bool is_suspected() const { return suspicion_time_.has_value(); }
+  // True at once if the worker has refused a connection or has crashed, and otherwise once it has been suspected for
+  // grace_period. A congested network also delays probes.
+  bool has_failed(Duration grace_period) const {
+    return suspicion_time_ && *suspicion_time_ <= get_monotonic_time() - grace_period;
+  }
   void suspect_worker();
   // Suspects the worker soon unless it answers. Frequent calls share their probes.
   void probe_worker();
@@ -28,13 +33,13 @@ class WorkerLink {
   void probe_for_crash();
   bool has_crashed_since(TimePoint time) const { return crash_time_ && *crash_time_ >= time; }
 
-  // For a request that a live worker answers quickly. It fails with kUnavailable once the worker is suspected.
+  // For a request that a live worker answers quickly. It fails with kUnavailable once has_failed(grace_period).
   template <typename Request>
-  Task<Result<typename Request::Response>> call_while_alive(const Request& request) {
+  Task<Result<typename Request::Response>> call_while_alive(const Request& request, Duration grace_period) {
     const auto response = start_task(channel_.call(request, kCallTimeout));
     for (Duration timeout = kProbeDelay;; timeout = kCheckInterval) {
       if (auto result = co_await response.wait_for(timeout)) co_return *std::move(result);
-      if (is_suspected_) co_return make_error(ErrorCode::kUnavailable, "{} does not answer", worker_.name);
+      if (has_failed(grace_period)) co_return make_error(ErrorCode::kUnavailable, "{} does not answer", worker_.name);
       probe_worker();
     }
   }
@@ -53,8 +58,8 @@ class WorkerLink {
   const ClusterConfig& cluster_;
   const NodeConfig& worker_;
   RpcChannel channel_;
-  RpcChannel probe_channel_;  // to a foreground thread, which answers even if bulk work gets no CPU
-  bool is_suspected_ = false;
+  RpcChannel probe_channel_;                 // to a foreground thread, which answers even if bulk work gets no CPU
+  std::optional<TimePoint> suspicion_time_;  // TimePoint::min() if the failure is certain
   bool is_probing_ = false;
   bool is_probing_for_crash_ = false;
   std::optional<TimePoint> crash_time_;  // of the latest crash

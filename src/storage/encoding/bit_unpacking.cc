@@ -283,10 +283,10 @@ template <typename Output>
       __m512i words;
       if (indexes[i + kLaneCount - 1] * width / 8 + sizeof(uint32_t) <= offset + 2 * kVectorBytes) {
         const __m512i relative_bytes = _mm512_sub_epi32(bytes, _mm512_set1_epi32(static_cast<int>(offset)));
-        words = _mm512_permutex2var_epi8(
-            _mm512_loadu_si512(data + offset),
-            _mm512_add_epi32(_mm512_shuffle_epi8(relative_bytes, first_bytes), byte_offsets),
-            _mm512_loadu_si512(data + offset + kVectorBytes));
+        words =
+            _mm512_permutex2var_epi8(_mm512_loadu_si512(data + offset),
+                                     _mm512_add_epi32(_mm512_shuffle_epi8(relative_bytes, first_bytes), byte_offsets),
+                                     _mm512_loadu_si512(data + offset + kVectorBytes));
       } else {
         words = _mm512_i32gather_epi32(bytes, data, 1);
       }

@@ -33,7 +33,8 @@ class SubstringScreen {
   bool test_code_pair(const SymbolCodes& codes, size_t index) const;
   // Tests 32 codes at a time, with AVX-512. Returns a candidate, or an index near the end before which there is none.
   size_t skip_code_groups(const SymbolCodes& codes) const;
-  // For up to 256 strings, with AVX-512 and without a branch on the codes. A string whose flag is 0 does not contain the pattern.
+  // For up to 256 strings, with AVX-512 and without a branch on the codes. A string whose flag is 0 does not contain
+  // the pattern.
   void flag_candidates(std::span<const SymbolCodes> strings, uint8_t* flags) const;
 
   // By code. Bit i means that the symbol ends with the pattern's first i + 1 bytes, or that it can follow those. The
