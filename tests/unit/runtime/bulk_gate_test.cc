@@ -27,7 +27,7 @@ class BulkGateTest : public testing::Test {
     primary_.add_handler<ReportBulkUsage>([this](ReportBulkUsage report) -> Task<Result<BulkLimits>> {
       const bool has_demand = report.classes.at(kScanIndex).demand > 0;
       ++(has_demand ? scan_report_count_ : idle_report_count_);
-      reported_disk_rate_ = std::max<double>(reported_disk_rate_, report.classes[kScanIndex].disk_bytes_per_second);
+      reported_disk_rate_ = report.classes[kScanIndex].disk_bytes_per_second;
       if (is_standby_) co_return Error{ErrorCode::kNotPrimary, "standby"};
       co_return BulkLimits{has_demand ? 1.0 / 64 : 0, has_demand ? 100e6 : 0, INFINITY, core_count_};
     });
@@ -68,7 +68,7 @@ class BulkGateTest : public testing::Test {
   std::shared_ptr<BulkGate> gate_;
   std::atomic<int> scan_report_count_ = 0;
   std::atomic<int> idle_report_count_ = 0;
-  std::atomic<double> reported_disk_rate_ = 0;  // the greatest
+  std::atomic<double> reported_disk_rate_ = 0;  // the latest
   std::atomic<bool> is_standby_ = false;
   std::atomic<uint32_t> core_count_ = UINT32_MAX;
 };
@@ -89,8 +89,12 @@ TEST_F(BulkGateTest, ReportsItsDiskRequestsInBytesPerSecond) {
     std::this_thread::sleep_for(1ms);
     return Ok{};
   };
-  while (reported_disk_rate_ < 1e6) run_synchronously(loop_, [&] { return run_blocking(pool, request_disk); });
-  EXPECT_LT(reported_disk_rate_, 1e9);
+  // One report can be far too high, if its thread is preempted between reading the clock and the counter.
+  const auto is_in_range = [](double bytes_per_second) { return bytes_per_second > 1e7 && bytes_per_second < 4e8; };
+  for (const TimePoint deadline = environment_->get_monotonic_time() + 100s; !is_in_range(reported_disk_rate_);) {
+    ASSERT_LT(environment_->get_monotonic_time(), deadline) << reported_disk_rate_;
+    run_synchronously(loop_, [&] { return run_blocking(pool, request_disk); });
+  }
 }
 
 TEST_F(BulkGateTest, ConfinesOnlyBulkThreadsAndReleasesThemWithoutAPrimary) {
