@@ -57,6 +57,16 @@ One night with 120 million rows, 6,000 transactions/s and 16 analysts ran six re
 | | Without the rule | With it |
 | --- | --- | --- |
 | Build, s | 19.0, 31.6, 31.1 | 16.6, 16.2, 17.5 |
+| Scans meanwhile, million rows/s, from samples of 5 s | 225, 70, 13 | 280, 184, 83 |
+
+Scans did not lose: without the rule, uploads and scans both nearly stopped for 10-15 s. The night was ended before its final check of the rows.
+With the rule, three servers took 160-260 MB/s from the first second and had all their bytes after 7-11 s. The small one took 85-100 MB/s and was the rest of the build.
+
+## A slow loader
+
+A loader that is short of CPU takes fewer tasks: with one host stopped for 74% of the time, the last tenth of the tasks took 1.2 s, against 1.7 s before.
+A host with only a slow link now takes its full share, because uploads hold no slot. A spare attempt for every late upload would double the bytes of a slow page server. So the driver starts
+one only if three quarters of the partitions are done, and for 2 s no other host has waited for the task's servers. Two slow hosts hide each other. This ran only in the simulator.
 
 ## What stands in the way
 

@@ -7,6 +7,30 @@
 #include "sql/constraints/violation_errors.h"
 
 namespace sidedb {
+namespace {
+
+constexpr Duration kUploadCheckInterval = 250ms;
+constexpr Duration kMinimumUploadStragglerTime = 2s;
+
+// These two may outlive the stage.
+Task<> finish_build(std::shared_ptr<LoaderPool> loaders, LoaderHandle loader, FinishBuild request,
+                    Future<Result<UploadedObjects>> outcome) {
+  outcome.set_value(co_await loaders->call(loader, request));
+}
+
+// Only a success sets outcome.
+Task<> run_spare_build(LoaderPool::Slot slot, std::shared_ptr<PlanDistributor> plan, BuildPartition request,
+                       Future<Result<UploadedObjects>> outcome) {
+  const LoaderHandle loader = LoaderPool::get_loader(slot);
+  const FinishBuild finish{request.load, request.task, request.attempt};
+  co_await plan->send_plan(loader);
+  const Result<BuildResult> result = co_await slot->call(loader, std::move(request));
+  if (!result || result->duplicate_key || !result->failed_sources.empty()) co_return;
+  Result<UploadedObjects> uploaded = co_await slot->call(loader, finish);
+  if (uploaded && !uploaded->error) outcome.set_value(std::move(uploaded));
+}
+
+}  // namespace
 
 BuildStage::BuildStage(LoadContext& context)
     : context_(context),
@@ -147,8 +171,8 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
   }
 
   // The slot has been released, so the loader builds other partitions while a slow page server receives this one.
-  Result<UploadedObjects> uploaded = co_await loaders.call(
-      outcome.loader, FinishBuild{context_.load, static_cast<uint32_t>(partition_index), outcome.attempt});
+  Result<UploadedObjects> uploaded =
+      co_await wait_for_uploads(partition_index, *sources, outcome.loader, outcome.attempt);
   if (!uploaded) co_return record_task_error(uploaded.get_error());
   if (const std::optional<Error>& error = uploaded->error) {
     if (error->code == ErrorCode::kLoadAborted || error->code == ErrorCode::kDiskFull) co_return *error;
@@ -163,6 +187,58 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
   retry_limit_.record_success();
   count_built_rows();
   co_return Ok{};
+}
+
+// A second attempt helps only if the loader's host is slow. A page server is presumed slow as long as uploads of other
+// hosts wait for it too.
+Task<Result<UploadedObjects>> BuildStage::wait_for_uploads(size_t partition_index,
+                                                           std::span<const LocatedSource> sources, LoaderHandle loader,
+                                                           uint32_t attempt) {
+  LoaderPool& loaders = *context_.loaders;
+  const Future<Result<UploadedObjects>> outcome;
+  spawn(finish_build(context_.loaders, loader, {context_.load, static_cast<uint32_t>(partition_index), attempt},
+                     outcome));
+  const std::string& host = loaders.get_host(loader);
+  const std::set<NodeName> servers = list_replicas(partition_index);
+  for (const NodeName& server : servers) ++upload_counts_[server][host];
+  const auto has_other_uploaders = [&](const NodeName& server) { return upload_counts_[server].size() > 1; };
+
+  std::optional<Result<UploadedObjects>> uploaded;
+  bool has_spare = false;
+  for (TimePoint start_time = get_monotonic_time(); !uploaded;) {
+    uploaded = co_await outcome.wait_for(kUploadCheckInterval);
+    if (std::ranges::any_of(servers, has_other_uploaders)) start_time = get_monotonic_time();
+    if (uploaded || has_spare || get_monotonic_time() - start_time < kMinimumUploadStragglerTime ||
+        list_unbuilt_partitions().size() * 4 > partitions_.size()) {
+      continue;
+    }
+    std::vector<NodeName> candidates;
+    for (const NodeConfig* node : context_.loader_nodes) {
+      if (node->host != host) candidates.push_back(node->name);
+    }
+    LoaderPool::Slot slot = candidates.empty() ? LoaderPool::Slot() : loaders.try_acquire_idle_slot(candidates);
+    if (!slot) continue;
+    has_spare = true;
+    Result<BuildPartition> request =
+        co_await make_request(partition_index, sources, partitions_[partition_index].attempt_count++);
+    if (request)
+      spawn(run_spare_build(std::move(slot), get_plan_distributor(partition_index), *std::move(request), outcome));
+  }
+  for (const NodeName& server : servers) {
+    if (--upload_counts_[server][host] == 0) upload_counts_[server].erase(host);
+  }
+  co_return *std::move(uploaded);
+}
+
+std::set<NodeName> BuildStage::list_replicas(size_t partition_index) const {
+  const PlannedPartition& partition = context_.plan.partitions[partition_index];
+  std::set<NodeName> servers;
+  // DDL may have dropped the map.
+  if (const ShardMap* map = context_.resources.clients.get_cached_catalog()->find_map(partition.map)) {
+    for (const Shard& shard : map->find_overlapping_shards(partition.range))
+      servers.insert(shard.replicas.begin(), shard.replicas.end());
+  }
+  return servers;
 }
 
 // Mapping a loader's splits again stops the whole build, so a source that some tasks did not reach is given up only if

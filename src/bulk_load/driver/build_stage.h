@@ -1,6 +1,8 @@
 // Runs a load's build tasks, and the map tasks whose outputs they need, and assembles the manifest.
 #pragma once
 
+#include <set>
+
 #include "bulk_load/driver/map_stage.h"
 
 namespace sidedb {
@@ -35,6 +37,9 @@ class BuildStage {
   }
   std::vector<size_t> list_unbuilt_partitions() const;
   Task<Status> run_attempt(size_t partition_index, std::optional<size_t> home_index);
+  Task<Result<UploadedObjects>> wait_for_uploads(size_t partition_index, std::span<const LocatedSource> sources,
+                                                 LoaderHandle loader, uint32_t attempt);
+  std::set<NodeName> list_replicas(size_t partition_index) const;
   void record_fetches(std::span<const LocatedSource> sources, std::span<const FailedSource> failed_sources,
                       TimePoint start_time);
   // Returns error unless the next round may repeat the task.
@@ -48,6 +53,7 @@ class BuildStage {
   MapStage map_stage_;
   std::vector<PartitionState> partitions_;
   std::map<size_t, TimePoint> unreachable_times_;  // by loader index: its first failure since a successful fetch
+  std::map<NodeName, std::map<std::string, size_t>> upload_counts_;  // unfinished, by page server and loader host
   RetryLimit retry_limit_;
   TaskRunner<BuildPartition> task_runner_;
 };

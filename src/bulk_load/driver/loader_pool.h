@@ -86,6 +86,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   bool is_current(LoaderHandle loader) const { return loaders_[loader.index].failure_count == loader.failure_count; }
   bool is_responsive(LoaderHandle loader) const { return loaders_[loader.index].accepts_tasks(); }
   const NodeName& get_name(LoaderHandle loader) const { return loaders_[loader.index].config->name; }
+  const std::string& get_host(LoaderHandle loader) const { return loaders_[loader.index].config->host; }
   // Whether the outputs of the map tasks that ran during loader's period can be fetched.
   bool has_map_outputs(LoaderHandle loader) const;
   // Abandons the loader's running tasks and map outputs, unless those of that period are known to be lost already.

@@ -297,6 +297,22 @@ TEST_P(LoadSimulationTest, BuildsAllPartitionsWhileOneReplicaIsSlow) {
   check_published_load();
 }
 
+TEST_P(LoadSimulationTest, AnotherLoaderRepeatsStalledUploads) {
+  start_load_of_many_partitions();
+  partition_bytes = 8000;
+  ASSERT_TRUE(simulation.run_until([&] { return progress.built_row_count >= kRowCount * 3 / 4; }, 180s));
+  ASSERT_EQ(progress.phase, LoadPhase::kBuilding);
+  const std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
+  const NodeConfig* loader = *std::ranges::find_if(
+      loaders, [&](const NodeConfig* node) { return read_metric(node->name, "built_segments") > 0; });
+  for (const NodeConfig* server : cluster.list_nodes(Role::kPageServer))
+    simulation.get_network().block_link(loader->name, server->name);
+  // The uploads would time out after 15 s.
+  EXPECT_TRUE(simulation.run_until([&] { return progress.phase != LoadPhase::kBuilding; }, 10s));
+  simulation.get_network().heal();
+  check_published_load();
+}
+
 TEST_P(LoadSimulationTest, KeepsMapOutputsThatWereUnreachableOnce) {
   start_load_of_many_partitions();
   EXPECT_EQ(count_rows_mapped_again(/*separation=*/5s), 0);
