@@ -4,6 +4,7 @@
 #include "backup/archive_source.h"
 #include "backup/restored_definitions.h"
 #include "catalog/backup_changes.h"
+#include "catalog/materialized_view.h"
 #include "catalog/skipped_positions.h"
 #include "catalog/staging_tables.h"
 #include "log_client/log_reader.h"
@@ -216,7 +217,8 @@ class Restorer {
 
   Task<Status> restore_one_table() {
     SIDEDB_CO_ASSIGN(QualifiedName name, parse_qualified_name(options_.table));
-    const Result<TablePointer> source = resolve_table(get_source(), name);
+    Result<TablePointer> source = resolve_table(get_source(), name);
+    if (const Status status = source ? check_is_populated(**source) : Ok{}; !status) source = status.get_error();
     if (!source) {
       co_return make_error(source.get_error().code, "at LSN {} of the archive, {}", result_.source_lsn,
                            source.get_error().message);

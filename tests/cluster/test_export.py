@@ -122,10 +122,12 @@ def test_refusals_leave_no_manifest_and_no_hold(cluster, administrator, table, t
         f"CREATE TABLE {table} (id int PRIMARY KEY, price numeric(5,2)); CREATE TABLE {table}_log (a int)"
     )
     administrator.execute(f"INSERT INTO {table} VALUES (1, 'NaN')")
+    administrator.execute(f"CREATE MATERIALIZED VIEW {table}_view AS TABLE {table} WITH NO DATA")
     holds = cluster.run_command("holds list", "--json").stdout
     for arguments, expected_error in [
         (["--table", table], '"price" has the value NaN'),
         (["--table=missing"], "does not exist"),
+        (["--table", f"{table}_view"], "has not been populated"),
         (["--table", table, "--since=1"], "No hold keeps"),
         (["--table", f"{table}_log", "--since=1"], "needs a primary key"),
         ([f"--query=DELETE FROM {table}"], "read-only"),

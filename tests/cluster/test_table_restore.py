@@ -14,6 +14,7 @@ CREATE FUNCTION get_discount() RETURNS int LANGUAGE sql AS 'SELECT 5';
 CREATE FUNCTION is_valid(state) RETURNS bool LANGUAGE sql AS 'SELECT $1 IS NOT NULL';
 CREATE SEQUENCE documents;
 CREATE TABLE ports (id int);
+CREATE MATERIALIZED VIEW unpopulated AS SELECT 1 AS id WITH NO DATA;
 CREATE SCHEMA sales;
 CREATE TABLE states (state state PRIMARY KEY, history state[]);
 INSERT INTO states VALUES ('new', '{new,NULL}'), ('shipped', '{new,shipped}');
@@ -118,6 +119,10 @@ def test_check_with_a_function_is_not_valid_if_labels_have_another_order(source,
     assert '"ratings_grade_check" is NOT VALID' in restore_table(target, source.url, source.first_lsn, "ratings").stderr
     with pytest.raises(psycopg.errors.CheckViolation):
         execute_sql(target, "ALTER TABLE ratings VALIDATE CONSTRAINT ratings_grade_check")
+
+
+def test_unpopulated_view_is_not_restored_as_an_empty_table(source, target):
+    assert_restore_fails("has not been populated", target, source.url, source.first_lsn, "unpopulated")
 
 
 def test_pg_depend_has_the_objects_of_literals(source):

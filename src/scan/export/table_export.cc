@@ -1,6 +1,7 @@
 #include "scan/export/table_export.h"
 
 #include "bulk_load/key_spellings.h"
+#include "catalog/materialized_view.h"
 #include "catalog/name_resolution.h"
 #include "runtime/bulk_pacing.h"
 
@@ -44,6 +45,7 @@ Task<Result<std::vector<ExportPart>>> plan_table_export(SnapshotSource& snapshot
   if (table->id != source.table)
     co_return make_error(ErrorCode::kSerializationFailure, "table {} was replaced during the export",
                          source.table_name);
+  SIDEDB_CO_TRY(check_is_populated(*table));
   if (source.since_lsn) {
     SIDEDB_CO_ASSIGN(const SnapshotPointer earlier, co_await snapshots.pin_snapshot(source.since_lsn, false));
     SIDEDB_CO_TRY(check_definition_is_continued(*table, name, earlier->get_catalog(), source.since_lsn));
