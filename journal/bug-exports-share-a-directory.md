@@ -18,6 +18,9 @@
 the directory's contents. Any driver that finds a claim without a manifest renames its files, deletes the others and writes the manifest. All such drivers
 do the same steps, so a paused one does no harm and needs no fence. A failed export deletes its staged files.
 
+With random outages of the store, one of 28 exports exited with 75 after its claim, so its repetition could only fail. The driver now retries the
+completion for two minutes.
+
 A wrong guess: a copy of a missing source gives 404. SeaweedFS answers 400, so a failed move now looks for its destination.
 
 **Cost.** On S3 each file is copied once inside the store, 16 at a time, and a versioned bucket keeps the staged version. The time on AWS is not measured.

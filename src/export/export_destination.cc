@@ -4,11 +4,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/retry.h"
+
 namespace sidedb {
 namespace {
 
 constexpr std::string_view kExportClaimName = "_manifest.claim";
 constexpr std::string_view kStagingSuffix = ".staged";
+// After the claim, another run of the command could only fail.
+constexpr RetryPolicy kCompletionRetryPolicy{200ms, 2s, 120s};
 
 bool is_export_file_name(std::string_view name) {
   if (absl::ConsumePrefix(&name, "_") && !absl::ConsumeSuffix(&name, kStagingSuffix)) return false;
@@ -70,11 +74,14 @@ Task<Status> ExportDestination::complete_export(const ExportResult& result) {
     SIDEDB_CO_TRY(check_file_exists(sizes, format_staging_name(file.name), file.size_bytes));
   const std::string manifest = format_manifest(result);
   may_have_claim_ = true;
-  SIDEDB_CO_TRY(
-      co_await run_blocking(pool_, [&] { return store_->create_object(std::string(kExportClaimName), manifest); }));
-  SIDEDB_CO_TRY(co_await complete_claimed_export());
+  const auto try_completion = [&]() -> Task<Result<std::string>> {
+    SIDEDB_CO_TRY(
+        co_await run_blocking(pool_, [&] { return store_->create_object(std::string(kExportClaimName), manifest); }));
+    SIDEDB_CO_TRY(co_await complete_claimed_export());
+    co_return co_await run_blocking(pool_, [&] { return store_->read_object(std::string(kExportManifestName)); });
+  };
   SIDEDB_CO_ASSIGN(const std::string stored_manifest,
-                   co_await run_blocking(pool_, [&] { return store_->read_object(std::string(kExportManifestName)); }));
+                   co_await retry_with_backoff(kCompletionRetryPolicy, try_completion));
   if (stored_manifest == manifest) co_return Ok{};
   may_have_claim_ = false;
   co_return make_complete_export_error();

@@ -117,6 +117,20 @@ def test_next_run_completes_the_export_of_a_command_that_died_after_its_claim(cl
         assert read_s3_export(s3_port, "killed")["query"] == "SELECT 1 AS id"
 
 
+def test_export_outlasts_an_outage_after_its_claim(cluster, s3_port):
+    """The outage lasts for more attempts than one request makes."""
+    statuses = iter([503] * 7)
+
+    def fail_copies(request, _body):
+        return next(statuses, None) if "x-amz-copy-source" in request.headers else None
+
+    with run_faulty_proxy(s3_port, itertools.repeat(fail_copies)) as port:
+        cluster.run_command(
+            "export", "--query=SELECT 1 AS id", f"--to=s3://{BUCKET}/outage", env=os.environ | make_s3_variables(port)
+        )
+    assert next(statuses, None) is None and read_s3_export(s3_port, "outage")["rows"] == 1
+
+
 def test_replaced_attempt_adds_no_file_to_a_complete_export(cluster, s3_port, request_delay):
     """The upload of a failed worker reaches the server after the manifest."""
     arguments = ["export", "--query=SELECT 1 AS id", f"--to=s3://{BUCKET}/retried"]
