@@ -62,6 +62,7 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
   Task<> record_outcome(std::string activity, Status status) {
     if (status) errors_.erase(activity);
     if (status || is_stopped_) co_return;
+    has_seen_error_ = true;
     if (!errors_.contains(activity))
       spdlog::warn("backup of the {} will be repeated: {}", activity, status.get_error());
     errors_.try_emplace(activity, status.get_error().message);
@@ -85,7 +86,7 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     // The base's record is in the catalog of the present log, so it needs no confirmation.
     log_end_ = {head_.log_end.term, std::max(head_.log_end.lsn, state_->base_lsn)};
     SIDEDB_CO_TRY(check_head_has_log(log_end_.lsn, state_->archived_lsn));
-    SIDEDB_CO_TRY(co_await run_blocking(resources_.pool, [&] { return check_finished_images_exist(); }));
+    SIDEDB_CO_TRY(co_await check_finished_images_exist());
     chunk_ = {log_end_.lsn, log_end_.lsn};
     chunk_clock_ = archived_clock_ = head_.clock;
     std::erase_if(head_.segments, [&](const LogSegment& segment) { return segment.begin_lsn >= log_end_.lsn; });
@@ -102,23 +103,30 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
 
   Status check_head_is_latest(const TimelineHead& stored) const {
     SIDEDB_TRY(check_head_has_log(stored.log_end.lsn, head_.log_end.lsn));
-    if (is_head_uncertain_ || stored.write_time == head_.write_time) return Ok{};
-    return Error{ErrorCode::kObjectNotInPrerequisiteState, "its head is not the last one that was written"};
+    if (stored.write_time >= minimum_head_time_) return Ok{};
+    return Error{ErrorCode::kObjectNotInPrerequisiteState, "its head is older than the last one that was written"};
   }
 
-  // Blocks. An image begins only after a head lists it.
-  Status check_finished_images_exist() const {
+  // An image begins only after a head lists it.
+  Task<Status> check_finished_images_exist() {
+    std::vector<std::string> names;
     for (const PendingImage& image : head_.pending_images) {
-      if (std::ranges::count(state_->pending_images, image.lsn, &PendingImage::lsn) > 0) continue;
-      for (const auto& [table, kind] : image.tables) {
-        const std::string name = timeline_.format_index_name({image.lsn, table, kind});
-        const Result<ObjectInfo> index = timeline_.archive.get_store().get_object_info(name);
-        SIDEDB_TRY(timeline_.archive.check_identity());
-        if (index.has_error(ErrorCode::kUndefinedFile)) return timeline_.archive.make_damage_error(name, "is missing");
-        SIDEDB_TRY(index);
-      }
+      if (std::ranges::count(state_->pending_images, image.lsn, &PendingImage::lsn) > 0 &&
+          !finished_images_.contains(image.lsn))
+        continue;
+      for (const auto& [table, kind] : image.tables)
+        names.push_back(timeline_.format_index_name({image.lsn, table, kind}));
     }
-    return Ok{};
+    co_return co_await run_blocking(resources_.log_pool, [&]() -> Status {
+      for (const std::string& name : names) {
+        const Result<ObjectInfo> index = timeline_.archive.get_store().get_object_info(name);
+        if (index) continue;
+        SIDEDB_TRY(timeline_.archive.check_identity());
+        if (!index.has_error(ErrorCode::kUndefinedFile)) return index.get_error();
+        return make_error(ErrorCode::kObjectNotInPrerequisiteState, "it lacks {}, which was written", name);
+      }
+      return Ok{};
+    });
   }
 
   void report_restorable_time() const {
@@ -210,7 +218,9 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     // Shows that these records belong to the timeline, and so have requested their images. It precedes the upload, so
     // that a stopped backup gets no chunk without a head.
     SIDEDB_CO_TRY(co_await refresh_state());
-    const Status continuity = stored ? check_head_is_latest(*stored) : stored.get_error();
+    Status continuity = stored ? check_head_is_latest(*stored) : stored.get_error();
+    // After an outage, the store may be a copy that has the last head but not the objects since.
+    if (continuity && std::exchange(has_seen_error_, false)) continuity = co_await check_finished_images_exist();
     if (continuity.has_error(ErrorCode::kObjectNotInPrerequisiteState)) end_timeline(continuity.get_error().message);
     if (!continuity.has_error(ErrorCode::kDataCorrupted)) SIDEDB_CO_TRY(continuity);  // the next head replaces it
     // A chunk that does not fit must not hold back the head, which expiry needs.
@@ -278,7 +288,7 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     for (; !chunk_ends_.empty() && chunk_ends_.front().lsn < incomplete_lsn; chunk_ends_.pop_front())
       complete_position_ = chunk_ends_.front();
     const TimelineHead head = make_next_head();
-    is_head_uncertain_ = true;
+    minimum_head_time_ = std::min(minimum_head_time_, head.write_time);  // a write that fails may still take effect
     SIDEDB_CO_TRY(co_await run_blocking(resources_.log_pool, [&]() -> Status {
       SIDEDB_TRY(timeline_.write_head(head));
       if (head.epoch != head_.epoch) std::ignore = timeline_.delete_heads_before(head.epoch);  // readers skip them
@@ -286,7 +296,7 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     }));
     if (!head_.is_restorable() && head.is_restorable()) maintenance_time_ = 0;  // earlier timelines can now expire
     head_ = head;
-    is_head_uncertain_ = false;
+    minimum_head_time_ = head.write_time;
     report_restorable_time();
     get_archiver_status().head_time = get_unix_microseconds();
     ++get_archiver_status().head_count;
@@ -403,11 +413,11 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
   bool is_stopped_ = false;
   std::string end_reason_;
   std::map<std::string, std::string> errors_;  // by activity
+  bool has_seen_error_ = false;                // since the last check of the finished images
 
-  TimelineHead head_;  // as it was last written, and with the segment of this claim
-  // The store may have a later head: one whose write has failed, or the last one of a former archiver.
-  bool is_head_uncertain_ = true;
-  bool is_store_full_ = false;  // the last head did not fit
+  TimelineHead head_;              // as it was last written, and with the segment of this claim
+  int64_t minimum_head_time_ = 0;  // the least write_time that the stored head can have
+  bool is_store_full_ = false;     // the last head did not fit
   LogPosition log_end_;
   LogChunk chunk_;  // the records after log_end_
   uint64_t chunk_bytes_ = 0;

@@ -1,7 +1,6 @@
 """The archiver after an outage or a rollback of the archive's volume."""
 
 import shutil
-import signal
 
 import pytest
 from support.backups import SMALL_CLUSTER
@@ -47,9 +46,13 @@ def test_volume_that_is_set_back_to_before_an_image_gets_a_new_timeline(create_c
     earlier_archive = shutil.copytree(source.archive_path, tmp_path / "earlier", ignore=shutil.ignore_patterns(".*"))
     source.start_node("loader-1")
     wait_until(lambda: read_backup_status(source)["pending_images"] == 0, "the load's rows are archived")
-    archiver = read_backup_status(source)["archiver"]
-    source.stop() if stops_cluster else source.signal_node(archiver, signal.SIGSTOP)
+    if stops_cluster:
+        source.stop()
     source.archive_path.rename(tmp_path / "later")
+    if not stops_cluster:
+        wait_until(lambda: read_backup_status(source).get("error"), "the archiver misses its volume")
+    shutil.rmtree(source.archive_path, ignore_errors=True)  # a write that was under way may have created it again
     earlier_archive.rename(source.archive_path)
-    source.start() if stops_cluster else source.signal_node(archiver, signal.SIGCONT)
+    if stops_cluster:
+        source.start()
     assert_backup_recovers(source)
