@@ -28,3 +28,27 @@ machine paced servers seem slow, and the other replica then reads the same disk.
 ## Measurement
 
 **Question.** On separate machines, how much of the analysts' rate does one slow worker host or page host take, with and without each rule, and do the rules cost anything when no host is slow?
+
+**Set-up.** 14 shared virtual machines: 4 page hosts of 2 cores, and 4 worker hosts of 4 cores with two workers each. 120 million shipments with one unmerged refresh, the night's cache sizes, 40 analysts and
+no bookings. Busy loops of normal priority took three of one worker host's cores, or one of a page host's two; "starved" adds a loop of nice 19 on the other. The workers restarted before each run. The
+figures are million rows per second that the workers received in seconds 17 to 34, and the slowest query in both windows. The runs alternated only in part. All answers were equal.
+
+| Slow host | Without the two rules | With them |
+| --- | --- | --- |
+| None | 683, 557, 629; 9-18 s | 653, 573, 557, 645, 659\*, 565\*; 11-30 s |
+| A worker host | 175, 198; 33-35 s | 373, 426, 451\*; 16-21 s |
+| A page host, half of its cores | 609, 514; 14 s | 578, 540; 10-11 s |
+| A page host, starved (one run each) | 24; most queries did not finish | 343\*; 28 s |
+
+- The runs with 26 to 30 s and no slow host are the first after a restart of the page servers, in which query 5 read the disk.
+- With a slow worker host, 26-29% of the rows moved, and workers received 1.0-1.6 bytes per row instead of 0.5-0.8. That, and the second phase after the first fragments have finished, is the gap to the first row.
+- **Wrong guess:** that one report of a backlog identifies a slow worker. Without a slow host, 4-9% of the rows still moved, and the received bytes rose by about a fifth. Three consecutive reports are now required, as in the
+  runs with an asterisk, where 3-4% moved. With a page host at half of its cores, the rules gained no rate.
+- A copy of the code with moves of 20,000 rows and no other threshold ran 234 queries while workers were paused and killed at random. It moved 729 million rows, abandoned 114 fragments, and every answer was right.
+
+## What is left
+
+- A streamed stage, and one that scans several tables or one table twice, still rely on backups.
+- The root and the small stages run on the coordinator, however slow its host is. In the analysts' queries they take milliseconds of CPU, but its event loop also delays each decision.
+- Shared passes draw the analysts into step. In one night at 600 million rows all 40 ran query 3 together, so most of their partial tables got no memory, and they exchanged 48 GB. At 6 billion rows that would be about
+  19 GB for each query. Nothing yet makes a younger query wait for an older one's memory instead of spilling.
