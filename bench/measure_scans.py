@@ -346,7 +346,6 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("directory", type=Path, help="keeps the node logs")
     parser.add_argument("--executable", type=Path, default=SIDEDB)
     parser.add_argument("--peer-file", type=Path, help="keeps DuckDB's tables, so that later runs need not load them")
-    parser.add_argument("--base-port", type=int, default=9_000)
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     return parser
 
@@ -358,7 +357,7 @@ def run_benchmark(
     arguments.directory.mkdir(parents=True)
     cluster = Cluster(arguments.directory.resolve(), arguments.executable.resolve())
     try:
-        cluster.start(*shape, f"--base-port={arguments.base_port}", settings=[*SETTINGS, *settings, *arguments.set])
+        cluster.start(*shape, settings=[*SETTINGS, *settings, *arguments.set])
         yield Benchmark(cluster, table_rows, arguments.peer_file or cluster.import_directory / "peer.duckdb")
         print("All answers equal DuckDB's")
     finally:
