@@ -108,6 +108,7 @@ waited 0.07-0.15 s for lock holders, also beside a backlog. So the likely cause 
 - **The clients are three quarters of the remaining packets,** and the tunnel's one thread takes 0.77 of a core for all. Once other guests take a third of the machine, the rate falls with or without forwarding,
   although 1.1-1.4 cores stay idle. Only a gateway that multiplexes sessions, or a machine without such a tunnel, would remove that.
 - **Polls, probes and reports still grow with the servers,** by about 55 packets/s for each, which is 6% at 110. They stay direct, because they decide whether a server is alive. Nodes on worker hosts now report every 700 ms instead of 100.
+- **Low rates were not timed on separate machines.** The simulator's test shows that they are not forwarded. Where forwarding starts to beat direct reads is unknown; forced at 15,000/s, it had a p50 of 16-17 ms.
 - **The misses were not reduced.** A booking had 1.25 row reads, about as many as the Zipf distribution leaves at 6 billion rows, by calculation. They are first reads of rows.
 - **Wrong guess:** that 1,200 connections would keep the server's latency under TCP's 40 ms, and so save packets. On a host that loses CPU, they only limited the rate: 13,800/s with 3.7 stolen cores.
 

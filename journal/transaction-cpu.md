@@ -191,7 +191,8 @@ ratios of the primary's CPU time for a booking, as "user time; all".
 | The same, second machine | 0.93; 0.92 | 0.96; 0.98 | 0.93; 0.95 | 0.95; 0.97 |
 
 - **The fixes cost nothing that this method resolves.** The gateway's own time was within 4% too. The booking mix calls no routine, so it does not time the statement views' work for those.
-- **The patch saves 4-9% of the user time,** and 2-3% of an interactive booking, half of which is the kernel's. The executable's code shrinks by 4.5%.
+- **The patch saves 4-9% of the user time,** and 2-3% of an interactive booking, half of which is the kernel's. The executable's code shrinks by 4.5%. On 98114dab the C++ tests pass with it, with the
+  simulations' first ten seeds. It was not applied: it meets no target by itself, and the sanitizer builds and cluster tests have not run with it.
 - **Link-time optimization no longer links.** With the patch, GCC's whole-program stage had 66 GB after 8 minutes, and was ended. Its warnings at `runtime/rpc.h` are about the names of coroutine frame fields,
   which the `SIDEDB_CO_` macros number differently in each file.
 
