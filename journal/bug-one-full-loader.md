@@ -12,4 +12,7 @@ The error is returned only when a task has no other candidate. This is in the on
 sorting and constraint checks. The loaders of one host share its disk and are the only readers of its files. So if all readers of a text file are
 full, each sends its splits to one substitute, chosen by a hash so that the output spreads over the other hosts. Every node now reports its free space on request, and `status` lists those below their reserve among its problems.
 
+**Left as it is.** A compressed or Parquet file still fails if all its readers are full, because decoding needs their disk. A loader whose spill directory is read-only already counted as failed
+after each error; four loads beside one succeeded.
+
 **Test.** `test_load_succeeds_beside_a_full_loader`, `test_another_loader_maps_the_file_of_a_full_loader` and `test_status_names_each_node_below_its_reserve`.

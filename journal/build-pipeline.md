@@ -70,10 +70,14 @@ one only if three quarters of the partitions are done, and for 2 s no other host
 
 ## What stands in the way
 
+- **A page server that is paused while a new table is spread** can leave the table on two servers, and its first build then takes three times as long. That was seen in four of
+  eight loads above, and not traced. A refresh uses the existing shards.
 - **Bytes.** zstd makes a segment 7% smaller at 760 MB/s, and LZ4 3%, so neither was built. Column copies are 18% of it, and a page server could derive them from the row
   blocks. That saves no disk request, and beside transactions the disk's budget is as tight as the network.
 - **No upload can begin before the last split is mapped,** since any split may have keys of any partition. Mapping and uploading could overlap only if a load could have several
   sorted runs, or if the input were parsed twice.
 - **Every replica is durable before the publish,** so a load is as slow as its slowest page server. Only a move of that server's shards would avoid it.
 - **CPU is not the limit of this phase.** Of 4.4 µs a row on one machine, decoding, sorting and building take about 1.0, and page servers 0.4. No function of theirs has over 4%.
+  A large load has shuffle blocks of about 70 rows, whose columnar encoder spent much on growing a vector. Reserving it took that function from 0.62 and 0.64 to 0.46 and 0.43 of the
+  unchanged symbol encoder's samples, or about 3% of the loaders' CPU.
 - **The seal** takes 0.1-0.2 s. The 2-3.4 s of a publish beside transactions are the primary's check of its cached keys, which spares them misses. It was left alone.

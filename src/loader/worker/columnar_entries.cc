@@ -19,11 +19,16 @@ constexpr size_t kFirstColumn = kFirstKeyWord + kKeyWordCount;
 // PackedIntegers and unpack_codes() read beyond their input.
 constexpr size_t kPaddingBytes = sizeof(uint64_t);
 
+// A Field has 4 KiB, so growing their vector would cost a small block more than its entries do.
+constexpr size_t kReservedFieldCount = 48;
+
 // One field of a group's entries.
 struct Field {
+  explicit Field(ColumnId id = {}) : column(id) {}
+
   ColumnId column;
   std::array<int64_t, kMaximumGroupEntries> kinds{};
-  std::array<int64_t, kMaximumGroupEntries> values{};  // an integer or a size, for each cell that has one
+  std::array<int64_t, kMaximumGroupEntries> values;  // an integer or a size, for each cell that has one
   size_t value_count = 0;
   std::string strings;
   size_t string_offset = 0;  // while decoding
@@ -102,7 +107,7 @@ void read_strings(ByteReader& reader, std::string& strings) {
     while (next < fields.size() && fields[next].column < column) ++next;
     if (next == fields.size() || fields[next].column != column) [[unlikely]] {
       if (fields.size() == kMaximumPackedFieldCount) return false;
-      fields.insert(fields.begin() + next, Field{column});
+      fields.emplace(fields.begin() + next, column);
     }
     fields[next].append_cell(index, reader.get_cell());
   }
@@ -175,7 +180,9 @@ bool read_field(ByteReader& reader, size_t entry_count, std::optional<CellKind> 
 std::optional<std::string> encode_columnar_entries(std::string_view entries) {
   std::string output;
   output.reserve(entries.size());
-  std::vector<Field> fields(kFirstColumn);
+  std::vector<Field> fields;
+  fields.reserve(kReservedFieldCount);
+  fields.resize(kFirstColumn);
   for (ByteReader reader(entries); !reader.is_at_end();) {
     size_t entry_count = 0;
     for (; entry_count < kMaximumGroupEntries && !reader.is_at_end(); ++entry_count) {
