@@ -66,6 +66,13 @@ In alternating processes it took 453-485 ns a row against 564-578 on one machine
 
 **Reading ahead.** Input was partly read from disk at test scale, but only 0.6 of 58 busy task threads waited for it.
 
+## Before the first map task
+
+Planning took 0.1 s for 2 million rows in 4 files on four loaders: 12-25 ms to list and open, 31 to sample, 35-53 to train symbols. It took 0.3 s on six hosts, and 1.0-1.5 s of 57-136 at test scale, which was not divided further.
+
+Many files were the bad case. The loader and the driver each compared every file with all earlier ones, to find copies. With an index in both, a load of 40,000 files of 5 rows took 14.0 and 12.2 s, and 22.1 s between them without it.
+One loader of each host still describes its files one after the other, at about 0.15 ms each, and each file is a task that spends 0.4 ms on parsing the dictionaries.
+
 ## What stands in the way
 
 The tasks are bound by instructions, in a dozen functions of which only symbol encoding exceeds an eighth. Parquet costs twice as much as CSV, and its profile is flatter still: decompression, printing, spooling and parsing

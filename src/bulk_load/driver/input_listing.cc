@@ -102,15 +102,28 @@ Task<Status> check_copies_are_equal(const ClusterConfig& cluster, const ListedFi
   co_return Ok{};
 }
 
+// The table, the sampled hash, the first row, whether the path is relative, and the path.
+using CopyKey = std::tuple<std::string, uint64_t, uint64_t, bool, std::string>;
+// Into the listed files.
+using CopyIndexes = std::map<CopyKey, size_t>;
+
+// Two files that share one of their keys are copies.
+std::array<CopyKey, 2> list_copy_keys(const std::string& table, const InputFile& file) {
+  return {CopyKey{table, file.content_hash, file.get_first_row(), false, file.path},
+          CopyKey{table, file.content_hash, file.get_first_row(), true, file.relative_path}};
+}
+
 // A file that another group has listed too gains readers, if they know it by the same path.
 Task<Status> add_imported_file(const ClusterConfig& cluster, std::vector<ListedFile>& listed_files,
-                               const std::string& table, std::shared_ptr<InputFile> file, const LoaderGroup& group) {
-  auto listed = std::ranges::find_if(listed_files, [&](const ListedFile& other) {
-    return other.file->content_hash == file->content_hash && other.table == table &&
-           other.file->get_first_row() == file->get_first_row() &&
-           (other.file->path == file->path || other.file->relative_path == file->relative_path);
-  });
+                               CopyIndexes& indexes, const std::string& table, std::shared_ptr<InputFile> file,
+                               const LoaderGroup& group) {
+  size_t index = listed_files.size();
+  for (const CopyKey& key : list_copy_keys(table, *file)) {
+    if (const auto copy = indexes.find(key); copy != indexes.end()) index = std::min(index, copy->second);
+  }
+  auto listed = listed_files.begin() + static_cast<ptrdiff_t>(index);
   if (listed == listed_files.end()) {
+    for (const CopyKey& key : list_copy_keys(table, *file)) indexes.emplace(key, index);
     listed = listed_files.insert(listed, {table, file});
   } else if (listed->file->path == file->path && std::ranges::count(listed->readers, group[0]->name) > 0) {
     co_return Ok{};
@@ -141,7 +154,7 @@ Task<Result<Files>> list_group_files(const LoaderGroup& group, const ListImportF
 
 Task<Status> add_imported_files(const ClusterConfig& cluster, const std::vector<LoaderGroup>& groups,
                                 const std::string& table, const ListImportFiles& request,
-                                std::vector<ListedFile>& listed_files) {
+                                std::vector<ListedFile>& listed_files, CopyIndexes& indexes) {
   if (groups.empty()) {
     co_return make_error(ErrorCode::kConfigFileError, "--on-workers needs a loader with import_directories");
   }
@@ -160,7 +173,7 @@ Task<Status> add_imported_files(const ClusterConfig& cluster, const std::vector<
     }
   }
   for (const auto& [path, entry] : files_by_path) {
-    SIDEDB_CO_TRY(co_await add_imported_file(cluster, listed_files, table, entry.first, *entry.second));
+    SIDEDB_CO_TRY(co_await add_imported_file(cluster, listed_files, indexes, table, entry.first, *entry.second));
   }
   if (!files_by_path.empty()) co_return Ok{};
   co_return make_error(ErrorCode::kUndefinedFile, "no file inside the loaders' import_directories matches {}",
@@ -229,6 +242,7 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
   const LoadOptions& options = context.options;
   const ClusterConfig& cluster = context.resources.clients.get_cluster();
   std::vector<ListedFile> files;
+  CopyIndexes copy_indexes;
   std::vector<LoaderGroup> groups;
   if (options.is_on_workers) {
     SIDEDB_CO_ASSIGN(groups, co_await group_loaders(context));
@@ -249,7 +263,7 @@ Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, con
         continue;
       }
       Task<Status> listing = options.is_on_workers
-                                 ? add_imported_files(cluster, groups, input.table, request, files)
+                                 ? add_imported_files(cluster, groups, input.table, request, files, copy_indexes)
                                  : add_local_files(context.resources.file_pool, input.table, request, files);
       SIDEDB_CO_TRY(co_await listing);
     }

@@ -350,13 +350,14 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
     return import_path.has_value();
   };
   std::vector<InputFile> files;
+  std::set<std::string> resolved_paths;
   for (const std::string& directory : import_directories) {
     SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, Path(directory) / pattern, may_list));
     SIDEDB_TRY(check_files_are_outside_tables(file_system, Path(directory) / pattern, paths, options, may_list));
     for (const Path& path : paths) {
       SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, path, import_directories));
       if (!import_path) return make_removal_error(path);
-      if (std::ranges::count(files, import_path->resolved_path, &InputFile::path) > 0) continue;
+      if (!resolved_paths.insert(import_path->resolved_path).second) continue;
       SIDEDB_ASSIGN(const auto file, file_system.open_file_without_links(import_path->resolved_path, OpenMode::kRead));
       SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_input_file(*file, import_path->resolved_path, options));
       for (InputFile& range : ranges) {
