@@ -16,6 +16,7 @@ tenant's setting.
 
 **Fix.** `may_change_session()` reads tokens, and follows names into routines, views, triggers, defaults, checks, referencing tables, `DO` blocks and
 prepared statements. It replaces the two searches of the parse tree. A session's advisory lock now counts too.
+The next primary does not know the query of a cursor or a bound portal, so the old one searches that, and reports the result.
 
 **Cost.** It binds nothing, so it errs towards closing: at each dynamic `EXECUTE`, and for a trigger that the statement would not fire.
 

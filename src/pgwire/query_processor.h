@@ -124,6 +124,8 @@ class QueryProcessor {
   TransactionGate::Permit permit_;
   SessionProgress progress_;
   InterruptedRequests interrupted_;
+  WireStatementPointer analyzed_statement_;  // of a runnable portal, at the last report
+  StatementEffect analyzed_effect_;
   BlockLoss block_loss_ = BlockLoss::kNone;
   // An earlier server has left an implicit transaction open, or a reply incomplete.
   bool must_fail_next_message_ = false;

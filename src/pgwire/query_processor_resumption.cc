@@ -64,13 +64,18 @@ void QueryProcessor::record_progress(uint64_t input_offset) {
 void QueryProcessor::report_progress() {
   if (portals_.may_have_runnable_portal()) {
     for (const BoundPortal* bound : portals_.list_idle_portals()) {
-      const WireStatement& statement = *bound->portal.statement;
-      if (!bound->is_runnable || statement.returns_rows) continue;
-      progress_.has_bound_command = true;
-      if (progress_.transaction == ClientTransaction::kImplicit &&
-          get_statement_effect(statement).block == BlockEffect::kBegin)
-        progress_.has_bound_begin = true;
+      if (!bound->is_runnable) continue;
+      const WireStatementPointer& statement = bound->portal.statement;
+      if (std::exchange(analyzed_statement_, statement) != statement)
+        analyzed_effect_ = get_statement_effect(*statement);
+      // The next server will not know what the portal runs.
+      progress_.has_uncommitted_state |= analyzed_effect_.changes_session;
+      progress_.has_bound_command |= !statement->returns_rows;
+      progress_.has_bound_begin |=
+          progress_.transaction == ClientTransaction::kImplicit && analyzed_effect_.block == BlockEffect::kBegin;
     }
+  } else if (analyzed_statement_) {
+    analyzed_statement_ = nullptr;
   }
   reporter_->report_progress(progress_);
 }

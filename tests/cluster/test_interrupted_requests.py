@@ -199,6 +199,15 @@ INTERRUPTIONS = [
     ),
     (build_query(f"PREPARE addition AS {INSERT}"), ["PREPARE", "I"], build_query("EXECUTE addition"), ["08007", "I"]),
     ([], [], build_query("SELECT add_item()"), ["08007", "I"]),
+    *(
+        (
+            build_query(f"BEGIN; DECLARE c CURSOR FOR {query}"),
+            ["BEGIN", "DECLARE CURSOR", "T"],
+            build_query("FETCH c; COMMIT"),
+            ["08007", last_reply],
+        )
+        for query, last_reply in [("TABLE tenants", CLOSED), ("TABLE items", "I")]
+    ),
 ]
 
 
