@@ -28,3 +28,15 @@ Nights of 5 million rows with 20 analysts and 2,000 transactions/s at 3 cores an
 
 The weight stays at 9. Three times as much gives the refresh 16%, but its rate with merges only 2%, and costs scans 9% of their rate and the slowest query 40%. Even with nearly the whole budget, the refresh gains under a third:
 the limits themselves stand in the way.
+
+## Charging the event loops
+
+The event loops of scan workers and loaders run outside the budget, which might favor scans. With `bench/experiments/charged_event_loops.patch`, each such node pays at every report for the CPU time
+that its pools have not. The same nights ran at a164638a, in both orders on three machines:
+
+| | Refresh, thousand rows/s | Scans, million rows/s | Cores of scan workers; of loaders |
+| --- | --- | --- | --- |
+| **Not charged** | 240, 229, 245 | 78, 73, 75 | 1.94-2.01; 0.48-0.50 |
+| Charged | 230, 222, 217 | 58, 58, 59 | 1.74-1.78; 0.50 |
+
+Loads gained nothing, because they had their weight's share of the limit already. The charge only acts as a lower limit, which the controller can choose by itself, so it was left out. It was not run under the controller.

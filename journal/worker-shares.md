@@ -39,15 +39,16 @@ interval of a load and the time after it they had 455-776 million rows/s with th
 
 ## At test scale
 
-One night each, with 30,000 transactions/s and 40 analysts, on different machines. The second had other changes too, but none in the map phase.
+One night each, with 30,000 transactions/s and 40 analysts, on different machines. Only the last has this design, among other changes.
 
 | Commit | Map phase of each refresh: half, 90% and all hosts, s | Worker hosts in the first, until that 90% | Its last host |
 | --- | --- | --- | --- |
+| 405b6710 | 19, 43, 58; 24, 30, 41 | | |
 | 6d92323e | 15, 35, 48; and 8, 9, 15 with scans at their floor | Loaders 21%, scans 28%, idle 34% | Loaders 25%, scans 37%, stolen 19% |
 | 6baadbb6 | 11.3, 12.6, 15.0; 8.4, 9.0, 9.0 | Loaders 56%, scans 26%, idle 3% | Loaders 60%, scans 10%, stolen 26% |
 
 What remains of the tail is the last host's processor: it has put its load first, and nobody can take its input for less than the cost of mapping it.
-The refreshes of that second night still took 83 and 104 s, because their builds waited for one page server that lost 64% of its CPU.
+The refreshes of that last night still took 83 and 104 s, because their builds waited for one page server that lost 64% of its CPU.
 
 ## The design
 
