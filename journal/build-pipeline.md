@@ -68,6 +68,11 @@ A loader that is short of CPU takes fewer tasks: with one host stopped for 74% o
 A host with only a slow link now takes its full share, because uploads hold no slot. A spare attempt for every late upload would double the bytes of a slow page server. So the driver starts
 one only if three quarters of the partitions are done, and for 2 s no other host has waited for the task's servers. Two slow hosts hide each other. This ran only in the simulator.
 
+## In the night
+
+At 600 million rows, beside 30,000 transactions/s and 40 analysts, one run each on the same machines: the builds of 405b6710 took 51.5 and 36.3 s, and those after these changes 17.9 and 20.6 s.
+That includes the new budgets and the loaders' priority. Each page server then took 125-140 MB/s, about half of what it takes alone.
+
 ## What stands in the way
 
 - **A page server that is paused while a new table is spread** can leave the table on two servers, and its first build then takes three times as long. That was seen in four of
