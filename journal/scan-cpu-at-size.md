@@ -42,3 +42,7 @@ The workers' totals for queries 1 to 4 on a small table did not change beyond th
 
 No function has more than a tenth of the workers' profile, and a grouping with millions of groups pays about 10 ns for each cache miss even when it is prefetched. A second, local partitioning would make the final
 tables fit the cache, but costs about as much as the misses that it saves. Query 5 reads whole rows, 86 bytes each, whenever a refresh or a merge has replaced its segments, because not all of its columns have a copy.
+
+## Other queries
+
+`bench/measure_tpch.py --scale 1`, which has one worker, alternating twice. Its geometric mean of CPU over DuckDB's was 1.06 and 1.03 before and 1.04 and 1.03 after when warm, and 1.30 and 1.38 against 1.34 and 1.41 when cold.
