@@ -5,7 +5,7 @@
 ## Where the time goes
 
 - **Query 3 on the workers.** With 100,000 customers it costs 14 ns a row, and with 3 million 45 to 80, of which the scan is 4. The rest is cache misses: two for each row in the partial table, and more in DuckDB's
-  final table. So it is probably the slowest query while workers are the limit. The night's report has no time for each query.
+  final table. So it was expected to be the slowest query while workers are the limit. The night's report has no time for each query.
 - **Query 5 on the page servers.** Its filters were about two thirds of their scan threads' user time on separate machines. The other queries cost 2 ns a row, 4 with bookings, and 7 at a position that is up to a minute old.
   That profile is flat: keys of recent runs take a quarter, and the handling of requests a third.
 - **In a traced night** the governor held each page server at 0.5 to 1.5 cores and often at 8 to 70 MB/s, while worker hosts were 34-61% idle. Workers received 0.5 to 1.7 bytes per scanned row, and 2 to 2.7 after two refreshes, because
@@ -42,6 +42,15 @@ The workers' totals for queries 1 to 4 on a small table did not change beyond th
 
 No function has more than a tenth of the workers' profile, and a grouping with millions of groups pays about 10 ns for each cache miss even when it is prefetched. A second, local partitioning would make the final
 tables fit the cache, but costs about as much as the misses that it saves. Query 5 reads whole rows, 86 bytes each, whenever a refresh or a merge has replaced its segments, because not all of its columns have a copy.
+
+## The slowest query of the last night
+
+With all of these changes and those of `scan-balancing.md`, one night on 28 machines scanned 1.08 billion rows/s. The median query took 17 s and **the slowest 83 s, which misses 50 s.** Under one fragment a second was abandoned until the
+analysts stopped.
+
+The guess of query 3 was wrong there. Six analysts finished their first query after 84 s and their next after 4 s, which identifies query 5 followed by query 6. Seven more, whose query began 52 s before that, finished in the same second. So the
+slowest query is the first pass of query 5 over cold caches, during both refreshes. It needs 52 GB of whole rows, and more for the refreshed ones. Scans read 118 GB in those 84 s, about 115 MB/s on each page server, whose disks were 19-32% busy.
+Whether the governor's disk limit or the servers' three disk slots set that rate was not traced, and the slot queue puts narrow reads first. Column copies of all its columns would cut the pass to 23 bytes a row, at the price of stored bytes.
 
 ## Other queries
 
