@@ -226,6 +226,7 @@ class BookingNight {
     SIDEDB_TRY(repeat_first_idle_period_until_valid(sampler));
     SIDEDB_TRY(measure_loaded_period(checker, fault_monitor));
     SIDEDB_ASSIGN(measurements_.second_idle, measure_idle_period("idle, after the refreshes"));
+    progress_.set_step("computing the figures");
     measurements_.timeline = sampler->stop();
     stop_client();
     measurements_.faults = fault_monitor.list_faults();
