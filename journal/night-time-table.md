@@ -1,49 +1,70 @@
-# Where the night's time goes on many machines
+# Where the night's time goes
 
-**These runs are of 405b6710,** on 2027-01-10, one at each size. Later code has [another scheduler](bulk-scheduling.md), and has not been measured this way. The machines were shared virtual ones, with
-tunnelled networks that take CPU time from the guests. Host counters were read every second and node metrics every 2-4 s, so a finish can be recorded that much too late.
+**Question for separate machines.** On one machine the disk limits a night. Which machines limit it when each role has its own, and did the changes since 405b6710 shorten it?
 
-| | Test scale | Real size |
+**Method.** `bench/multi_host` on 28 virtual machines with 152 cores: 12 page servers of 4 cores, 10 worker hosts of 8 with 160 loaders and 40 scan workers, a primary and a client of 8, and 3 log nodes and a standby of 2.
+The table has 600 million rows. Two refreshes of 120 million run beside 30,000 pipelined bookings/s on 2,048 connections and 40 analysts. Apart from threads and memory, all settings are each commit's defaults.
+Traffic passes through tunnels that use the machines' cores. The primary and the client got the 8-core machines that were fastest in a probe of 4 s; the others were taken as they came.
+Hosts and metrics were sampled each second, which is the precision of a host's finish.
+
+## The table
+
+The two nights ran one after the other on the same machines. **It is one pair,** not the three that a comparison should have; a night costs 25-35 core-hours. 405b6710 was built with today's `src/bench`, so that both have the same client and loaded period.
+
+| | 405b6710 | 857a0562 |
 | --- | --- | --- |
-| Rows: table; one refresh | 600 million; 120 million, run twice | 6 billion; 1.2 billion |
-| Machines | 28, with 12 page servers of 4 cores, and 80 worker cores on 10 hosts | 156, with 110 page servers of 2 cores, and 160 worker cores on 40 hosts |
-| Bookings/s, beside 40 analysts | 30,000 | 12,000, because the primary could not serve 30,000 |
-| **Duration of a refresh** | **90 s and 81 s**, or 35 s alone | **324 s** |
-| **The limit** | **20 s**, or 10 s alone | **121 s** |
-| The limit's count | 807 core-seconds of loader work, divided by half of the worker cores | 9,700 core-seconds, divided likewise |
-| The network alone would need | 5 s for 35 GB | 27 s for 565 GB |
-| Map phase: half, 90% and all of the hosts done | 18, 33 and 62 s; then 14, 18 and 25 s | 88, 127 and 190 s |
-| Its long tail | 29 s; 7 s | 63 s |
-| Worker hosts' time up to the 90% | 22% loaders, 40% scans, 10% network and kernel, 6% stolen, 22% idle | 28% loaders, 27% scans, 10% network and kernel, 10% stolen, 25% idle |
-| Their disks were busy | 6% | 6% |
-| Build phase: half, 90% and all | 28 s for all; then 56 s for all | 116, 134 and 134 s |
-| Worker hosts' time up to the 90% | 15% and 8% loaders, 28% and 23% scans, 16% and 11% network and kernel, 7% and 10% stolen, 34% and 48% idle | 18% loaders, 38% scans, 17% network and kernel, 12% stolen, 14% idle |
-| Page servers meanwhile | 46% and 52% idle, disks 20% busy | 57% idle, disks 8% busy |
-| Loaders' task threads without work | 87-93% of the time | 53% |
-| Seal and publish | 1.6 s and 2.6 s | 3.5 s |
-| Scanned rows/s | 0.86 billion, against a limit of 1.4 billion at 29 ns per row | 0.70 billion during the refresh |
-| A query: typical; slowest | 28 s on average; 76 s | A median of 99 s; 576 s |
-| A booking's median and p99, ms | Idle 14 and 32, loaded 16 and 47: a ratio of 1.46 | Idle 23 and 110, in the map 20 and 97, in the build 174 and 15,700 |
-| The slowest 1% waited for | Page reads 18 ms, the log 8 ms, the client's queue 2 ms | The client's queue |
-| The p99 of a relay without work | 24 ms | 42 ms |
-| Answers | Each was checked, and was right | Only 34 totals were checked |
+| **The refreshes, s** | 112, 84 | **32, 33** |
+| **Their limit, s:** the loaders' CPU time on half of the worker cores | 25, 23, from 1,011 and 935 core-seconds | **23, 20**, from 922 and 805 |
+| The network's limit alone | | 6 s: 30.5 GB of uploads at the measured 5.3 GB/s |
+| Map: half, 90% and all worker hosts finished, s | 19, 43, 58; 24, 30, 41 | 10.7, 11.5, 11.5; 9.8, 10.4, 10.4 |
+| Worker hosts until that 90% | Loaders 18-24%, scans 42-48%, tunnel and kernel 11-14%, stolen 4-6%, idle 17%; disk busy 2-4% | Loaders 60-62%, scans 24-25%, tunnel and kernel 7-9%, stolen 3%, idle 3-4%; disk busy 1-4% |
+| Why the last was last | Equal rows. It lost 14-21% to other guests, and its scans took two to three times as much as its loaders | The same host, with 12-13% stolen. It ended 3-4 s after the fastest |
+| Build: half, 90% and all page servers had their bytes, s | 49, 52, 52; 33, 33, 36 | 16, 18, 18; 21, 21, 21 |
+| Worker hosts until that 90% | Loaders 9-12%, scans 23-27%, tunnel and kernel 12-15%, stolen 5-8%, idle 42-49% | Loaders 20-26%, scans 22-23%, tunnel and kernel 16-17%, stolen 6-8%, idle 30-33% |
+| Page hosts then | SideDB 25-29%, tunnel and kernel 16-20%, stolen 5-8%, idle 46-51%; disk busy 18-20%; 0.6-1.0 GB/s written | SideDB 25-29%, tunnel and kernel 25-28%, stolen 6-8%, idle 38-41%; disk busy 29-32%; 1.6-1.8 GB/s written |
+| Why the last was last | All took bytes at one pace | In the second build, one worker host lost 43% to other guests. The others had finished 4-6 s earlier, but for one |
+| Plan, seal and publish, s | 3.1, 6.7 | 2.1, 2.3 |
+| Merges once the old queries had ended | 121 s for 35 GB | 67 s for 34 GB; page hosts 40% idle |
+| Merged in the loaded period; after it, GB | 42.6; 3.4 | 34.4; 2.2 |
+| Scans, billion rows/s: the loaded period; its first 65 s | 0.91; 0.94 | 1.08; **0.62** |
+| Queries: median; slowest, s | 23; 58 | 17; **83** |
+| Transactions, p50 / p99, ms: idle before; loaded; idle after | 13.5 / 36.4; 15.4 / 46.7; 12.7 / 35.6 | 11.8 / 31.4; 14.3 / 42.9; 12.2 / 38.0 |
+| **Ratio;** the same until the last publish; the worst 10 s, ms | **1.31;** 1.33; 91 | **1.37;** 1.42; 58 |
+| Commit p99, ms: idle; loaded; ratio | 16.9; 22.0; 1.30 | 12.5; 22.0; **1.76** |
+| The slowest 1% waited for, ms | Page reads 18, the log 11, the client's queue 0.8 | Page reads 18, the log 10, execution 1.0 |
+| Stolen while loaded: the primary; log nodes; the worst page and worker host | 4%; 4-23%; 17% and 22% | 2%; 5-22%; 20% and 28% |
+| The build of 100 million rows with nothing beside it, after the first, s | 6.8-8.3 | **9.8-12.3** |
+| Failed transactions, queries and loads | None | None |
+| Answers | All checked; none wrong | No transaction or query was wrong. The final check ran to its end, but **its verdict was not saved**: the output was copied a moment too early |
 
-The limits take the present CPU cost of a row as given.
+## The targets
 
-## Why the last were last
+| | Required | Goal | 857a0562 | What stands in the way |
+| --- | --- | --- | --- | --- |
+| Ratio | 1.5 | 1.25 | 1.37 | The default latency target is 1.4 times the idle value, and bulk work takes what that allows. The idle p99 itself varied from 31 to 38 ms |
+| The refresh, s | 40 | 25 | 32, 33 | Map and build cannot overlap. The map keeps the workers 97% busy for 11 s. Uploads reach 1.6-1.8 of the network's 5.3 GB/s: the tunnel takes as much of a page host as SideDB, and the smallest disk limit was 380-540 MB/s |
+| The map's tail, s | 4 | 2 | Under 1 | |
+| Scans, billion rows/s | 0.86 | 1.4 | 1.08 | During a refresh they get a quarter of the worker hosts. After it, the page servers are the limit: 29 of their 48 scan threads were runnable and the worker hosts 43% idle |
+| **Slowest query, s** | 50 | 25 | **83, a miss** | Loads now come first, and the two refreshes took the first 65 s, in which a third fewer queries completed. The slowest was [the first pass of query 5](scan-cpu-at-size.md#the-slowest-query-of-the-last-night), which reads 52 GB of whole rows from disk while each page server read 115 MB/s for scans |
 
-In the map phase each host has the same amount of input, which no other host can read. The last one at test scale lost 14% of its CPU to other guests, and its scans got twice as much of the remainder as
-its loaders. At real size the last four lost 15-42%, where four fast ones lost 3-7%. Worker hosts have no budget for bulk work, so the kernel divides their cores by runnable threads, of which scans have more.
+The slower build of a load that runs alone is **not traced**. Its loaders took no more CPU time.
 
-The build phase has no tail, because everything waits together. A task keeps its slot while it fetches, sorts, builds and uploads to every replica. One slow sample can cut a page server's network limit to
-8 MB/s, and then all uploads queue behind that server. That floor was reached in a third of the seconds of the slower build, and in most samples at real size. Even without bookings or analysts, worker hosts
-were 64% idle; that wait is not traced.
+## Earlier nights of this layout
 
-## What follows
+Each ran on other machines, and was stopped before its merges had ended. Their idle p99 was 90-1,000 ms, with 16-24% of the primary's CPU time stolen. They have no ratio and no final check.
 
-The disks never limit, and the machines mostly wait. So the next work changes their coordination, and not the cost of a row:
+| Commit | Refreshes, s | Map: half, 90%, all; then the build, s | What it showed |
+| --- | --- | --- | --- |
+| 6d92323e | 136, 57 | 15, 35, 48; 85. Then 8, 9, 15; 38 | All page servers were at the floor of 8 MB/s for 40 s of the builds, while CPU time was stolen from the primary's host. [One slow worker host](bug-slow-loader-loses-map-output.md) stopped a build for 20 s. Scans took more of the last hosts than loaders did |
+| 6baadbb6 | 83, 104 | 11, 13, 15; 65. Then 8, 9, 9; 90 | [Worker shares](worker-shares.md) had removed the map's tail. One page server lost 64% of its CPU time and took 42 MB/s, alone for the last 33 and 65 s; see [the build](build-pipeline.md). For 120 s, scans abandoned 70-140 fragments a second and completed a query every 10 s; see [scan balancing](scan-balancing.md) |
 
-1. Bulk work must yield to a backlog. At real size the primary's host lost half of its CPU for 35 s, and the load went on at 1-4 GB/s while bookings queued for 16 s. That breaks the fifth promise.
-2. A build task should overlap its steps, and one slow server must not hold every slot.
-3. A host that is behind in the map should put its loaders before its scans.
-4. The primary served only 20,000-26,000 bookings/s with 110 page servers. Its packets have not been counted by kind.
+**The machines of the table had no such page server.** So the pair does not show how much of that tail the later changes remove. Even without scans, that server needed 24 s for a refresh's bytes.
+
+An earlier night of 405b6710 on yet other machines had refreshes of 90 and 81 s, map tails of 29 and 7 s, a ratio of 1.46, 0.86 billion scanned rows/s and a slowest query of 76 s.
+With 6 billion rows on 156 machines, that commit took 324 s for a refresh whose limit was 121 s: the map's hosts finished at 88, 127 and 190 s, and the build took 134 s. It ran beside only 12,000 bookings/s, and no row was compared.
+
+## The benchmark's own costs
+
+- Its client polled every busy socket for each arrival. With epoll, its machine's share for the benchmark fell from 40% to 22%, on different machines.
+- Loading the table takes 140 s, the expected answers 40 s and the final check 95-130 s. The check costs about 8 µs of worker CPU time a row.
+- **Wrong guess.** That a faster generator would shorten a night. It takes 1.4 µs a row, and writing the files takes twice as long again.
