@@ -1,5 +1,8 @@
 """pg_dump reads a cluster, and PostgreSQL restores its output."""
 
+import re
+
+import pytest
 from support.cluster import run_program
 
 SCHEMA = """
@@ -41,10 +44,21 @@ def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postg
             assert reference.execute(query).fetchall() == administrator.execute(query).fetchall()
 
 
-def test_dump_has_all_rows_of_a_table_beyond_the_row_budget(cluster, administrator):
+@pytest.mark.parametrize(
+    "options",
+    [
+        [],
+        pytest.param(
+            ["--inserts"],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cursor has a row budget"),
+        ),
+    ],
+    ids=["copy", "inserts"],
+)
+def test_dump_has_all_rows_of_a_table_beyond_the_row_budget(cluster, administrator, options):
     administrator.execute("CREATE TABLE dumped_rows AS SELECT 'dumped ' || generate_series(1, 100001) AS name")
     try:
-        dump = run_program("pg_dump", cluster.primary_url, "--table=dumped_rows").stdout
+        dump = run_program("pg_dump", cluster.primary_url, "--table=dumped_rows", *options).stdout
     finally:
         administrator.execute("DROP TABLE dumped_rows")
-    assert len({line for line in dump.splitlines() if line.startswith("dumped ")}) == 100001
+    assert len(set(re.findall(r"dumped \d+", dump))) == 100001

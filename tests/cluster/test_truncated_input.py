@@ -61,3 +61,9 @@ def test_complete_input_needs_no_last_newline(cluster, administrator, table, sou
     result = load_contents(cluster, table, source, contents, *options)
     assert result.returncode == 0, result.stderr
     assert read_rows(administrator, table) == [*INITIAL_ROWS, (30, 7)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a valid file without a last newline has the same bytes")
+def test_truncated_last_field_of_a_new_row_is_not_stored(cluster, administrator, table):
+    load_contents(cluster, table, "file", b"id,cents\n3,30")
+    assert read_rows(administrator, table) == INITIAL_ROWS
