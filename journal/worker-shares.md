@@ -39,16 +39,21 @@ interval of a load and the time after it they had 455-776 million rows/s with th
 
 ## At test scale
 
-One night each, with 30,000 transactions/s and 40 analysts, on different machines. Only the last has this design, among other changes.
+One night each, with 30,000 transactions/s and 40 analysts. The first and the last ran on the same machines. The last two have this design, among other changes.
 
 | Commit | Map phase of each refresh: half, 90% and all hosts, s | Worker hosts in the first, until that 90% | Its last host |
 | --- | --- | --- | --- |
 | 405b6710 | 19, 43, 58; 24, 30, 41 | | |
 | 6d92323e | 15, 35, 48; and 8, 9, 15 with scans at their floor | Loaders 21%, scans 28%, idle 34% | Loaders 25%, scans 37%, stolen 19% |
 | 6baadbb6 | 11.3, 12.6, 15.0; 8.4, 9.0, 9.0 | Loaders 56%, scans 26%, idle 3% | Loaders 60%, scans 10%, stolen 26% |
+| 857a0562 | 10.7, 11.5, 11.5; 9.8, 10.4, 10.4 | Loaders 62%, scans 25%, idle 3% | Loaders 62%, scans 19%, stolen 12% |
 
 What remains of the tail is the last host's processor: it has put its load first, and nobody can take its input for less than the cost of mapping it.
-The refreshes of that last night still took 83 and 104 s, because their builds waited for one page server that lost 64% of its CPU.
+
+**The refreshes of 857a0562 took 32 and 33 s, and miss the goal of 25.** Their map phases keep the hosts 96-97% busy, so only [cheaper rows](map-cpu.md) or the scans' quarter could shorten them, the latter by about 3 s. The builds took 18 and 21 s.
+
+**The slowest query took 83 s, against 58 with 405b6710,** although scans rose from 0.91 to 1.08 billion rows/s. This design's part in that was not separated from the changes to scans. One lead: during the map phase nearly all 40
+session loops of the scan workers were runnable, and together got under 4 cores, beside 240-270 runnable fragment threads of the same idle priority.
 
 ## The design
 
