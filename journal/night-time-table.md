@@ -63,6 +63,11 @@ Each ran on other machines, and was stopped before its merges had ended. Their i
 An earlier night of 405b6710 on yet other machines had refreshes of 90 and 81 s, map tails of 29 and 7 s, a ratio of 1.46, 0.86 billion scanned rows/s and a slowest query of 76 s.
 With 6 billion rows on 156 machines, that commit took 324 s for a refresh whose limit was 121 s: the map's hosts finished at 88, 127 and 190 s, and the build took 134 s. It ran beside only 12,000 bookings/s, and no row was compared.
 
+## With faults
+
+One night of 857a0562 with 120 million rows, 8,000 bookings/s, 8 page servers of 2 cores and 16 loaders. During its refresh, two loaders, a log node and a page server were killed; the log node was started again 20 s later.
+Nothing failed, and the final check passed. The ratio was 1.24, and redundancy returned after 34 s. The refresh took 45 s, against 15 s in a night without faults on the same machines: **its seal waited 24 s** for the copies that replace the lost server's.
+
 ## The benchmark's own costs
 
 - Its client polled every busy socket for each arrival. With epoll, its machine's share for the benchmark fell from 40% to 22%, on different machines.
