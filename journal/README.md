@@ -145,6 +145,16 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [What a statement and its routines see](routine-visibility.md)
 - [What a client has seen when its primary is lost](session-progress.md)
 - [How a restored table finds its types, functions and sequences](table-restore-binding.md)
+- [Suspected faults of backups that did not lose data](backup-leads.md)
+- [The pipeline of a build task](build-pipeline.md)
+- [The latency target, and what limits the night on one machine](latency-target.md)
+- [A load's share on one machine](load-share-on-one-machine.md)
+- [The CPU of the map phase](map-cpu.md)
+- [The primary with many page servers](read-forwarding.md)
+- [Moving scan work away from slow machines](scan-balancing.md)
+- [The CPU of scans at 600 million rows](scan-cpu-at-size.md)
+- [Suspected bugs in SQL that had no script](suspected-sql-bugs.md)
+- [Loads and scans on worker hosts](worker-shares.md)
 
 ## Bugs
 
@@ -156,10 +166,16 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Advisory locks were outside the memory budget](bug-advisory-lock-memory.md)
 - [Concurrent groupings returned a group twice, crashed, or did not spill](bug-aggregate-partition-counts.md)
 - [Case mapping knew only ASCII letters](bug-ascii-only-case.md)
+- [Bulk work did not yield to a backlog of transactions](bug-backlog-not-detected.md)
 - [A backup that was copied over the directories was not restored](bug-backup-copied-over-directories.md)
+- [A backup stayed `on` after its volume had lost a load's rows](bug-backup-misses-lost-image.md)
 - [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
+- [A cached plan kept calling a function that another had hidden](bug-cached-plan-calls-hidden-function.md)
 - [A canceled unique index kept rejecting rows](bug-canceled-index-rejects-rows.md)
+- [All cascades and checks ran before any AFTER trigger](bug-cascades-run-before-all-triggers.md)
 - [postgres.js never prepared an outdated statement again](bug-changed-result-after-bind.md)
+- [A CHECK ignored REVOKE EXECUTE, and the role of a cascade](bug-check-runs-with-wrong-privileges.md)
+- [A change of a column's collation kept its expression indexes](bug-collation-change-keeps-expression-index.md)
 - [ALTER COLUMN TYPE used the wrong context](bug-column-type-changes.md)
 - [Four commands differed from their documentation](bug-command-line-differences.md)
 - [A transaction committed after its client had received 25P04](bug-commit-after-transaction-timeout.md)
@@ -171,6 +187,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A returning log node overwrote commits made after an accepted loss](bug-constant-term-skip.md)
 - [Constraint errors showed rows to a role without SELECT](bug-constraint-detail-shows-rows.md)
 - [The documents contradicted each other](bug-contradicting-documents.md)
+- [%TYPE ignored the privileges of its table's schema](bug-copied-type-ignores-schema-usage.md)
 - [A scan COPY changed values](bug-copy-changes-values.md)
 - [A scan COPY stayed published after its pipeline had failed](bug-copy-in-pipeline.md)
 - [A scan COPY showed stored values and used sequences without privileges](bug-copy-privileges.md)
@@ -185,18 +202,31 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A cursor resolved a `regclass` literal at `FETCH`](bug-cursor-resolves-literal-late.md)
 - [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
 - [A load was published with lost or damaged files](bug-damaged-staged-files.md)
+- [DDL would have aborted the primary for a missing table](bug-ddl-aborts-for-missing-table.md)
+- [Two kinds of DDL in a routine were refused needlessly](bug-ddl-in-routine-refused-needlessly.md)
 - [DDL that waited for other DDL blocked its table's readers](bug-ddl-waits-with-table-lock.md)
 - [A deferred check ignored cancel and transaction_timeout](bug-deferred-check-ignores-cancel.md)
 - [A delete load hid keys without a row from keep-newer](bug-delete-load-of-absent-key.md)
 - [Files that were deleted under a running page server went unnoticed](bug-deleted-segment.md)
 - [Printed expressions changed their meaning](bug-deparsed-expressions.md)
+- [A deposed primary answered from its old catalog](bug-deposed-primary-answers-from-old-catalog.md)
+- [The test of the reported disk rate failed on a busy machine](bug-disk-rate-test-bounds-every-report.md)
 - [A page server with lost commits was confirmed by a truncated log](bug-diverged-server-behind-truncated-log.md)
 - [A drain waited for a sealed load without saying so](bug-drain-waits-for-load.md)
 - [Snapshots lost a dropped index or table whose shard had moved](bug-dropped-staging-map.md)
+- [`pg_dump` failed beside temporary tables](bug-dump-beside-ddl.md)
+- [`pg_dump` failed for a table of over 100,000 rows](bug-dump-exceeds-row-budget.md)
+- [`pg_dump` exited with 0, and its output did not restore](bug-dump-omits-dependencies.md)
+- [A restored view called another overload](bug-dumped-call-changes-overload.md)
 - [An index run was merged endlessly under a long snapshot](bug-endless-index-merge.md)
 - [The controller can move the same shards back and forth without end](bug-endless-rebalancing.md)
 - [An eviction just before the loss of a disk loses shards](bug-eviction-leaves-one-copy.md)
 - [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
+- [Only the scan workers' user could read an export](bug-export-ignores-umask.md)
+- [`24:00:00` became an invalid Parquet time](bug-export-invalid-parquet-time.md)
+- [An incremental export changed the text of deleted keys](bug-export-misspells-deleted-keys.md)
+- [A materialized view without data was exported as an empty table](bug-export-of-unpopulated-view.md)
+- [Exports deleted each other's files, and a paused worker added one](bug-exports-share-a-directory.md)
 - [`--since TIMESTAMP` undid the last commits of a term](bug-extract-during-last-commit.md)
 - [An earlier extract inserted a key that a later update had ignored](bug-extract-inserts-ignored-key.md)
 - [`--since TIMESTAMP` undid commits that were not yet durable at that time](bug-extract-misses-undurable-commit.md)
@@ -204,22 +234,27 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`keep-newer` skipped a row whose commit was acknowledged before `--since`](bug-extract-skips-acknowledged-commit.md)
 - [An earlier extract overwrote a later one on a quiet log](bug-extracts-of-one-position.md)
 - [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
+- [A failover made a pipeline's `BEGIN` fail, and its statements committed one by one](bug-failover-skips-begin.md)
 - [One far-future clock reading stopped tombstone collection](bug-far-future-clock.md)
 - [A load is published if all replicas lose its files after their last confirmation](bug-files-lost-after-last-confirmation.md)
 - [The files of a load outlived the accepted loss of its record](bug-files-of-lost-load.md)
 - [After the loss of a log majority, whole shards were lost](bug-flushed-commits-after-accepted-loss.md)
 - [Another segment's block or file passed the checksums](bug-foreign-block.md)
+- [A foreign key that was added after DISABLE TRIGGER ALL was not enforced](bug-foreign-key-added-after-disable-trigger.md)
 - [A page server took no move after one copy had not fitted](bug-full-disk-mark-outlives-table.md)
 - [Full log disks were never truncated](bug-full-log-disks.md)
 - [`DROP TABLE` could not free a full page server disk](bug-full-page-server-disk.md)
+- [One scan worker with a full disk failed the queries of all](bug-full-scan-worker-fails-queries.md)
 - [A cancel through another gateway missed a waiting statement](bug-gateway-cancel-waiting-statement.md)
 - [A grant showed a relation's earlier definition](bug-grant-shows-earlier-definition.md)
 - [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
 - [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
 - [A node whose disk hung was shown as `up`](bug-hung-disk-shown-as-up.md)
+- [An uncommitted large `INSERT` blocked the other loads of its table](bug-idle-large-write-reserves-table.md)
 - [A log record could leave a table without the map of an index](bug-index-both-pending-and-used.md)
 - [An online index build beside TRUNCATE reported an internal id](bug-index-build-of-dropped-rows.md)
 - [A repeated `accept-data-loss --force` omitted its warning](bug-interrupted-force-warning.md)
+- [After `08007`, a session lacked the changes of its functions](bug-interrupted-routine-changes-session.md)
 - [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
 - [DDL of a large table ignored IntervalStyle](bug-interval-style-in-large-ddl.md)
 - [The recheck after a lock wait did not read a joined `UNION ALL` again](bug-joined-union-recheck.md)
@@ -231,6 +266,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`sidedb load` could stall commits through its temporary files](bug-load-command-dirty-pages.md)
 - [A load skipped a link without a target](bug-load-dangling-link.md)
 - [A load of a Delta Lake directory included removed rows](bug-load-delta-directory.md)
+- [A load of a compressed or Parquet file failed with "the file changed" after a loader died](bug-load-fails-after-helper-dies.md)
 - [A file that was rewritten during its decoding was published as a mixture](bug-load-file-rewritten.md)
 - [A load through one large loader stalled and exited with 75](bug-load-full-send-queue.md)
 - [An import directory with `[` in its path was skipped](bug-load-import-directory-as-pattern.md)
@@ -246,6 +282,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A load exited with 0 after its publish record was lost](bug-load-reports-lost-publish.md)
 - [`--encoding SJIS` turned NULLs into text](bug-load-shift-jis-backslash.md)
 - [Three small differences of loads from their documentation](bug-load-small-differences.md)
+- [A load stored a value that was cut off](bug-load-stores-truncated-value.md)
 - [A partition of a Delta Lake table was loaded with its removed rows](bug-load-table-subdirectory.md)
 - [Wildcards loaded the uncommitted output of a job](bug-load-uncommitted-files.md)
 - [Loads refused valid input](bug-load-valid-input-refused.md)
@@ -253,9 +290,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Row and table locks differed from PostgreSQL](bug-lock-differences.md)
 - [A long queue for one lock stalled the primary](bug-lock-queue-stalls-primary.md)
 - [A scan under a lock lacked the previous holder's commit](bug-lock-reply-before-durable-commit.md)
+- [FOR UPDATE returned a row that its select list had written](bug-locking-query-returns-written-row.md)
 - [Nodes kept state from before an accepted loss](bug-log-checkpoint-after-accepted-loss.md)
+- [After `accept-data-loss --force`, no primary could commit](bug-log-node-keeps-discarded-commit-position.md)
 - [One log node that missed an upgrade made the others look rolled back](bug-log-node-of-earlier-release.md)
 - [A recovering log node never freed its full disk](bug-log-repair-on-full-disk.md)
+- [One overloaded idle period ended a long night](bug-long-night-lost-its-table.md)
 - [Printing arrays of long numbers ignored timeouts](bug-long-number-conversion-timeout.md)
 - [Commands exited with 0 although their output was lost](bug-lost-command-output.md)
 - [Files that were lost under a running log node went unnoticed](bug-lost-log-files.md)
@@ -270,11 +310,17 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Defaults, views and type changes differed from PostgreSQL](bug-names-in-stored-definitions.md)
 - [A rollback through nested savepoints hid committed rows](bug-nested-savepoint-hides-rows.md)
 - [An older executable overwrote the log's control file](bug-newer-log-format.md)
+- [The night's loaded period left out most merges](bug-night-left-out-merges.md)
 - [Some booking nights had stalls of hundreds of milliseconds](bug-night-stalls.md)
 - [A log node that was reached under two names counted as a majority](bug-node-counted-twice.md)
 - [Nodes that outlived a restore kept the abandoned history](bug-nodes-outlive-restore.md)
+- [One commit closed all listeners, or stalled an event loop](bug-notifications-counted-for-each-listener.md)
+- [Notifications were not in the order of their commits](bug-notifications-out-of-commit-order.md)
+- [Object ids had no limit](bug-object-ids-without-limit.md)
 - [A page server that was over half full could not be rebuilt](bug-old-files-block-rebuild.md)
 - [ON CONFLICT DO NOTHING failed beside an index that was being dropped](bug-on-conflict-ignores-pending-index.md)
+- [One loader with a full disk failed every load that spills](bug-one-full-loader.md)
+- [One slow sample took a machine's network limit to its minimum](bug-one-slow-sample-cuts-a-limit.md)
 - [TRUNCATE and DROP could ignore an open portal](bug-open-portal-check-uses-old-plan.md)
 - [IN, BETWEEN and equal expressions differed from PostgreSQL](bug-operand-types-and-equal-expressions.md)
 - [A transaction with much DDL aborted the primary](bug-oversized-ddl-record.md)
@@ -291,19 +337,25 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A client with a long pipeline kept its locks after it disconnected](bug-pipelined-client-disconnect.md)
 - [A later error in a pipeline undid DISCARD ALL](bug-pipelined-discard-rolled-back.md)
 - [Window keys and array conversions ignored timeouts](bug-planning-ignores-timeout.md)
+- [PL/pgSQL converted the fields of the rows that it returned](bug-plpgsql-converts-returned-rows.md)
 - [Bind with Flush took no snapshot, and Execute refused a SCROLL cursor](bug-portal-snapshot-and-scroll.md)
 - [Prepared statements kept the old types of their literals](bug-prepared-literal-types.md)
 - [A transaction on the primary failed with `72000`](bug-primary-snapshot-too-old.md)
 - [A primary that reached no page server was never replaced](bug-primary-without-page-servers.md)
+- [The commit of a large write ignored timeouts and deadlocks](bug-publish-of-large-write-is-no-lock-wait.md)
 - [A load was published seconds after its command was killed](bug-publish-outlives-driver.md)
 - [A load waited without end beside overlapping transactions](bug-publish-starvation.md)
 - [A waiting publish held its table locks](bug-publish-table-locks.md)
 - [A publish waited for unrelated inserts and loads](bug-publish-unrelated-waits.md)
+- [WHEN query_canceled never caught](bug-query-canceled-is-never-caught.md)
+- [Each read of a queue's head passed a mass delete again](bug-queue-head-repeats-pass.md)
 - [The recheck after a lock wait skipped rows or kept old LATERAL values](bug-read-committed-recheck.md)
 - [A second reader restarted a recursive WITH query](bug-recursive-query-read-twice.md)
 - [Copies did not fit, and were never placed elsewhere](bug-redundancy-not-restored.md)
+- [A regclass literal of a trigger or a parameter followed its name](bug-regclass-literal-of-routine-follows-name.md)
 - [Statements that PostgreSQL runs failed with another SQLSTATE than 0A000](bug-regression-sqlstates.md)
 - [Renames and catalog lookups skipped privilege checks](bug-rename-privileges.md)
+- [A routine stored an enum label that had been renamed](bug-renamed-enum-label-in-variable.md)
 - [Sessions followed the old name of a renamed role](bug-renamed-role-in-sessions.md)
 - [Reordered log nodes made an intact node declare its disk lost](bug-reordered-log-nodes.md)
 - [A page server that missed a restore served the abandoned history](bug-repeated-term-after-restore.md)
@@ -314,10 +366,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A restart soon after a drop lost another table](bug-restart-after-drop.md)
 - [A resumed load kept sequence values that setval had released](bug-resumed-load-setval.md)
 - [A failover let the log exceed `log_retention_limit_bytes`](bug-retention-limit-after-failover.md)
+- [A revert brought back the rows of a load that had been reverted](bug-revert-restores-reverted-rows.md)
 - [A rolled-back log directory lost acknowledged commits](bug-rolled-back-log-directory.md)
 - [A rolled back restart advanced its sequence](bug-rolled-back-sequence-restart.md)
 - [A test of round trips failed for about one seed in 25](bug-round-trip-test-tail.md)
 - [`update` loads grew a row until the primary could not read it](bug-row-growth.md)
+- [After a large UPDATE, scans read the whole table row by row](bug-scan-after-large-update.md)
 - [Some aggregates had wrong results on scans](bug-scan-aggregate-translation.md)
 - [A long cast in a scan ignored cancel and timeout](bug-scan-cast-ignores-cancel.md)
 - [Closing a scan raced with its running tasks](bug-scan-close-races-with-tasks.md)
@@ -342,6 +396,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Interrupting planning could end the scan worker](bug-scan-planning-interrupt-in-noexcept.md)
 - [An outer join on a key ran as a nested loop](bug-scan-quadratic-outer-join.md)
 - [An outer range join that ended early never returned](bug-scan-range-join-hang.md)
+- [A congested network made distributed queries start again and again](bug-scan-recomputation-storm.md)
 - [A recursive scan that met a NaN failed with an internal error](bug-scan-recursion-nan.md)
 - [A join in a recursive query lost matches](bug-scan-recursive-join-filter.md)
 - [Several large DISTINCT aggregates failed instead of spilling](bug-scan-several-distinct-aggregates.md)
@@ -360,19 +415,25 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Session statements differed from PostgreSQL](bug-session-statement-differences.md)
 - [`node remove` killed another page server](bug-shared-data-directory.md)
 - [A directed simulation timed out in its set-up](bug-simulated-placement-timeout.md)
+- [One late answer of a loader stopped a build for 25 s](bug-slow-loader-loses-map-output.md)
 - [Slow log disks prevented elections and recovery](bug-slow-log-syncs.md)
 - [Volume snapshots across a load restored an unreadable table](bug-snapshots-across-load.md)
+- [A STABLE trigger of a cascade saw its statement's writes](bug-stable-trigger-of-cascade-sees-writes.md)
 - [Stale index entries failed a one-row query](bug-stale-entries-exceed-row-budget.md)
 - [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
 - [The statement cache grew without a bound](bug-statement-cache-memory.md)
 - [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
 - [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
+- [`status` reported a missing replica just after a page server was added](bug-status-misses-new-page-server.md)
+- [`status` showed no process for a node that restarted in place](bug-status-misses-restarting-process.md)
 - [A `CHECK` without an expression ended a loader](bug-stored-text-without-expression.md)
 - [Views of release 0.1.0 failed after the upgrade](bug-stored-views-after-upgrade.md)
 - [A subquery without an alias shifted the statements after it](bug-subquery-alias-offsets.md)
 - [Under systemd, bulk work competed with transactions as an equal](bug-systemd-scheduling-groups.md)
+- [A restored table had a valid check that its rows violated](bug-table-restore-trusts-function-check.md)
 - [`CREATE TABLESPACE` beside an edited statement ended the node](bug-tablespace-crashes-parser.md)
 - [The budget of bulk work accepted a p99 of more than twice the idle one](bug-tail-target-above-promise.md)
+- [A test could lose the ports of its stopped cluster](bug-test-clusters-share-ports.md)
 - [Frequent TRUNCATEs beside a snapshot stalled the page servers](bug-truncates-stall-page-servers.md)
 - [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
 - [A grant or password took effect before it was durable](bug-undurable-grant.md)
@@ -388,6 +449,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Two single-row inserts deadlocked](bug-upsert-lock-order.md)
 - [VALIDATE CONSTRAINT missed an orphan that changed its key](bug-validation-misses-moved-orphan.md)
 - [pg_get_viewdef failed or changed the meaning of a view](bug-view-definition-text.md)
+- [A view over a function of a table's rows followed that table's columns](bug-view-over-table-function.md)
 - [A view of a whole row depended on every column](bug-whole-row-view-dependency.md)
 - [RANGE frames with an offset in months differed near the end of a month](bug-window-frame-month-offset.md)
 - [Invalid window frames had the wrong SQLSTATE](bug-window-frame-sqlstate.md)

@@ -84,14 +84,20 @@ class Cluster:
             settings = [*SMALL_SETTINGS, *settings, *FORCED_SETTINGS]
             if "--scan-workers=0" in options:
                 settings = [setting for setting in settings if not setting.startswith("scan_worker.")]
-            node_count = sum(map(int, re.findall(r"--[a-z-]+s[= ](\d+)\b", " ".join(map(str, options)))))
-            port_count = BASE_PORT_COUNT + PORTS_PER_NODE * node_count
-            base_port = self.port_reservations.enter_context(reserve_ports(port_count))
-            options = [*options, f"--base-port={base_port}", *(f"--set={setting}" for setting in settings)]
+            options = [*self.reserve_base_port(options), *options, *(f"--set={setting}" for setting in settings)]
         run_program(self.executable, "cluster", "up", "--dir", self.directory, *options)
         status = self.get_status()
         self.primary_url = status["primary_url"]
         self.scan_url = status["scan_url"]
+
+    def reserve_base_port(self, options):
+        """Returns the further options of `cluster up`: none if options choose the ports."""
+        option_text = " ".join(map(str, options))
+        if "--base-port" in option_text:
+            return []
+        node_count = sum(map(int, re.findall(r"--[a-z-]+s[= ](\d+)\b", option_text)))
+        reservation = reserve_ports(BASE_PORT_COUNT + PORTS_PER_NODE * node_count)
+        return [f"--base-port={self.port_reservations.enter_context(reservation)}"]
 
     def stop(self):
         """Kills every process with SIGKILL."""
