@@ -191,6 +191,8 @@ those fixed limits show what a constant budget costs, and are no bound. The cont
 
 ## Next steps
 
+[The latency target](latency-target.md) has later nights and the answer to the first question. [The backlog rule](bug-backlog-not-detected.md) has changed too.
+
 1. Loads use a third of the cores that their weight allows, because [their build phase waits for the disk's limit](load-share-on-one-machine.md). Trace the moves of the large table, and give moves no floor. Split the small tables by their stored bytes, without memtables.
 2. The event loops of scan workers and loaders took 1 to 2 cores outside the budget. [Charging them](load-share-on-one-machine.md#charging-the-event-loops) gave loads nothing; whether it helps at the minimum limits is untested.
 3. A third of the nodes' samples in one profile, on a busy machine, were in the kernel's wake-up paths. Fewer, larger batches would also interrupt transactions less often.

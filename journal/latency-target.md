@@ -51,3 +51,31 @@ Transactions alone take 16 cores in the nodes, besides the client's. So bulk wor
 
 In the last, the slowest 1% waited 46 ms in the client's queue and 9 ms in the primary, while the sessions were 45 to 54% idle. So the client probably lacked CPU time or was
 saturated, which the primary cannot see. Nothing reserves cores for a client on the same machine.
+
+## Result
+
+6d92323e and 2cf5c4a7 ran on one host in this order, with default settings, two refreshes and idle periods of 10 s. Each used its own benchmark, so the older one's loaded period may end
+before some merges. Every row was checked, except in the prototype's night; no answer was wrong and no transaction failed. 2cf5c4a7 also has the changes of loads, scans and the
+primary since 6d92323e, so the difference is not the governor's alone.
+
+| Commit | Stolen cores | Ratio; of commits | p99 idle / loaded, ms | Refresh / with merges, thousand rows/s | Scans, million rows/s | Slowest query, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6d92323e | 0.02 | 1.71; 1.45 | 2.7 / 4.6 | 162 / 77 | 71 | 30 |
+| **2cf5c4a7** | 0.02 | 1.60; 1.64 | 2.9 / 4.6 | 292 / 88 | 96 | 24 |
+| 6d92323e | 0.25 | 1.13; 0.98 | 5.0 / 5.7 | 195 / 62 | 61 | 52 |
+| **2cf5c4a7** | 0.02 | 1.55; 1.41 | 3.1 / 4.7 | 217 / 99 | 90 | 24 |
+| 6d92323e | 0.01 | 1.38; 1.39 | 3.1 / 4.3 | 323 / 79 | 74 | 40 |
+| **2cf5c4a7** | 0.03 | 1.54; 1.39 | 3.2 / 4.9 | 343 / 126 | 92 | 32 |
+| Prototype: only loads pay 0.3 of their time off a core and weigh 27; 15 cores allowed; no rule for runnable threads | 0.02 | 1.58; 1.53 | 2.9 / 4.6 | 324 / 100 | 83 | 37 |
+| **2cf5c4a7** | 0.01 | 1.78; 1.77 | 2.8 / 5.0 | 295 / 121 | 96 | 31 |
+| Required | | 2 | | 550 | 60 | |
+
+The ratio held in four of four nights; there was no time for the fifth. The scans are above all three of the older commit. **The refresh misses by half, and its median lies within the older
+commit's range.** An interactive night of 2cf5c4a7 reached its timeout of 180 s in its last check, with a p99 of 8 to 17 ms for each 5 s of the output that was kept, and 7.2 ms when idle.
+
+**What stands in the way of the refresh.** 550,000 rows/s allow 7.3 s for each refresh.
+
+- The map phase took 4.8 to 8.8 s. Its 14 to 31 threads that were not paused got 1.6 to 2.1 cores, beside 3.1 to 5.2 for scans, on 11 to 14 allowed cores. It needs about 4.5 for 2.7 s.
+- The build took 3.3 to 9.9 s, at 158 to 296 MB/s of the disk's budget, and 11 to 18 of its threads were in a disk request or waited for one. It needs about 450 MB/s.
+- The one night with 18 allowed cores reached 459,000 rows/s, at a ratio of 2.02. The next thing to try is to withhold the scans' tokens while a load's threads wait for a core,
+  measured by the kernel's run-queue time instead of by time off a core.
