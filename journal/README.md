@@ -350,6 +350,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [WHEN query_canceled never caught](bug-query-canceled-is-never-caught.md)
 - [Each read of a queue's head passed a mass delete again](bug-queue-head-repeats-pass.md)
 - [The recheck after a lock wait skipped rows or kept old LATERAL values](bug-read-committed-recheck.md)
+- [A load that had rebuilt lost uploads failed while their second replica restarted](bug-rebuilt-load-aborts-during-restart.md)
 - [A second reader restarted a recursive WITH query](bug-recursive-query-read-twice.md)
 - [Copies did not fit, and were never placed elsewhere](bug-redundancy-not-restored.md)
 - [A regclass literal of a trigger or a parameter followed its name](bug-regclass-literal-of-routine-follows-name.md)

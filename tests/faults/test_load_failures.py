@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import time
 
 import pytest
 from support.cluster import run_psql, wait_until
@@ -305,6 +306,25 @@ def test_uploads_that_are_overwritten_while_all_replicas_are_down_are_built_agai
         for name in ["page-1", "page-2"]:
             cluster.start_node(name)
         blocker.rollback()
+        wait_for_load(load)
+    assert_rows(cluster, NEW_ROWS)
+
+
+def test_rebuilt_uploads_wait_for_a_replica_that_restarts(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2")
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, blocker):
+        wait_until(lambda: has_pending_publish(cluster, "new"), "a publish is pending")
+        for name in ["page-1", "page-2"]:
+            cluster.kill_node(name)
+        sealed_files = list_load_files(cluster)
+        for path in list_new_segments(cluster, old_files, "page-*"):
+            path.unlink()
+        cluster.start_node("page-1")
+        blocker.rollback()
+        wait_until(lambda: list_load_files(cluster) - sealed_files, "the uploads are built again")
+        time.sleep(1)  # the driver tries to seal them meanwhile
+        cluster.start_node("page-2")
         wait_for_load(load)
     assert_rows(cluster, NEW_ROWS)
 

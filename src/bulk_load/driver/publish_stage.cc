@@ -21,6 +21,8 @@ constexpr Duration kConfirmationInterval = 1s;
 constexpr size_t kMaximumKeyBoundBytes = 64;
 // The longest time for which the log or the primary may be unreachable.
 constexpr Duration kUnavailabilityTimeout = 60s;
+// A page server that has only restarted is back within this time.
+constexpr Duration kRestartTimeout = 15s;
 // Of the constraints, when only loaders can check a transaction's write: see ConflictChecker.
 constexpr int kMaximumCheckCount = 5;
 
@@ -156,8 +158,11 @@ class PublishStage {
   // were lost and rebuilt, a new seal would wait for that peer in turn; only an abort removes the old seal.
   Status end_load_if_blocked_by_seal(Status preparation, const Catalog& catalog) {
     const OpenLoad& load = *catalog.find_open_load(context_.load);
-    if (!preparation && !preparation.has_error(ErrorCode::kLoadNotSealed) && load.seal_lsn &&
-        load.seal.manifest_hash != manifest_hash_) {
+    const bool is_blocked = !preparation && !preparation.has_error(ErrorCode::kLoadNotSealed) && load.seal_lsn &&
+                            load.seal.manifest_hash != manifest_hash_;
+    const TimePoint now = get_monotonic_time();
+    blocked_seal_deadline_ = is_blocked ? std::min(blocked_seal_deadline_, now + kRestartTimeout) : TimePoint::max();
+    if (now >= blocked_seal_deadline_) {
       context_.end_load(make_error(ErrorCode::kLoadAborted, "sealed objects of load \"{}\" were lost, and {}",
                                    context_.options.label, preparation.get_error().message));
     }
@@ -271,6 +276,7 @@ class PublishStage {
   TimePoint repetition_time_;  // their start
   int outdated_check_count_ = 0;
   std::optional<TimePoint> unavailable_since_;
+  TimePoint blocked_seal_deadline_ = TimePoint::max();
 };
 
 }  // namespace
