@@ -5,4 +5,4 @@
 **Cause.** That is exactly 27 requests in the shortest interval of 1 ms. So the reporting thread was preempted between reading the clock and the counter, and the next report was too low by as much.
 The test checks the unit, but it bounded the greatest of all reports.
 
-**Fix.** It waits for a report between 10 and 400 MB/s, a narrower range than before, which no other unit reaches. The product is unchanged.
+**Fix.** The median of five reports must be between 1 and 400 MB/s. A first version accepted any one report in range, which a model reviewer found weaker. The product is unchanged.

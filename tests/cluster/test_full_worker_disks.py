@@ -4,6 +4,7 @@ import re
 
 import pytest
 from psycopg import errors
+from support.cluster import wait_until
 from support.loading import create_items_table, generate_items, read_rows, run_load, write_csv
 
 OPTIONS = ["--log-nodes=1", "--page-servers=1", "--standbys=0"]
@@ -81,8 +82,12 @@ def test_distributed_query_succeeds_beside_a_full_worker(create_cluster, coordin
     sql_port = int(cluster.get_node(coordinator)["address"].rpartition(":")[2]) + 2
     with cluster.connect_scan(host="127.0.0.1", port=sql_port) as scan:
         scan.execute("SET sidedb.distribution = always")
-        assert scan.execute(query).fetchone() == (row_count, row_count * 28 * 36)
-        assert cluster.get_node(coordinator)["metrics"]["abandoned_fragments"] > 0
+
+        def run_query_and_count_abandoned_fragments():
+            assert scan.execute(query).fetchone() == (row_count, row_count * 28 * 36)
+            return cluster.get_node(coordinator)["metrics"]["abandoned_fragments"]
+
+        wait_until(run_query_and_count_abandoned_fragments, "the full worker has received a fragment")
     reserve_whole_disk(cluster, "scan-1")
     with cluster.connect_scan() as scan, pytest.raises(errors.DiskFull, match="reserved_disk_bytes"):
         scan.execute("SET sidedb.distribution = always")

@@ -9,7 +9,7 @@ from support.cluster import run_cluster, wait_until
 from support.sql_results import run_simple_query
 
 LARGE_UPDATE = "UPDATE accounts SET balance = balance + 1"
-HANG_TIMEOUT = 100
+HANG_TIMEOUT = 30
 
 
 @pytest.fixture(scope="module")
@@ -60,14 +60,24 @@ def read_total_balance(connection):
     return connection.execute("SELECT sum(balance) FROM accounts").fetchone()[0]
 
 
-@pytest.mark.parametrize(
-    ("setting", "sqlstate"), [("lock_timeout = '100ms'", "55P03"), ("statement_timeout = '2s'", "57014")]
-)
-def test_publish_obeys_the_timeouts_of_its_statement(administrator, pool, sessions, setting, sqlstate):
+def test_publish_obeys_lock_timeout(administrator, pool, sessions):
     holder, large = sessions
     holder.execute("SELECT FROM accounts WHERE id = 2999 FOR UPDATE")
-    large.execute(f"SET {setting}")
-    assert pool.submit(run_simple_query, large, LARGE_UPDATE).result(HANG_TIMEOUT).sqlstate == sqlstate
+    large.execute(f"SET lock_timeout = '100ms'; BEGIN; {LARGE_UPDATE}")
+    assert pool.submit(run_simple_query, large, "COMMIT").result(HANG_TIMEOUT).sqlstate == "55P03"
+    holder.execute("ROLLBACK")
+    assert read_total_balance(administrator) == 0
+
+
+def test_publish_obeys_the_rest_of_statement_timeout(administrator, pool, sessions):
+    holder, large = sessions
+    holder.execute("SELECT FROM accounts WHERE id = 2999 FOR UPDATE")
+    # The timeout must be long enough for the statement itself.
+    for seconds in (1, 2, 4, 8, 16):
+        large.execute(f"ROLLBACK; SET statement_timeout = '{seconds}s'")
+        if run_simple_query(large, f"BEGIN; {LARGE_UPDATE}").sqlstate is None:
+            break
+    assert pool.submit(run_simple_query, large, "COMMIT").result(HANG_TIMEOUT).sqlstate == "57014"
     holder.execute("ROLLBACK")
     assert read_total_balance(administrator) == 0
 

@@ -76,7 +76,8 @@ def test_a_position_after_a_volume_snapshot_is_refused_after_its_restore(create_
     shutil.move(tmp_path / "snapshot", cluster.directory / "data")
     cluster.start()
     cluster.run_command("log accept-data-loss")
-    assert "lost or restored" in load_extract_after_commits(cluster, lost_lsn).stderr
+    result = load_extract_after_commits(cluster, lost_lsn)
+    assert result.returncode == 1 and "lost or restored" in result.stderr
     assert_table_rows(cluster, "t", ROWS_WITH_KEPT_COMMITS)
 
 

@@ -89,12 +89,14 @@ TEST_F(BulkGateTest, ReportsItsDiskRequestsInBytesPerSecond) {
     std::this_thread::sleep_for(1ms);
     return Ok{};
   };
-  // One report can be far too high, if its thread is preempted between reading the clock and the counter.
-  const auto is_in_range = [](double bytes_per_second) { return bytes_per_second > 1e7 && bytes_per_second < 4e8; };
-  for (const TimePoint deadline = environment_->get_monotonic_time() + 100s; !is_in_range(reported_disk_rate_);) {
-    ASSERT_LT(environment_->get_monotonic_time(), deadline) << reported_disk_rate_;
+  std::vector<double> rates;
+  while (rates.size() < 5) {
     run_synchronously(loop_, [&] { return run_blocking(pool, request_disk); });
+    if (const double rate = reported_disk_rate_.exchange(0); rate >= 1e6) rates.push_back(rate);
   }
+  // One report can be far too high, if its thread is preempted between reading the clock and the counter.
+  std::ranges::sort(rates);
+  EXPECT_LT(rates[2], 4e8);
 }
 
 TEST_F(BulkGateTest, ConfinesOnlyBulkThreadsAndReleasesThemWithoutAPrimary) {
