@@ -87,7 +87,11 @@ Task<NodeConditions> find_node_conditions(const ClusterSummary& summary) {
 
 Task<std::vector<std::string>> describe_full_disks(const ClusterSummary& summary) {
   std::vector<NodeConfig> nodes = summary.nodes;
-  std::erase_if(nodes, [&](const NodeConfig& node) { return !summary.statuses.at(node.name); });
+  std::erase_if(nodes, [&](const NodeConfig& node) {
+    const bool has_reserve =
+        node.role == Role::kPageServer || node.role == Role::kLoader || node.role == Role::kScanWorker;
+    return !has_reserve || !summary.statuses.at(node.name);
+  });
   std::vector<std::string> descriptions;
   const auto disks = co_await collect_answers(nodes, GetDiskReserve{});
   for (const auto& [name, disk] : disks) {

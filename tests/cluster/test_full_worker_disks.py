@@ -64,7 +64,9 @@ def test_status_names_each_node_below_its_reserve(create_cluster):
     result = cluster.run_command("status", "--check", check=False)
     assert result.returncode == 1
     reported_names = re.findall(r"(\S+) has \d+ bytes free on its disk; reserved_disk_bytes is", result.stderr)
-    assert sorted(reported_names) == sorted(node["name"] for node in cluster.get_status()["nodes"])
+    assert sorted(reported_names) == sorted(
+        node["name"] for role in ("page_server", "loader", "scan_worker") for node in cluster.list_nodes(role)
+    )
 
 
 @pytest.mark.parametrize("coordinator", ["scan-1", "scan-2"])
