@@ -4,50 +4,51 @@ Each section has the targets of one area of work, what was last measured and on 
 
 ## Bugs; the build
 
-**Open bugs remain,** among them wrong results. The README and `docs/known-issues.md` list them. No fix since 405b6710 has been timed.
+**Open bugs remain,** most of them at the limits. The README and `docs/known-issues.md` list them. The reproductions below ran once on 5fe1c1ca, beside CI.
 
 | Target | State |
 | --- | --- |
-| The worst known bugs: lost commits, privileges, wrong rows in routines, backups and restores | Each has a fix and a test. Its reproduction passed on the branch of its fix. One upgrade case was not run: it needs the executable of a3b7a83 |
-| Crashes and limits | Fixed: the known crashes, the gateway's memory, the limits of files and threads, and the row budget of functions. **Open:** most memory bounds, and a full disk of one worker |
-| A second check of the fixes | Model testers tried those of privileges, large statements, the gateway and routines. They found about 28 further bugs, 10 of them regressions of the statement views; three of those 10 are open. The fixes of the log's members, of the crash reports and of these regressions had **no second check** |
-| Recorded histories | No lost commit in 15 histories with 133,346 operations and 393 faults on a7003627 and 9f900957, nor in 5 on b95c427c. They used an extended checker that is not in the repository. One history of 03ffa788 had [a violation of serializability](bug-serializable-misses-rewritten-index-entry.md), which is **open** |
-| PostgreSQL's regression SQL | No crash in 244 files, after one fix. `python -m differential` still exits with 1. `DdlContext::get_table()` still aborts for a missing table; no statement is known to reach that |
+| The worst known bugs: lost commits, privileges, wrong rows in routines, backups and restores | 72 of 75 reproductions pass. Three could not run: they need the executable of a3b7a83, PgBouncer, and a JDBC client that did not start |
+| The other wrong answers | 36 of 37 pass. **Open:** uploads that the disks damage before the publish |
+| Crashes and limits | **24 of 43 pass,** one of them only after the change to the check of disk reserves. Open: 13 bounds of memory and descriptors, four kinds of blocking by locks, and two of availability |
+| A second check of the fixes | Model testers tried those of privileges, large statements, the gateway and routines, up to 6d92323e. **Nothing since 6d92323e has had one:** neither the speed changes nor about 50 fixes. Nor have the log's members and the crash reports |
+| Changed tests | A model read those since 6d92323e, and three earlier ones. Still **weaker** than before: `test_restart_after_loss.py` (no gateway or loader), the network bound of `StaysNearTheDemand`, and the governor's model, which mostly runs with a target of 125. `test_load_workers.py` and the overload test of `test_benchmark.py` may depend on scheduling |
+| Recorded histories | No lost commit in 20 histories up to b95c427c, with an extended checker that is not in the repository. The [violation of serializability](bug-serializable-misses-rewritten-index-entry.md) in one history of 03ffa788 has a reproduction of its inferred cause, and a fix. No new histories were recorded, apart from those of CI |
+| PostgreSQL's regression SQL | No crash in 244 files before 6d92323e; not run since. `python -m differential` then exited with 1 |
 | Data and archives of all four releases open | Tested in CI. The upgrade from 405b6710 is a full stop |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
-| CI in 15 minutes with warm caches | **Missed.** The cluster tests of 604e4ad8 alone took 1,118 s on a contended machine. See [build time](build-time.md) |
+| CI passes every time | **Missed.** Of four whole runs of the cluster tests since 6d92323e, two had one failure each. Both were bugs of the product: [a log node](bug-log-node-keeps-discarded-commit-position.md) and [a load](bug-rebuilt-load-aborts-during-restart.md). Both are fixed, but more such tests are likely |
+| CI in 15 minutes with warm caches | **Missed:** 17.5 minutes for 6d92323e, and 26 without caches. See [build time](build-time.md) |
 | Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
 | `make demo`, the planted bugs, and the whole suite under sanitizers | **Not run** on this code |
 
-Next, in order: that violation, then the memory bounds, the disks and descriptors of workers, and the locks of large writes, all in `docs/known-issues.md`. Then time the [statement views](statement-views.md),
-which are on the path of each statement with a routine, and add the extended history checker to the repository.
+Next, in order: test the speed changes under faults and overload. Then the memory bounds, beginning with a hot row's history on a page server, and the row locks of a large write's first attempt.
+Then add large statements, routines and backups to the history checker.
 
 Seven features are [patches](../bench/experiments/README.md), and not in the product: domains and `citext`, exported snapshots, portal catalogs, large writes after DDL, reading S3 on loaders, staged loads,
 and reverts by default. The figures below that name commits between 405b6710 and af1cf4d2 were measured with them.
 
 ## The night
 
-**The targets are not met.** They are for one 32-core machine, 20 million rows and 30,000 pipelined transactions/s, and must hold in one night.
+**The test scale meets four of its five targets, in one pair of nights. One machine misses the refresh, and interactive clients still break the promise.**
 
-| | Required | Goal | a3b7a83, one night | 7d965403 and 486a7ae0, four nights |
+| | 405b6710 | Required | Goal | Measured |
 | --- | --- | --- | --- | --- |
-| Stolen cores | | | 0.02 | 0.02, 0.14, 0.19, 0.67 |
-| Ratio | 1.5 | 1.25 | 1.54 | 1.44, 1.56, 1.81, 2.98 |
-| Loaded p99, ms | 4.5 | 3.5 | 4.3 | 4.2, 4.7, 5.5, 8.5 |
-| Worst 10 s over idle p99 | 2 | 1.5 | 1.9 | 1.8, 2.2, 2.9, 5.3 |
-| Refresh, million rows/s | 0.9 | 1.5 | 0.36 | 0.25, 0.22, 0.18, 0.22 |
-| The same with merges | 0.4 | 0.6 | 0.09 | 0.10, 0.09, 0.07, 0.07 |
-| Scans, million rows/s | 200 | 400 | 20 | 102, 47, 16, 16 |
-| Slowest query, s | 10 | 5 | 71 | 31, 60, 123, 106 |
+| [Test scale](night-time-table.md), 857a0562: ratio | 1.31 | 1.5 | 1.25 | 1.37; of commits 1.76, where 405b6710 had 1.30 |
+| The refreshes, s; their limit is 20-23 | 112, 84 | 40 | 25 | 32, 33 |
+| The map's tail, s | 15, 11 | 4 | 2 | Under 1 |
+| Scans, billion rows/s | 0.91 | 0.86 | 1.4 | 1.08, but 0.62 during the refreshes |
+| Slowest query, s | 58 | 50 | 25 | **83** |
+| [One machine](latency-target.md), pipelined, 2cf5c4a7: ratio | 1.27-2.70 | 2 in five of five | 1.25 | 1.54-1.78 in **four** of four |
+| Refresh, million rows/s | 0.13-0.27 | 0.55 | 1.05 | **0.22-0.34** |
+| Scans, million rows/s | 17-42 | 60 | 120 | 90-96 |
+| Interactive: ratio; refresh; scans | 16; 0.08; 7 | 2; 0.2; 20 | 1.5; 0.5; 60 | **No night finished.** A prototype had 3.87; 0.095; 15 |
 
-The nights are in the order of their stolen cores, and only the second [shared a machine](night-series.md) with that of a3b7a83. With [fixed limits](bulk-scheduling.md#the-limit), 0.48 million refreshed and
-123 million scanned rows/s took 9 cores and gave a ratio of 2.35. The required rates need about 16 cores at today's costs.
+The test scale's nights ran on the same machines. The final check of 857a0562's night ran, but its verdict was not saved. The one-machine figures of 405b6710 are from another host.
+A build with nothing beside it became **slower**, from 7-8 s to 10-12 s for 100 million rows; that is not traced.
 
-Two interactive nights (1.5; 9 ms; half the bulk rates) reached their timeouts; the smaller one refreshed about 60,000 rows/s.
-Not run with the token buckets: the ratio of 2 with `--setsid`, `--pin-snapshot`, `--kill-page-server`, twice the workers, 60,000/s,
-100 million rows and a second workload. On separate machines, only [one night with their first constants](real-size-night.md).
-
-Next: [why loads use few of their cores, and the moves of shards during a night](bulk-scheduling.md#next-steps). Then [cheaper scans and refreshes](night-scan-reads.md).
+Next: trace that build, and the first pass of query 5, which is the slowest query. On one machine, withhold the scans' tokens while a load's threads wait for a core.
+Then [the moves of shards during a night](bulk-scheduling.md#next-steps), and [cheaper scans and refreshes](night-scan-reads.md).
 
 ### The cost of scans and refreshes
 
@@ -82,7 +83,7 @@ takes a fortieth of the CPU for ranges of wide rows; [the gateway](busy-polling.
 
 Next steps:
 
-1. Time `cold_error_paths.patch` and link-time optimization. User code is 45% of an interactive transaction and flat, so only such changes can lower it.
+1. Apply `cold_error_paths.patch`, which [saves 2-8%](transaction-cpu.md) but has not run under sanitizers. Link-time optimization took over 66 GB. The fixes since 405b6710 cost a booking no CPU time.
 2. Multiplex the gateway's sessions over a few connections. That would spare the primary most of its system calls and wake-ups.
 3. The commit's tail is the one disk that three logs share. Try fewer, larger appends to the third log node.
 4. Wide rows: a miss still transfers the whole row, and an update logs it.
@@ -120,7 +121,8 @@ Next steps, in order:
 The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. One run of 405b6710 at that size took 324 s, beside only 12,000 bookings/s;
 [the time table](night-time-table.md) shows where the time goes.
 At [a tenth of the size](real-size-night.md), on 20 machines and with the faults, one night of 6d1107d5 had no wrong answer or failure, a refresh of 225 s and full redundancy after 88 s. It **missed**
-the slowest query (213 s), and other guests made its p99 ratio invalid. With 100 page servers the primary's machine did not carry 30,000 bookings/s, only 20,000.
+the slowest query (213 s), and other guests made its p99 ratio invalid. With 110 page servers and [forwarded reads](read-forwarding.md), the primary carries 30,000 bookings/s on a small table, but only while its host withholds under 0.8 cores.
+**No run at the real size is recorded since 405b6710.**
 
 These are runs of `bench/measure_growth.py` on a busy machine. The linked entries name their commits.
 
@@ -244,12 +246,9 @@ The README has a night's chart and the figures beside PostgreSQL. The pages on l
 
 Each of these failed once or twice, most on a machine whose host withheld much of its CPU time:
 
-- A cluster did not start, because another process took one of its ports. Not fixed.
 - `test_released_hold_of_a_load_ends_the_timeline`, on 9f900957. Not traced.
-- `test_volume_snapshots.py`: [the probable cause](bug-accepted-loss-waits-in-vain.md) is fixed.
 - `test_restart_after_loss.py` expected a restart of a gateway that probably had not read the log's term yet. It now expects only that of the scan worker.
-- `test_membership.py` met a warning about a node of another cluster in its output. It now skips that line.
-- `test_membership.py` saw two under-replicated shards while shards moved to servers that had just been added. Probably `status` had polled the nodes before those started; that was not
-  traced. The test is now **looser**: it fails only if two consecutive counts are above zero.
-- `test_rolling_upgrade.py` killed the former primary while that was restarting. The test now waits for it.
 - The expected failure of `test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows` passed, so it is no longer strict.
+
+These have a fix: [shared ports](bug-test-clusters-share-ports.md), [a restarting node's process](bug-status-misses-restarting-process.md), [a new page server's replicas](bug-status-misses-new-page-server.md),
+[a reported disk rate](bug-disk-rate-test-bounds-every-report.md), [a wait of `accept-data-loss`](bug-accepted-loss-waits-in-vain.md), and the two under "CI passes every time" above.
