@@ -300,6 +300,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Commands exited with 0 although their output was lost](bug-lost-command-output.md)
 - [Files that were lost under a running log node went unnoticed](bug-lost-log-files.md)
 - [A `MERGE` with `SET (a, b) = ...` ended the node](bug-merge-crashes-parser.md)
+- [A merged replica can keep the rows of released holds](bug-merged-run-keeps-rows-of-released-holds.md)
 - [Transactions filled a disk that had no room for a whole shard](bug-merges-on-half-full-disk.md)
 - [The migration steps depended on the source's output formats](bug-migration-output-formats.md)
 - [Settings were misread or wrongly refused](bug-misread-settings.md)

@@ -17,7 +17,7 @@ Each section has the targets of one area of work, what was last measured and on 
 | PostgreSQL's regression SQL | No crash in 244 files before 6d92323e; not run since. `python -m differential` then exited with 1 |
 | Data and archives of all four releases open | Tested in CI. The upgrade from 405b6710 is a full stop |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
-| CI passes every time | **Missed.** Of four whole runs of the cluster tests since 6d92323e, two had one failure each. Both were bugs of the product: [a log node](bug-log-node-keeps-discarded-commit-position.md) and [a load](bug-rebuilt-load-aborts-during-restart.md). Both are fixed, but more such tests are likely |
+| CI passes every time | **Missed.** Of five whole runs of the cluster tests from 6d92323e to 5867f737, three had one failure each, all bugs of the product. Those of [a log node](bug-log-node-keeps-discarded-commit-position.md) and [a load](bug-rebuilt-load-aborts-during-restart.md) are fixed. That of [a merge](bug-merged-run-keeps-rows-of-released-holds.md) is **open**, and its check may now fail. More such tests are likely |
 | CI in 15 minutes with warm caches | **Missed:** 17.5 minutes for 6d92323e, and 26 without caches. See [build time](build-time.md) |
 | Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
 | `make demo`, the planted bugs, and the whole suite under sanitizers | **Not run** on this code |
@@ -251,4 +251,4 @@ Each of these failed once or twice, most on a machine whose host withheld much o
 - The expected failure of `test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows` passed, so it is no longer strict.
 
 These have a fix: [shared ports](bug-test-clusters-share-ports.md), [a restarting node's process](bug-status-misses-restarting-process.md), [a new page server's replicas](bug-status-misses-new-page-server.md),
-[a reported disk rate](bug-disk-rate-test-bounds-every-report.md), [a wait of `accept-data-loss`](bug-accepted-loss-waits-in-vain.md), and the two under "CI passes every time" above.
+[a reported disk rate](bug-disk-rate-test-bounds-every-report.md), [a wait of `accept-data-loss`](bug-accepted-loss-waits-in-vain.md), and the first two under "CI passes every time" above.
