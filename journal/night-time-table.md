@@ -73,3 +73,55 @@ Nothing failed, and the final check passed. The ratio was 1.24, and redundancy r
 - Its client polled every busy socket for each arrival. With epoll, its machine's share for the benchmark fell from 40% to 22%, on different machines.
 - Loading the table takes 140 s, the expected answers 40 s and the final check 95-130 s. The check costs about 8 µs of worker CPU time a row.
 - **Wrong guess.** That a faster generator would shorten a night. It takes 1.4 µs a row, and writing the files takes twice as long again.
+
+## The real size
+
+**Question.** Does the night pass with 6 billion rows, 30,000 bookings/s and faults, and how long does its refresh of 1.2 billion rows take?
+
+**One night of 5fe1c1ca** on 166 virtual machines with 450 cores, for 205 core-hours: 110 page servers of 2 cores, 50 worker hosts of 4 with 200 loaders and 50 scan workers, a primary, a standby and a client of 8, and 3 log nodes of 2.
+It had 40 analysts, 2,048 connections and default settings, apart from threads and memory. The 8-core machines and the log nodes were the fastest of 5 and of 15 in a probe; the others were taken as they came. Metrics were sampled every 2 s.
+
+During the refresh, 10 loaders were killed after 26 s, a log node after 41 s, 10 more loaders after 76 s, and a page server after 85 s. Each loader was on another host. Only the log node was started again, 30 s later.
+
+The night of 405b6710 had other machines, only 160 worker cores, 12,000 bookings/s and no fault during its refresh. So the columns are not a paired comparison.
+
+| | 5fe1c1ca | 405b6710 |
+| --- | --- | --- |
+| Answers | **All checked, every row included; none wrong.** No transaction, query or load failed | No row was compared |
+| Bookings/s while loaded | **29,997** | 12,000 offered |
+| **The refresh, s** (required 240, goal 150) | **137** | 324 |
+| Its limit, s: the loaders' CPU time on half of the worker cores | 73, from 7,314 core-seconds | 121 |
+| The network's limit alone | 10 s: 307 GB of uploads at the measured 29 GB/s | 27 s, with the shuffle |
+| Map: half, 90% and all worker hosts finished, s | 34, 56, 57 | 88, 127, 190 |
+| Worker hosts until that 90% | Loaders 40%, scans 30%, tunnel and kernel 14%, stolen 5%, idle 11%; disk busy 8% | Loaders 28%, scans 27%, idle 25% |
+| Why the last were last | A fault. They are the 10 hosts that lost a loader, and mapped its input again with the other three. The other 40 had finished after 41 s | Stolen CPU time, and scans |
+| Build: half, 90% and all worker hosts, s | 69, 72, 73 | 116, 134, 134 |
+| Worker hosts then | Loaders 20%, scans 34%, tunnel and kernel 26%, stolen 8%, idle 13%; disk busy 8% | Loaders 18%, scans 38%, idle 14% |
+| Page hosts then | SideDB 20%, tunnel and kernel 21%, stolen 8%, idle 50%; disk busy 12% | Idle 57% |
+| What the build waited for | A fault. It nearly **stood still for 30 s** until the output of the second 10 loaders had been mapped again | Tasks without work |
+| Plan, seal and publish, s | 2.8, 1.9, 2.5 | Seal and publish 3.5 |
+| Merges once the old queries had ended | 51 s for 51 GB; 0.8 GB followed the loaded period | |
+| Scans, billion rows/s: the loaded period; during the refresh | 3.0; 2.2 | 1.4; 0.7 |
+| Queries: median; slowest, s | 57; **215** | 99; 576 |
+| Transactions, p50 / p99, ms: idle before; loaded; idle after | 19 / 60; 24 / 136; 36 / 205 | 23 / 110; up to 174 / 15,700 |
+| **Ratio;** the same until the publish; the worst 10 s, ms | **2.27, a miss;** 1.86; 333 | |
+| Commit p99, ms: idle; loaded; ratio | 28.7; 42.0; **1.46** | |
+| The slowest 1% waited for, ms | The client's queue 131, page reads 42, the log 12 | The client's queue |
+| Stolen while loaded: the primary; log nodes; page hosts' median and worst; worker hosts' | 4%; 8-12%; 6% and 46%; 5% and 17% | |
+| A relay that does no work, at the start of the initial load | p99 59 ms; commit p99 33 | 42; 23 |
+| Full redundancy after the page server's loss | 31 s | 77 s |
+| The restarted log node | **Still recovering when the bookings ended, after 5 minutes** | |
+
+Loading the table took 452 s, the expected answers 95 s and the final check 305 s.
+
+### What stands in the way
+
+- **A restarted log node does not catch up beside 30,000 bookings/s.** The log grew by 14.5 MB/s, and the node received about 15, so it stayed 450-590 MB behind.
+  It became active 30 s after the bookings had stopped, at 18 MB/s. Until then commits needed both other nodes, and the loss of either would have stopped them. No data was at risk, since it neither votes nor acknowledges meanwhile.
+  With 8,000 bookings/s and 8 page servers, it recovered within seconds. The cause is not traced. Its peers' hosts have 2 cores and serve 110 readers; the three log hosts were 25% idle on average.
+- **The ratio.** The median second's p99 was 57-65 ms in the loaded phases, against 46 before them. Short backlogs in the client made the period's p99. The worst 15 s, with up to 376 ms, fell into the merges, while the primary lost 17% of its CPU time.
+  The second idle period had the same loss and a p99 of 205 ms without any load or scan. So the run does not separate bulk work from stolen CPU time and from the missing log node. But bulk work did not fall to its floor in those 15 s: page servers still sent 4.6 GB/s to scans.
+- **Lost loaders cost about 45 of the 137 s:** 15 in the map and 30 in the build. Only the loaders of one host can read its input, and no partition can be built without every split.
+  By calculation, mapping the lost output again needs 12 s. The first of it appeared 18 s after the kill, and that delay is not traced.
+- **The slowest query misses 2 minutes.** After the publish, worker hosts were 25% idle and page hosts 61%, while each scan worker's one event loop was always runnable and took 29% of its CPU time. Which query was slowest is not recorded.
+- **Three worker hosts reached their disk reserve,** with 1.1-1.2 GB free. No query failed. On 405b6710, 22 of 26 runs of query 3 did in that state.

@@ -36,6 +36,7 @@ def test_booking_night_succeeds_and_can_be_repeated(create_cluster, tmp_path):
             cluster.run_command("bench booking-night", *SMALL_NIGHT, *options, "--report", report).stdout
         )
         assert figures["wrong_answers"] == figures["failed_transactions"] == figures["failed_queries"] == 0
+        assert figures["failed_loads"] == 0
         for name in (
             "achieved_rate",
             "loaded_p99_ms",
