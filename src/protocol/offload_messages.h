@@ -69,18 +69,19 @@ struct RunOffloadedQuery {
   OffloadedQuery query;
   uint64_t maximum_row_count = 0;
   uint64_t maximum_bytes = 0;
+  uint64_t statement_id = 0;
 };
 
-// Returns the next rows of a query's result, and none after the last. The query ends when the connection closes.
+// Returns the next rows of a query's result, and none after the last. The query ends with its statement.
 struct FetchOffloadedRows {
   static constexpr std::string_view kMethod = "scan_worker.fetch_offloaded_rows";
   using Response = OffloadedRows;
-  uint64_t stream_id = 0;
-  std::optional<OffloadedQuery> query;  // only in the first request of stream_id
+  uint64_t statement_id = 0;
+  std::optional<OffloadedQuery> query;  // only in the first request of statement_id
 };
 
 // Runs a load of the query's result up to its publish, and returns the number of rows. The load then waits for
-// PublishQueryLoad, and aborts if this request's connection closes first.
+// PublishQueryLoad, and aborts if its statement ends first.
 struct PrepareQueryLoad {
   static constexpr std::string_view kMethod = "scan_worker.prepare_query_load";
   using Response = uint64_t;
@@ -91,6 +92,14 @@ struct PrepareQueryLoad {
   std::string label;
   bool is_corrected = false;  // see BeginLoad
   Term term;                  // of the primary
+  uint64_t statement_id = 0;
+};
+
+// A statement also ends when the connection of its first request closes.
+struct EndOffloadedStatement {
+  static constexpr std::string_view kMethod = "scan_worker.end_offloaded_statement";
+  using Response = Ok;
+  uint64_t statement_id = 0;
 };
 
 struct PublishQueryLoad {

@@ -69,6 +69,13 @@ def wait_for_page_server(cluster, node_name, metric):
     )
 
 
+def wait_for_active_queries(cluster, query_count):
+    wait_until(
+        lambda: cluster.get_node("scan-1")["metrics"].get("active_queries") == query_count,
+        f"scan-1 runs {query_count} statements",
+    )
+
+
 def create_and_drop_wide_tables(connection, table_count):
     connection.execute(f"CREATE TABLE template ({', '.join(f'c{index} int' for index in range(1000))})")
     for _ in range(table_count):
@@ -176,10 +183,9 @@ def test_window_hold_keeps_other_tables_out_of_checkpoints(start_cluster, connec
     check_limit("checkpoint_bytes", (cluster.directory / "data/page-1/checkpoint").stat().st_size, 200_000)
 
 
-@expect_exceeded_limit("each offloaded statement opens two connections of its own")
 def test_offloaded_statements_share_descriptors(start_cluster, connect):
     statement_count = 16
-    cluster = start_cluster(scan_worker_count=1)
+    cluster = start_cluster("primary.thread_count=1", scan_worker_count=1)
     connect(cluster).execute("CREATE TABLE numbers AS SELECT generate_series(1, 5000) AS n")
     sessions = [connect(cluster) for _ in range(statement_count)]
     descriptor_directory = f"/proc/{cluster.get_node('primary-1')['pid']}/fd"
@@ -188,11 +194,14 @@ def test_offloaded_statements_share_descriptors(start_cluster, connect):
     initial_count = len(os.listdir(descriptor_directory))
     for session in sessions:
         session.pgconn.send_query(b"SELECT max(a.n # b.n # c.n) FROM numbers a, numbers b, numbers c")
-    wait_until(
-        lambda: cluster.get_node("scan-1")["metrics"].get("active_queries") == statement_count,
-        f"scan-1 runs {statement_count} statements",
-    )
+    wait_for_active_queries(cluster, statement_count)
     check_limit("the count of new descriptors", len(os.listdir(descriptor_directory)) - initial_count, 8)
+
+    for session in sessions[1:]:
+        session.cancel()
+    wait_for_active_queries(cluster, 1)
+    sessions[0].pgconn.consume_input()
+    assert sessions[0].pgconn.is_busy()
 
 
 def test_listener_receives_a_large_transaction_beside_many_listeners(start_cluster, connect):

@@ -1,6 +1,6 @@
 #include "pgwire/activity/cluster_sessions.h"
 
-#include "runtime/rpc.h"
+#include "runtime/shared_channel.h"
 
 namespace sidedb {
 namespace {
@@ -17,8 +17,8 @@ std::vector<const NodeConfig*> list_endpoint_nodes(const ClusterConfig& cluster)
 
 template <typename Request>
 Task<Result<typename Request::Response>> call_endpoint_node(const NodeConfig& node, Request request, Duration timeout) {
-  RpcChannel channel(node.get_rpc_address());
-  co_return co_await channel.call(request, timeout);
+  const std::shared_ptr<RpcChannel> channel = acquire_shared_channel(node.get_rpc_address());
+  co_return co_await channel->call(request, timeout);
 }
 
 template <typename Request>
@@ -61,8 +61,8 @@ Task<ClusterSessions> list_cluster_sessions(const ClusterConfig& cluster) {
 }
 
 Task<Result<bool>> signal_session(const ClusterConfig& cluster, const SessionActivity& session, bool terminates) {
-  RpcChannel channel(cluster.find_node(session.node)->get_rpc_address());
-  co_return co_await channel.call(SignalSession{session.process_id, session.session_start, terminates}, kSignalTimeout);
+  return call_endpoint_node(*cluster.find_node(session.node),
+                            SignalSession{session.process_id, session.session_start, terminates}, kSignalTimeout);
 }
 
 }  // namespace sidedb

@@ -6,7 +6,6 @@
 #include "primary/publish/load_corrector.h"
 #include "primary/session.h"
 #include "runtime/detachable_section.h"
-#include "runtime/watched_call.h"
 
 namespace sidedb {
 namespace {
@@ -63,13 +62,12 @@ Task<Result<OffloadedRows>> SessionOffload::run_query(RunOffloadedQuery request)
 
 Task<Status> SessionOffload::stream_query(OffloadedQuery query, RowsConsumer consume_rows) {
   WorkerConnection connection;
-  FetchOffloadedRows request{get_environment().draw_random(), std::move(query)};
+  FetchOffloadedRows request{.query = std::move(query)};
   SIDEDB_CO_ASSIGN(OffloadedRows rows, co_await call_any_worker(request, connection));
   request.query.reset();
   while (!rows.messages.empty()) {
     SIDEDB_CO_TRY(co_await consume_rows(rows));
-    const auto response = start_task(connection.channel->call(request, kWatchedCallTimeout));
-    Result<OffloadedRows> next_rows = co_await wait_for_worker(*connection.worker, response);
+    Result<OffloadedRows> next_rows = co_await wait_for_worker(*connection, connection->start_call(request));
     if (!next_rows && is_node_failure(next_rows.get_error())) {
       co_return Error{ErrorCode::kSerializationFailure, "the scan worker of a large result has failed",
                       next_rows.get_error().message, "Retry the statement."};
@@ -147,8 +145,8 @@ Task<Status> SessionOffload::commit_prepared_load() {
 
 Task<Status> SessionOffload::publish_load() {
   WorkerConnection& connection = load_->connection;
-  const auto response = start_task(connection.channel->call(PublishQueryLoad{load_->label}, kWatchedCallTimeout));
-  const Future<Status> outcome = start_task(wait_for_worker(*connection.worker, response));
+  const auto response = connection->start_call(PublishQueryLoad{load_->label});
+  const Future<Status> outcome = start_task(wait_for_worker(*connection, response));
   PublishWait wait(session_.shared_, session_.owner_, load_->table, load_->label, load_->timeouts);
   const Status status = co_await wait.wait_for_outcome(outcome, load_->wait_status);
   if (close_load() || status) co_return Ok{};
@@ -192,15 +190,13 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
   const uint64_t first_index = get_environment().draw_random() >> 1;
   for (size_t i = 0; i < workers.size(); ++i) {
     const NodeConfig& worker = *workers[(first_index + i) % workers.size()];
-    connection.worker = &worker;
-    connection.channel.emplace(worker.get_bulk_address());
+    request.statement_id = connection.emplace(worker).get_id();
     // A failed worker may still have its label open. Without a PublishQueryLoad, that load can only abort.
     if constexpr (std::is_same_v<Request, PrepareQueryLoad>) {
       load_->label = request.label = generate_load_label();
       if (corrector_) session_.shared_.load_correctors.set_label(corrector_, request.label);
     }
-    auto result = co_await wait_for_worker(worker, start_task(connection.channel->call(request, kWatchedCallTimeout)),
-                                           &crashed_workers);
+    auto result = co_await wait_for_worker(*connection, connection->start_call(request), &crashed_workers);
     if (result || !is_node_failure(result.get_error())) co_return result;
     failure = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);
   }
@@ -208,13 +204,15 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
 }
 
 template <typename Response>
-Task<Result<Response>> SessionOffload::wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response,
+Task<Result<Response>> SessionOffload::wait_for_worker(WorkerStatement& statement, Future<Result<Response>> response,
                                                        CrashedWorkers* crashed_workers) {
   // The time must not count as the latency of a transaction, which would throttle the workers further.
   const TracedWait wait(session_.owner_.get_trace(), DelayCause::kClient);
   const Duration interval = session_.get_row_lock_count() > 0 ? kLockWaiterCheckInterval : kInterruptCheckInterval;
-  co_return co_await wait_while_responsive(
-      worker, std::move(response), interval, [this] { return check_may_wait(); }, crashed_workers);
+  Result<Response> result = co_await wait_while_responsive(
+      statement.get_worker(), std::move(response), interval, [this] { return check_may_wait(); }, crashed_workers);
+  if (!result && is_node_failure(result.get_error())) statement.retire_connection();
+  co_return result;
 }
 
 }  // namespace sidedb

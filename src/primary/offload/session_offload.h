@@ -2,12 +2,11 @@
 #pragma once
 
 #include "primary/engine_state.h"
-#include "runtime/rpc.h"
+#include "primary/offload/worker_statement.h"
 #include "sql/offload/offload_service.h"
 
 namespace sidedb {
 
-class CrashedWorkers;
 class Session;
 
 // The session destroys it when its transaction ends.
@@ -35,10 +34,7 @@ class SessionOffload final : public OffloadService {
   void discard_prepared_load() override { std::ignore = close_load(); }
 
  private:
-  struct WorkerConnection {
-    const NodeConfig* worker = nullptr;
-    std::optional<RpcChannel> channel;
-  };
+  using WorkerConnection = std::optional<WorkerStatement>;
   struct QueryLoad {
     std::string label;
     MapId table;
@@ -58,7 +54,7 @@ class SessionOffload final : public OffloadService {
   Task<Result<typename Request::Response>> call_any_worker(Request& request, WorkerConnection& connection);
   // Waits for response as long as the worker answers status requests.
   template <typename Response>
-  Task<Result<Response>> wait_for_worker(const NodeConfig& worker, Future<Result<Response>> response,
+  Task<Result<Response>> wait_for_worker(WorkerStatement& statement, Future<Result<Response>> response,
                                          CrashedWorkers* crashed_workers = nullptr);
 
   Session& session_;

@@ -1,5 +1,6 @@
 #include "scan/offload/offload_handlers.h"
 
+#include "common/weak_cache.h"
 #include "scan/offload/message_buffer.h"
 #include "scan/offload/offloaded_statement.h"
 #include "scan/offload/query_loads.h"
@@ -40,14 +41,32 @@ Task<Result<OffloadedRows>> run_query(ScanServices services, RunOffloadedQuery r
   co_return OffloadedRows{result.take_messages()};
 }
 
+// By statement_id: whether the primary has ended the statement.
+using EndFlags = WeakCache<uint64_t, bool>;
+
+// The DisconnectCheck that handler gets is also true after the EndOffloadedStatement of its request.
+template <typename Request>
+void add_statement_handler(RpcServer& server, const std::shared_ptr<EndFlags>& end_flags, auto handler) {
+  server.add_handler<Request>([end_flags, handler](Request request, const DisconnectCheck& is_disconnected) {
+    const auto has_ended =
+        end_flags->find_or_create_value(request.statement_id, [] { return std::make_shared<bool>(false); });
+    return handler(std::move(request), [has_ended, is_disconnected] { return *has_ended || is_disconnected(); });
+  });
+}
+
 }  // namespace
 
 void add_offload_handlers(RpcServer& server, const ScanServices& services) {
-  server.add_handler<RunOffloadedQuery>(std::bind_front(run_query, services));
-  server.add_handler<FetchOffloadedRows>(
-      std::bind_front(&QueryStreams::fetch_rows, std::make_shared<QueryStreams>(services)));
+  const auto end_flags = std::make_shared<EndFlags>();
+  server.add_handler<EndOffloadedStatement>([end_flags](EndOffloadedStatement request) -> Task<Status> {
+    if (const auto has_ended = end_flags->find_value(request.statement_id)) *has_ended = true;
+    co_return Ok{};
+  });
+  add_statement_handler<RunOffloadedQuery>(server, end_flags, std::bind_front(run_query, services));
+  add_statement_handler<FetchOffloadedRows>(
+      server, end_flags, std::bind_front(&QueryStreams::fetch_rows, std::make_shared<QueryStreams>(services)));
   const auto loads = std::make_shared<QueryLoads>(services);
-  server.add_handler<PrepareQueryLoad>(std::bind_front(&QueryLoads::prepare_load, loads));
+  add_statement_handler<PrepareQueryLoad>(server, end_flags, std::bind_front(&QueryLoads::prepare_load, loads));
   server.add_handler<PublishQueryLoad>(std::bind_front(&QueryLoads::publish_load, loads));
 }
 

@@ -18,15 +18,15 @@ Task<Result<OffloadedRows>> QueryStreams::fetch_rows(FetchOffloadedRows request,
   if (request.query) {
     const auto query = std::make_shared<RunningQuery>(services_, is_disconnected);
     SIDEDB_CO_TRY(co_await query->statement.prepare_query(*std::move(request.query)));
-    if (!queries_.emplace(request.stream_id, query).second)
-      co_return make_error(ErrorCode::kProtocolViolation, "stream {} exists already", request.stream_id);
+    if (!queries_.emplace(request.statement_id, query).second)
+      co_return make_error(ErrorCode::kProtocolViolation, "stream {} exists already", request.statement_id);
     query->formats.assign(query->statement.get_columns().size(), WireFormat::kBinary);
     query->result.emplace(DataRowEncoder{query->statement.get_columns(), query->formats}, query->statement);
-    spawn(remove_after_disconnect(request.stream_id, std::move(is_disconnected)));
+    spawn(remove_after_disconnect(request.statement_id, std::move(is_disconnected)));
   }
-  const auto entry = queries_.find(request.stream_id);
+  const auto entry = queries_.find(request.statement_id);
   if (entry == queries_.end() || entry->second->is_reading)
-    co_return make_error(ErrorCode::kUnavailable, "stream {} is not open for a fetch", request.stream_id);
+    co_return make_error(ErrorCode::kUnavailable, "stream {} is not open for a fetch", request.statement_id);
   const std::shared_ptr<RunningQuery> query = entry->second;
   query->is_reading = true;
   Result<std::string> messages = co_await query->result->read_messages();
