@@ -135,10 +135,19 @@ def depends_on_plan(reference, statement, expected, actual):
     return any(project_rows(rows, stable_indexes) == project_rows(actual.rows, stable_indexes) for rows in results)
 
 
+def calls_function_with_explain(reference, statement):
+    names = run_statement(
+        reference, f"SELECT proname FROM pg_proc WHERE oid >= {FIRST_USER_OID} AND prosrc ~* '\\mexplain\\M'"
+    ).rows
+    return not {name.decode() for (name,) in names}.isdisjoint(statement.list_words())
+
+
 def find_unspecified_cause(reference, statement, expected, actual):
     """The name of the rule that explains why the rows of actual differ from those of expected, or None."""
     if not VOLATILE_FUNCTIONS.isdisjoint(statement.list_words()):
         return "volatile function"
+    if calls_function_with_explain(reference, statement):
+        return "text of a plan"
     if are_equal_within_rounding(statement, expected, actual):
         return "rounding of a floating-point aggregate"
     if not statement.is_read_only_query():

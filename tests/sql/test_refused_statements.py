@@ -38,3 +38,9 @@ def test_tablespace_beside_a_subquery_without_an_alias_is_parsed(cluster, endpoi
 def test_create_table_as_takes_parameters(cluster):
     with cluster.connect_primary() as connection:
         assert connection.execute("CREATE TABLE from_parameter AS SELECT %s AS id", [1]).rowcount == 1
+
+
+@pytest.mark.xfail(strict=True, raises=errors.InvalidObjectDefinition, reason="the operator is stable for all types")
+def test_generated_column_concatenates_an_integer(cluster):
+    with cluster.connect_primary() as connection, connection.transaction(force_rollback=True):
+        connection.execute("CREATE TABLE labels (id int, label text GENERATED ALWAYS AS (id || ' s') STORED)")

@@ -15,6 +15,7 @@ UNSUPPORTED_STATEMENTS = {
     "CREATE TABLE u (a macaddr)": "macaddr",
     "CREATE TABLE u (a jsonb PRIMARY KEY)": "jsonb",
     "CREATE INDEX ON t USING hash (b)": "hash",
+    "CREATE TABLE u (a int[]); UPDATE u SET a[1:2] = '{1,2}'": "slice",
     "CREATE SEQUENCE s CYCLE": "CYCLE",
     "SELECT * FROM pg_stat_bgwriter": "system catalog",
     "SELECT b AS x, b AS y FROM t GROUP BY ROLLUP (x, y)": "grouping sets",

@@ -45,13 +45,15 @@ Result<ExpressionPointer> bind_element_assignment(BindContext& context, ClauseBi
   const SqlType type = array->type;
   if (!is_array_type(type.id))
     return make_unsupported_error(fmt::format("an assignment to a part of type {}", format_type_name(type.id)));
+  for (const ParseNode* subscript : subscripts) {
+    if (subscript->node_case != PG_QUERY__NODE__NODE_A_INDICES || subscript->a_indices->is_slice != 0)
+      return make_unsupported_error("an assignment to a slice or a field");
+  }
   if (!element) return make_unsupported_error("DEFAULT for an array element");
   SIDEDB_ASSIGN(element, context.coerce_for_assignment(std::move(element), {get_element_type(type.id), type.modifier},
                                                        "the array element"));
   ExpressionList arguments = {std::move(array), std::move(element)};
   for (const ParseNode* subscript : subscripts) {
-    if (subscript->node_case != PG_QUERY__NODE__NODE_A_INDICES || subscript->a_indices->is_slice != 0)
-      return make_unsupported_error("an assignment to a slice or a field");
     SIDEDB_ASSIGN(const ExpressionPointer index, binder.bind_expression(*subscript->a_indices->uidx));
     SIDEDB_ASSIGN(arguments.emplace_back(),
                   context.coerce_for_assignment(index, {TypeId::kInteger}, "array subscript"));

@@ -12,6 +12,11 @@
 namespace sidedb {
 namespace {
 
+TypeId get_variadic_element_type(TypeId array_type) {
+  if (array_type == TypeId::kAnyArray) return TypeId::kAnyElement;
+  return array_type == TypeId::kAnyCompatibleArray ? TypeId::kAnyCompatible : get_element_type(array_type);
+}
+
 // A routine as one call could use it.
 struct RoutineCandidate {
   UserObjectPointer object;
@@ -24,7 +29,7 @@ struct RoutineCandidate {
     for (const size_t position : positions) {
       const TypeId type = parameters[position]->type.id;
       const bool is_collected = collects_arguments && position + 1 == parameters.size();
-      types.push_back(!is_collected ? type : type == TypeId::kAnyArray ? TypeId::kAnyElement : get_element_type(type));
+      types.push_back(is_collected ? get_variadic_element_type(type) : type);
     }
     return types;
   }
@@ -110,13 +115,18 @@ Result<ExpressionPointer> bind_parameter_default(BindContext& context, const Rou
   SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(parameter.default_expression));
   const auto stored_scope = context.enter_view();
   SIDEDB_ASSIGN(ExpressionPointer value, ExpressionBinder(context, {"DEFAULT"}).bind_expression(parsed.get_node()));
-  if (is_polymorphic_type(parameter.type.id)) return context.resolve_unknown_type(std::move(value));
+  if (is_polymorphic_type(parameter.type.id)) return value;
   return context.coerce_for_assignment(std::move(value), parameter.type, "the default");
 }
 
 // Coerces arguments, and returns one value for each of candidate.parameters.
-Result<ExpressionList> complete_arguments(BindContext& context, const RoutineCandidate& candidate,
-                                          ExpressionList arguments) {
+Result<ExpressionList> complete_arguments(BindContext& context, RoutineCandidate candidate, ExpressionList arguments) {
+  // A default of a polymorphic parameter takes part in resolving the types, like an argument.
+  for (size_t i = 0; i < candidate.parameters.size(); ++i) {
+    if (std::ranges::count(candidate.positions, i) > 0) continue;
+    SIDEDB_ASSIGN(arguments.emplace_back(), bind_parameter_default(context, *candidate.parameters[i]));
+    candidate.positions.push_back(i);
+  }
   const Function signature{.parameter_types = candidate.list_argument_types()};
   const std::vector<TypeId> types = list_expression_types(arguments);
   ExpressionList values(candidate.parameters.size());
@@ -132,10 +142,6 @@ Result<ExpressionList> complete_arguments(BindContext& context, const RoutineCan
                                      .type = {array_type},
                                      .arguments = std::move(arguments),
                                      .function = &FunctionRegistry::get_instance().get_function(kArrayFunction)});
-  }
-  for (size_t i = 0; i < values.size(); ++i) {
-    if (values[i]) continue;
-    SIDEDB_ASSIGN(values[i], bind_parameter_default(context, *candidate.parameters[i]));
   }
   return values;
 }

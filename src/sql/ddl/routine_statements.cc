@@ -10,6 +10,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/ddl/user_object_statements.h"
 #include "sql/ddl/view_definition.h"
+#include "sql/functions/overload_resolution.h"
 #include "sql/parser/expression_text.h"
 #include "sql/routines/routine_execution.h"
 #include "sql/routines/routine_types.h"
@@ -38,7 +39,7 @@ Result<RoutineParameter> read_routine_parameter(const DdlContext& context, const
   if (node.arg_type->setof != 0 || parameter.type.id == TypeId::kVoid || parameter.type.id == kTriggerType)
     return make_routine_error("a parameter cannot be a set, void or a trigger");
   if (parameter.mode == ParameterMode::kVariadic && !is_array_type(parameter.type.id) &&
-      parameter.type.id != TypeId::kAnyArray)
+      !is_polymorphic_array_type(parameter.type.id))
     return make_routine_error("VARIADIC parameter must be an array");
   if (node.defexpr == nullptr) return parameter;
   if (!parameter.is_input()) return make_routine_error("only input parameters can have default values");
@@ -69,7 +70,7 @@ Status check_routine_parameters(const UserRoutine& routine) {
     };
     if (!parameter.name.empty() && std::ranges::count_if(routine.parameters, has_same_name) > 1)
       return make_routine_error(fmt::format("parameter name \"{}\" used more than once", parameter.name));
-    if (!parameter.is_input()) continue;
+    if (!parameter.is_input() && !routine.is_procedure) continue;  // a CALL has an argument for each OUT parameter
     if (previous_input != nullptr && previous_input->mode == ParameterMode::kVariadic)
       return make_routine_error("VARIADIC parameter must be the last input parameter");
     if (previous_input != nullptr && !previous_input->default_expression.empty() &&
@@ -105,8 +106,9 @@ Status set_result_type(const DdlContext& context, const PgQuery__CreateFunctionS
       return make_unsupported_error("one of several OUT parameters with a polymorphic type");
     routine.result_type = type;
   }
+  const auto determines_result = [&](TypeId type) { return is_in_polymorphic_family(type, routine.result_type.id); };
   if (is_polymorphic_type(routine.result_type.id) &&
-      std::ranges::none_of(routine.list_input_types(), is_polymorphic_type))
+      std::ranges::none_of(routine.list_input_types(), determines_result))
     return make_routine_error("cannot determine result data type");
   if (routine.result_type.id == kTriggerType &&
       (!routine.parameters.empty() || routine.returns_set || routine.language != RoutineLanguage::kPlPgSql))
@@ -138,6 +140,9 @@ Status apply_setting_option(const DdlContext& context, const PgQuery__VariableSe
 
 Status apply_routine_option(const DdlContext& context, const PgQuery__DefElem& option, UserRoutine& routine) {
   const std::string_view name = option.defname;
+  if (routine.is_procedure && name != "as" && name != "language" && name != "security" && name != "set" &&
+      name != "transform")
+    return make_routine_error(fmt::format("invalid attribute in procedure definition: {}", name));
   if (name == "set") return apply_setting_option(context, *option.arg->variable_set_stmt, routine);
   if (name == "window" || name == "transform" || name == "support" || (name == "as" && option.arg->list->n_items != 1))
     return make_unsupported_error(fmt::format("this {} clause of a function", absl::AsciiStrToUpper(name)));

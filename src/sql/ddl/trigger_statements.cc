@@ -50,6 +50,12 @@ Result<std::string> build_trigger_condition(const DdlContext& context, const Tab
       if ((trigger.flags & kForEachRow) == 0 || (trigger.flags & (is_new ? kOnDelete : kOnInsert)) != 0)
         return make_error(ErrorCode::kInvalidObjectDefinition,
                           "this trigger's WHEN condition cannot reference {} values", is_new ? "NEW" : "OLD");
+      const auto is_read_generated_column = [&](const Column& column) {
+        return column.is_generated() && (parameter.path.field.empty() || parameter.path.field == column.name);
+      };
+      if (is_new && (trigger.flags & kBefore) != 0 && std::ranges::any_of(table.columns, is_read_generated_column))
+        return Error{ErrorCode::kInvalidObjectDefinition,
+                     "BEFORE trigger's WHEN condition cannot reference NEW generated columns"};
     }
     return std::move(plan.privilege_requirements);
   };
@@ -121,6 +127,8 @@ Task<Status> create_trigger(DdlContext& context, const PgQuery__CreateTrigStmt& 
     trigger.arguments.emplace_back(get_string(*argument));
   for (const ParseNode* name : SIDEDB_NODE_LIST(statement, columns)) {
     SIDEDB_CO_ASSIGN(const size_t column_index, resolve_column_name(table, get_string(*name)));
+    if (std::ranges::count(trigger.columns, table.columns[column_index].id) > 0)
+      co_return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once", get_string(*name));
     trigger.columns.push_back(table.columns[column_index].id);
   }
   if (statement.when_clause != nullptr) {

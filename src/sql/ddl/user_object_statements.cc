@@ -18,7 +18,21 @@ std::string format_routine_signature(const QualifiedName& name, std::span<const 
   return fmt::format("{}({})", name, fmt::join(names, ", "));
 }
 
-Result<UserObjectPointer> resolve_routine_name(const DdlContext& context, const PgQuery__ObjectWithArgs& signature) {
+// The SQL standard names a procedure by all of its parameters, without their modes.
+bool may_list_output_parameters(PgQuery__ObjectType type, const PgQuery__ObjectWithArgs& signature) {
+  return type != PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION &&
+         std::ranges::all_of(SIDEDB_NODE_LIST(signature, objfuncargs), [](const ParseNode* node) {
+           return node->function_parameter->mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_DEFAULT;
+         });
+}
+
+bool has_object_type(const UserRoutine& routine, PgQuery__ObjectType type) {
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE ||
+         routine.is_procedure == (type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
+}
+
+Result<UserObjectPointer> resolve_routine_name(const DdlContext& context, PgQuery__ObjectType object_type,
+                                               const PgQuery__ObjectWithArgs& signature) {
   const CatalogPointer catalog = context.get_catalog();
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(signature, objname)));
   std::vector<UserObjectPointer> routines = list_user_routines(*catalog, name, context.get_search_path());
@@ -27,8 +41,13 @@ Result<UserObjectPointer> resolve_routine_name(const DdlContext& context, const 
     SIDEDB_ASSIGN(const SqlType type, resolve_routine_type(*node->type_name, *catalog, context.get_search_path()));
     expected.parameters.push_back({.type = is_row_type(type) ? type : SqlType{type.id}});
   }
-  std::erase_if(routines, [&](const UserObjectPointer& routine) {
-    return signature.args_unspecified == 0 && !has_same_input_types(*routine->get_routine(), expected);
+  std::erase_if(routines, [&](const UserObjectPointer& object) {
+    const UserRoutine& routine = *object->get_routine();
+    if (signature.args_unspecified != 0) return !has_object_type(routine, object_type);
+    if (has_same_input_types(routine, expected)) return false;
+    return !has_object_type(routine, object_type) || !may_list_output_parameters(object_type, signature) ||
+           !std::ranges::equal(routine.parameters, expected.parameters, {}, &RoutineParameter::type,
+                               &RoutineParameter::type);
   });
   if (routines.size() == 1) return routines.front();
   const auto* built_ins = context.get_bind_options().functions->find_overloads(name.name);
@@ -98,12 +117,10 @@ Result<UserObjectPointer> resolve_user_object(const DdlContext& context, PgQuery
   }
   SIDEDB_ASSIGN(UserObjectPointer object, type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE
                                               ? resolve_user_type_name(context, name)
-                                              : resolve_routine_name(context, *name.object_with_args));
-  const bool expects_procedure = type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE;
-  if (object->get_routine() != nullptr && type != PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE &&
-      object->get_routine()->is_procedure != expects_procedure)
+                                              : resolve_routine_name(context, type, *name.object_with_args));
+  if (object->get_routine() != nullptr && !has_object_type(*object->get_routine(), type))
     return make_error(ErrorCode::kWrongObjectType, "{} is not a {}", object->name,
-                      expects_procedure ? "procedure" : "function");
+                      object->get_routine()->is_procedure ? "function" : "procedure");
   SIDEDB_TRY(check_schema_usage(context.get_session(), object->schema_name));
   return object;
 }

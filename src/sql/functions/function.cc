@@ -1,6 +1,8 @@
 #include "sql/functions/function.h"
+
 #include "sql/functions/enum_functions.h"
 #include "sql/functions/extensions.h"
+#include "sql/functions/overload_resolution.h"
 #include "sql/functions/record_functions.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/session_activity.h"
@@ -104,7 +106,10 @@ const std::deque<Function>* FunctionRegistry::find_overloads(std::string_view na
 TypeId get_call_result_type(const Function& function, const ExpressionList& arguments) {
   if (function.result_type == kAnyType) return arguments[0]->type.id;
   if (!is_polymorphic_type(function.result_type)) return function.result_type;
-  const auto parameter = std::ranges::find_if(function.parameter_types, is_polymorphic_type);
+  // A routine that an earlier release stored may have only parameters of the other family.
+  const auto parameter = std::ranges::max_element(function.parameter_types, {}, [&](TypeId type) {
+    return std::pair(is_in_polymorphic_family(type, function.result_type), is_polymorphic_type(type));
+  });
   const TypeId type = arguments[parameter - function.parameter_types.begin()]->type.id;
   const bool returns_array = is_polymorphic_array_type(function.result_type);
   if (returns_array == is_polymorphic_array_type(*parameter)) return type;

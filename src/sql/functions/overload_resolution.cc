@@ -21,21 +21,25 @@ size_t count_matches(const Function& function, std::span<const TypeId> types, bo
   return match_count;
 }
 
-// The element type on which the polymorphic arguments agree: kUnknown if none has a type, nullopt if they conflict.
-std::optional<TypeId> deduce_element_type(const Function& function, std::span<const TypeId> types) {
+bool is_any_compatible_type(TypeId type) { return type == kAnyCompatible || type == kAnyCompatibleArray; }
+
+// The element type on which the arguments of polymorphic_type's family agree: kUnknown if none has a type, nullopt if
+// they conflict.
+std::optional<TypeId> deduce_element_type(const Function& function, std::span<const TypeId> types,
+                                          TypeId polymorphic_type) {
   std::vector<TypeId> element_types;
-  bool permits_casts = false;
+  const bool permits_casts = is_any_compatible_type(polymorphic_type);
   for (size_t i = 0; i < types.size(); ++i) {
     const TypeId parameter = function.get_parameter_type(i);
-    permits_casts |= parameter == kAnyCompatible || parameter == kAnyCompatibleArray;
-    if (!is_polymorphic_type(parameter) || types[i] == kUnknown) continue;
+    if (!is_in_polymorphic_family(parameter, polymorphic_type) || types[i] == kUnknown) continue;
     if (parameter == kAnyEnum && !is_enum_type(types[i])) return std::nullopt;
     const bool expects_array = is_polymorphic_array_type(parameter);
     if (is_array_type(types[i]) ? parameter == kAnyNonArray : expects_array) return std::nullopt;
     element_types.push_back(expects_array ? get_element_type(types[i]) : types[i]);
   }
+  if (element_types.empty() && permits_casts) return kText;
   if (element_types.empty() && std::ranges::count(function.parameter_types, kAnyEnum) > 0) return std::nullopt;
-  if (element_types.empty()) return permits_casts ? kText : kUnknown;
+  if (element_types.empty()) return kUnknown;
   const Result<TypeId> common_type = select_common_type(element_types, "argument");
   const bool is_consistent = common_type && std::ranges::all_of(element_types, [&](TypeId type) {
                                return permits_casts ? is_implicit_cast(type, *common_type) : type == *common_type;
@@ -50,7 +54,8 @@ bool accepts_arguments(const Function& function, std::span<const TypeId> types) 
   const auto accepts_type = [](TypeId argument, TypeId parameter) {
     return parameter == kAnyType || is_polymorphic_type(parameter) || is_implicit_cast(argument, parameter);
   };
-  return count_matches(function, types, accepts_type) == types.size() && deduce_element_type(function, types);
+  return count_matches(function, types, accepts_type) == types.size() &&
+         deduce_element_type(function, types, kAnyElement) && deduce_element_type(function, types, kAnyCompatible);
 }
 
 void keep_best_candidates(Candidates& candidates, const auto& compute_score) {
@@ -121,6 +126,10 @@ std::string format_signature(std::string_view name, std::span<const TypeId> type
 
 }  // namespace
 
+bool is_in_polymorphic_family(TypeId type, TypeId polymorphic_type) {
+  return is_polymorphic_type(type) && is_any_compatible_type(type) == is_any_compatible_type(polymorphic_type);
+}
+
 bool is_preferred_type(TypeId type) {
   return type == kDouble || type == kOid || type == kInet || type == kText || type == kTimestampTz ||
          type == kInterval || type == kBoolean;
@@ -171,10 +180,11 @@ Result<TypeId> resolve_parameter_type(const Function& function, std::span<const 
   for (size_t i = 0; parameter == kAnyArray && i < argument_types.size(); ++i) {
     if (function.get_parameter_type(i) == kAnyArray && is_vector_type(argument_types[i])) return argument_types[i];
   }
-  const TypeId element_type = deduce_element_type(function, argument_types).value_or(kUnknown);
+  const TypeId element_type = deduce_element_type(function, argument_types, parameter).value_or(kUnknown);
   if (element_type == kUnknown)
     return Error{ErrorCode::kDatatypeMismatch, "could not determine polymorphic type because input has type unknown"};
-  if (is_polymorphic_array_type(function.result_type)) SIDEDB_TRY(resolve_array_type(element_type));
+  if (is_polymorphic_array_type(function.result_type) && is_in_polymorphic_family(function.result_type, parameter))
+    SIDEDB_TRY(resolve_array_type(element_type));
   return is_polymorphic_array_type(parameter) ? resolve_array_type(element_type) : element_type;
 }
 

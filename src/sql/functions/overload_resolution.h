@@ -25,6 +25,10 @@ enum class TypeCategory : char {
 TypeCategory get_type_category(TypeId type);
 bool is_preferred_type(TypeId type);
 
+// Polymorphic types form two families, each of which has its own element type in a call: that of anycompatible, and
+// that of anyelement. polymorphic_type is of one of them.
+bool is_in_polymorphic_family(TypeId type, TypeId polymorphic_type);
+
 // kFeatureNotSupported for an unknown name, because PostgreSQL may define it.
 Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::string_view name,
                                          std::span<const TypeId> argument_types, CallSyntax syntax);
