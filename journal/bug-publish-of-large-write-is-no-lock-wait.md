@@ -16,4 +16,4 @@ The first version read the worker's `Future` twice, although a read moves the va
 
 **Cost.** A wait of over 20 ms can end up to 200 ms after its blocker.
 
-**Tests.** `test_large_write_locks.py`. The first attempt on the primary still holds row locks while it waits; that test is still expected to fail.
+**Tests.** `test_large_write_locks.py`. The locks of the first attempt on the primary were [another bug](bug-large-update-locks-rows.md).

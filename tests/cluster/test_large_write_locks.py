@@ -46,12 +46,19 @@ def has_sealed_load(cluster):
     return "sealed" in cluster.run_command("loads list", "--json").stdout
 
 
-@pytest.mark.xfail(strict=True, raises=errors.LockNotAvailable, reason="the primary's own attempt locks rows")
-def test_waiting_large_update_holds_no_row_lock(cluster, administrator, pool, sessions):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        LARGE_UPDATE,
+        "DELETE FROM accounts WHERE random() < 2",
+        "UPDATE accounts SET balance = 1 FROM generate_series(1, 3000) AS source (id) WHERE source.id = accounts.id",
+    ],
+)
+def test_waiting_large_update_holds_no_row_lock(cluster, administrator, pool, sessions, statement):
     holder, large = sessions
     holder.execute("SELECT FROM accounts WHERE id = 300 FOR UPDATE")
     blocker_query = f"SELECT cardinality(pg_blocking_pids({large.info.backend_pid}))"
-    pool.submit(run_simple_query, large, LARGE_UPDATE)
+    pool.submit(run_simple_query, large, statement)
     wait_until(lambda: administrator.execute(blocker_query).fetchone()[0] or has_sealed_load(cluster), "it waits")
     administrator.execute("SELECT FROM accounts WHERE id = 5 FOR UPDATE NOWAIT")
 

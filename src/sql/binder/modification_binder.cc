@@ -193,6 +193,7 @@ class ModificationBinder {
   // If the predicate must instead alternate with the writes, the statement's view hides them from the scans.
   Result<PlanNodePointer> plan_locked_rows(RowLockMode mode) {
     QueryBlock query{.source = input_.source, .predicate = predicate_, .locks = {{target_, mode}}};
+    query.reads_rows_before_locks = !may_lock_target_for_each_row();
     planner_.convert_to_semi_joins(query);
     SIDEDB_ASSIGN(PlannedRows rows, planner_.plan_query(query, {}));
     if (query.source->relation_count > 1 || !context_.get_query_state().modifying_queries.empty()) {

@@ -122,6 +122,40 @@ class LockedRowReader : public PrefetchableScan {
   std::vector<const TableReference*> references_;
 };
 
+class TargetBufferNode : public PlanNode {
+ public:
+  TargetBufferNode(PlanNodePointer input, FrameLayout layout, const TableReference& target)
+      : input_(std::move(input)), layout_(std::move(layout)), target_(target) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    if (context.calls_volatile_routines)
+      co_return co_await input_->produce_rows(context, expected_row_count, consume_row);
+    RowBuffer rows(layout_, context);
+    SIDEDB_CO_TRY(co_await rows.append_all_rows(*input_, context));
+    for (size_t i = 0; i < rows.get_row_count(); ++i) {
+      if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      if (i % kMaximumBatchRows == 0 && i + 1 < rows.get_row_count()) prefetch_batch(context.get_engine(), rows, i);
+      rows.release_row_to_frame(i);
+      SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
+      if (flow == Flow::kStop) break;
+    }
+    co_return Ok{};
+  }
+
+ private:
+  void prefetch_batch(EngineSession& engine, const RowBuffer& rows, size_t first_index) const {
+    RowKeyList keys;
+    for (size_t i = first_index; i < std::min(rows.get_row_count(), first_index + kMaximumBatchRows); ++i)
+      keys.push_back({target_.table->id, rows.get_stored_row(i, target_).key});
+    engine.prefetch_rows(keys);
+  }
+
+  PlanNodePointer input_;
+  FrameLayout layout_;
+  const TableReference& target_;
+};
+
 }  // namespace
 
 PlanNodePointer make_prefetch_node(PlanNodePointer input, FrameLayout layout, FirstScan scan,
@@ -139,6 +173,10 @@ PlanNodePointer make_lock_prefetch_node(PlanNodePointer input, FrameLayout layou
                                         std::vector<const TableReference*> references) {
   return make_key_prefetch_node(std::move(input), std::move(layout),
                                 std::make_unique<LockedRowReader>(std::move(references)));
+}
+
+PlanNodePointer make_target_buffer_node(PlanNodePointer input, FrameLayout layout, const TableReference& target) {
+  return std::make_unique<TargetBufferNode>(std::move(input), std::move(layout), target);
 }
 
 }  // namespace sidedb

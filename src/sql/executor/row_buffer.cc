@@ -44,16 +44,27 @@ RowBuffer::~RowBuffer() {
   stored_rows_ = std::vector<KeyedRow>();
 }
 
-Status RowBuffer::append_current_row() {
+const KeyedRow& RowBuffer::get_stored_row(size_t row_index, const TableReference& reference) const {
+  const size_t position = std::ranges::find(layout_.row_indexes, reference.row_index) - layout_.row_indexes.begin();
+  return stored_rows_[row_index * layout_.row_indexes.size() + position];
+}
+
+uint64_t RowBuffer::count_current_row_bytes() const {
   uint64_t byte_count = kRowOverheadBytes;
   for (const size_t slot : layout_.slots) byte_count += frame_.slots[slot].get_memory_bytes();
+  for (const size_t row_index : layout_.row_indexes) {
+    const KeyedRow& row = frame_.rows[row_index];
+    byte_count += sizeof(KeyedRow) + row.key.size() + row.row.get_memory_bytes();
+  }
+  return byte_count;
+}
+
+Status RowBuffer::append_current_row() {
+  const uint64_t byte_count = count_current_row_bytes();
   const DetachableSection section(byte_count +
                                   row_count_ * (layout_.slots.size() + layout_.row_indexes.size()) * sizeof(Value));
   for (const size_t slot : layout_.slots) values_.push_back(frame_.slots[slot]);
-  for (const size_t row_index : layout_.row_indexes) {
-    const KeyedRow& row = stored_rows_.emplace_back(frame_.rows[row_index]);
-    byte_count += sizeof(KeyedRow) + row.key.size() + row.row.get_memory_bytes();
-  }
+  for (const size_t row_index : layout_.row_indexes) stored_rows_.push_back(frame_.rows[row_index]);
   ++row_count_;
   return bytes_.add_bytes(byte_count);
 }
@@ -79,6 +90,11 @@ void RowBuffer::move_row_to_frame(size_t row_index) {
   for (const size_t slot : layout_.slots) frame_.slots[slot] = std::move(*value++);
   KeyedRow* row = stored_rows_.data() + row_index * layout_.row_indexes.size();
   for (const size_t index : layout_.row_indexes) frame_.rows[index] = std::move(*row++);
+}
+
+void RowBuffer::release_row_to_frame(size_t row_index) {
+  move_row_to_frame(row_index);
+  bytes_.remove_bytes(count_current_row_bytes());
 }
 
 void RowBuffer::clear_rows() {

@@ -45,6 +45,8 @@ class RowBuffer {
   std::span<const Value> get_row(size_t row_index) const {
     return {values_.data() + row_index * layout_.slots.size(), layout_.slots.size()};
   }
+  // The layout has the row of reference.
+  const KeyedRow& get_stored_row(size_t row_index, const TableReference& reference) const;
 
   Status append_current_row();
   Task<Status> append_all_rows(const PlanNode& input, ExecutionContext& context);
@@ -52,9 +54,13 @@ class RowBuffer {
   void restore_row(size_t row_index) const;
   // The same, for a row that is not read again.
   void move_row_to_frame(size_t row_index);
+  // The same, and the row no longer counts, for a consumer that buffers it too.
+  void release_row_to_frame(size_t row_index);
   void clear_rows();
 
  private:
+  uint64_t count_current_row_bytes() const;
+
   const FrameLayout& layout_;
   RowFrame& frame_;
   BufferedByteCount bytes_;

@@ -126,6 +126,7 @@ struct QueryBlock {
   bool is_distinct_on = false;       // otherwise sort_keys are among distinct_keys
   bool postpones_set_calls = false;  // until after DISTINCT ON, as PostgreSQL does if no key of ORDER BY reads them
   std::vector<RowLockRequest> locks;
+  bool reads_rows_before_locks = false;  // all of them, for the one lock of an UPDATE or DELETE
   ExpressionList targets;
   std::vector<std::string> target_names;
   ExpressionPointer offset;

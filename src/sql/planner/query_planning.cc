@@ -293,8 +293,11 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
     root = describe_node(std::move(root), 1, rows.presorted_key_count == 0 ? "Sort" : "Incremental Sort");
   }
   if (query.is_distinct_on) remove_duplicates();
-  // A volatile predicate must not be evaluated for rows beyond a limit.
-  if (!query.locks.empty() && !rows.is_single_row && !(query.predicate && is_volatile(query.predicate))) {
+  if (query.reads_rows_before_locks && !rows.is_single_row) {
+    root = make_target_buffer_node(std::move(root), make_locked_row_layout(query, buffered.sort),
+                                   *query.locks[0].reference);
+  } else if (!query.locks.empty() && !rows.is_single_row && !(query.predicate && is_volatile(query.predicate))) {
+    // A volatile predicate must not be evaluated for rows beyond a limit.
     root = prefetch_locked_rows(std::move(root), query, buffered.sort);
   }
   if (!query.locks.empty()) root = plan_locks(std::move(root), query, std::move(recheck));
