@@ -17,6 +17,23 @@ REPEATABLE_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
 SHORT_TIMEOUT = "SET lock_timeout = 50;"
 # A step has the index of its session, a statement, and optionally the expected SQLSTATE or values of the first column.
 SCHEDULES = {
+    "DDL on triggers waits for writers, but not for readers": [
+        (0, "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'"),
+        (1, "PREPARE change AS UPDATE parents SET size = 7 RETURNING id"),
+        (1, "BEGIN; SELECT FROM parents FOR UPDATE"),
+        (0, f"{SHORT_TIMEOUT} CREATE TRIGGER skip BEFORE UPDATE ON parents FOR EACH ROW EXECUTE FUNCTION skip_row()"),
+        (0, "BEGIN; ALTER TABLE parents DISABLE TRIGGER USER"),
+        (2, f"{SHORT_TIMEOUT} SELECT size FROM parents ORDER BY id", [1, 2]),
+        (2, f"{SHORT_TIMEOUT} INSERT INTO parents (code, size) VALUES (3, 3)", "55P03"),
+        (0, "COMMIT; ALTER TABLE parents ENABLE TRIGGER skip"),
+        (1, "EXECUTE change", []),
+        (0, "COMMENT ON TRIGGER skip ON parents IS 'skips all rows'"),
+        (0, "ALTER TABLE parents DISABLE TRIGGER skip", "55P03"),
+    ],
+    "ALTER INDEX waits for the readers of a table that it renames": [
+        (1, "BEGIN; SELECT FROM parents"),
+        (0, f"{SHORT_TIMEOUT} ALTER INDEX parents RENAME TO ancestors", "55P03"),
+    ],
     "nextval waits for ALTER SEQUENCE": [
         (0, "BEGIN; ALTER SEQUENCE parents_id_seq INCREMENT 2"),
         (1, f"{SHORT_TIMEOUT} SELECT nextval('parents_id_seq')", "55P03"),
@@ -259,14 +276,6 @@ def test_statement_with_a_new_column_waits_for_its_migration(sessions):
     assert run_simple_query(writer, f"{SHORT_TIMEOUT} UPDATE cells SET note = ''").sqlstate == "55P03"
 
 
-@pytest.mark.parametrize(
-    "connect",
-    [
-        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusive lock")),
-        "postgres",
-    ],
-    indirect=True,
-)
 @pytest.mark.parametrize("change", ["INDEX cells_pkey RENAME TO cells_key", "TABLE cells ALTER id SET STATISTICS 1"])
 def test_change_of_metadata_does_not_block_writers(sessions, change):
     migrator, writer, _ = sessions

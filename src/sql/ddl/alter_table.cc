@@ -86,12 +86,14 @@ Error make_unsupported_command_error(const PgQuery__AlterTableCmd& command) {
 }
 
 TableLockMode get_lock_mode(const PgQuery__AlterTableCmd& command) {
-  if (get_pass(command) >= Pass::kHint || command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint) {
+  if (get_pass(command) >= Pass::kHint || command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint ||
+      command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics) {
     return TableLockMode::kShareUpdateExclusive;
   }
   const bool adds_foreign_key = get_pass(command) == Pass::kAddConstraint &&
                                 command.def->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN;
-  return adds_foreign_key ? TableLockMode::kShareRowExclusive : TableLockMode::kAccessExclusive;
+  return adds_foreign_key || is_trigger_command(command) ? TableLockMode::kShareRowExclusive
+                                                         : TableLockMode::kAccessExclusive;
 }
 
 Task<Status> drop_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {

@@ -113,13 +113,23 @@ Task<Status> set_schema_comment(DdlContext& context, std::string name, std::stri
   co_return context.change_catalog(PutSchema{{schema->id, std::move(name), std::move(comment)}});
 }
 
+// ALTER INDEX also renames other relations, whose names the statements of other sessions use.
+Task<Result<CatalogRelation>> lock_renamed_relation(DdlContext& context, const PgQuery__RenameStmt& statement) {
+  const bool is_optional = statement.missing_ok != 0;
+  if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) {
+    SIDEDB_CO_ASSIGN(const auto relation, co_await context.lock_existing_relation(
+                                              *statement.relation, is_optional, TableLockMode::kShareUpdateExclusive));
+    if (!relation || check_relation_kind(relation, RelationKind::kIndex)) co_return relation;
+  }
+  co_return co_await context.lock_existing_relation(*statement.relation, is_optional);
+}
+
 }  // namespace
 
 Task<Status> rename_object(DdlContext& context, const PgQuery__RenameStmt& statement) {
   if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
     co_return co_await rename_schema(context, statement.subname, statement.newname);
-  SIDEDB_CO_ASSIGN(const auto relation,
-                   co_await context.lock_existing_relation(*statement.relation, statement.missing_ok != 0));
+  SIDEDB_CO_ASSIGN(const auto relation, co_await lock_renamed_relation(context, statement));
   if (!relation) co_return Ok{};
   if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN)
     co_return rename_column(context, relation, statement.subname, statement.newname);

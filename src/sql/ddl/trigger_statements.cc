@@ -95,8 +95,9 @@ Error make_duplicate_trigger_error(const Table& table, std::string_view name) {
 
 // edit gets the trigger's position in its table.
 Task<Status> edit_trigger(DdlContext& context, QualifiedName table_name, std::string_view name, bool is_optional,
-                          absl::FunctionRef<Status(Table&, std::vector<Trigger>::iterator)> edit) {
-  SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await context.lock_relation(table_name));
+                          absl::FunctionRef<Status(Table&, std::vector<Trigger>::iterator)> edit,
+                          TableLockMode mode = TableLockMode::kAccessExclusive) {
+  SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await context.lock_relation(table_name, mode));
   if (!relation) co_return context.fail_unless_skipped(context.make_missing_error(table_name), is_optional);
   SIDEDB_CO_TRY(check_relation_kind(relation, RelationKind::kTable));
   Table table = *relation.table;
@@ -113,8 +114,8 @@ Task<Status> edit_trigger(DdlContext& context, QualifiedName table_name, std::st
 Task<Status> create_trigger(DdlContext& context, const PgQuery__CreateTrigStmt& statement) {
   if (statement.isconstraint != 0 || statement.n_transition_rels != 0 || (statement.timing & ~kBefore) != 0)
     co_return make_unsupported_error("a constraint trigger, an INSTEAD OF trigger or a transition table");
-  SIDEDB_CO_ASSIGN(const ObjectId id, co_await context.lock_table(*statement.relation, TableLockMode::kAccessExclusive,
-                                                                  kTriggerPrivilege));
+  SIDEDB_CO_ASSIGN(const ObjectId id, co_await context.lock_table(
+                                          *statement.relation, TableLockMode::kShareRowExclusive, kTriggerPrivilege));
   SIDEDB_CO_ASSIGN(Table table, context.copy_table(id));
   Trigger trigger{
       .id = ObjectId(context.get_next_id()),
@@ -174,7 +175,8 @@ Task<Status> set_trigger_comment(DdlContext& context, const PgQuery__CommentStmt
     trigger->comment = statement.comment;
     return Ok{};
   };
-  co_return co_await edit_trigger(context, table_name, get_string(*name_parts.back()), false, set_text);
+  co_return co_await edit_trigger(context, table_name, get_string(*name_parts.back()), false, set_text,
+                                  TableLockMode::kShareUpdateExclusive);
 }
 
 bool is_trigger_command(const PgQuery__AlterTableCmd& command) {
