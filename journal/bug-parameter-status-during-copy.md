@@ -10,4 +10,4 @@ none during a `COPY`, and lib/pq does not accept one there.
 
 **Cost.** As in 0.2.0, a `COPY` that waits with more than 256 KiB of unread data notices a disconnect only after the wait.
 
-**Test.** `test_waiting_copy_sends_no_parameter_status`. `test_waiting_copy_ends_with_its_client` is expected to fail.
+**Test.** `test_waiting_copy_sends_no_parameter_status`. That cost was [removed later](bug-waiting-copy-outlives-client.md).

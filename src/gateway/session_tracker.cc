@@ -3,13 +3,13 @@
 #include "common/serialization.h"
 #include "gateway/proxy_buffer.h"
 #include "pgwire/message_io.h"
+#include "pgwire/probe_messages.h"
 
 namespace sidedb {
 namespace {
 
 constexpr char kTerminate = 'X';
 constexpr char kErrorResponse = 'E';
-constexpr char kParameterStatus = 'S';
 
 // Of the message whose header starts bytes. The receiver refuses one that declares less than its header.
 size_t get_framed_size(std::string_view bytes) { return std::max(get_message_size(bytes), kMessageHeaderBytes); }
@@ -29,9 +29,9 @@ std::optional<std::string_view> find_fatal_code(std::string_view message) {
 }
 
 // Whether the replies at the start of bytes are followed by their SessionProgress, or need none. A server writes a
-// FATAL error by itself, and also the ParameterStatus with which it probes the client.
+// FATAL error by itself, and also the messages with which it probes the client.
 bool has_whole_write(std::string_view bytes) {
-  if (bytes.front() == kParameterStatus || find_fatal_code(bytes.substr(0, get_framed_size(bytes)))) return true;
+  if (starts_with_probe(bytes) || find_fatal_code(bytes.substr(0, get_framed_size(bytes)))) return true;
   for (; bytes.size() >= kMessageHeaderBytes && get_framed_size(bytes) <= bytes.size();
        bytes.remove_prefix(get_framed_size(bytes))) {
     if (bytes.front() == kSessionProgressMessage) return true;
@@ -110,7 +110,7 @@ bool SessionTracker::add_reply(std::string_view message, bool is_whole) {
     if (is_handed_off_) return false;
     has_ended_ = true;
   }
-  if (type != kParameterStatus) is_at_progress_ = false;
+  if (!starts_with_probe(message)) is_at_progress_ = false;
   if (type == kSessionStateMessage) {
     is_whole ? apply_state_change(body) : discard_state();
     return false;

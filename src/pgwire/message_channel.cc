@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "pgwire/message_io.h"
+#include "pgwire/probe_messages.h"
 #include "runtime/detachable_section.h"
 
 namespace sidedb {
@@ -11,6 +12,8 @@ namespace {
 // A buffer that one large message has grown beyond this size is freed afterwards.
 constexpr size_t kRetainedBufferBytes = 256 << 10;
 constexpr size_t kMaximumBackgroundInputBytes = 256 << 10;
+// Clients print a notice, so only a COPY that has consumed no input for this long sends one.
+constexpr Duration kCopyProbeInterval = 5s;
 // A client reads the error for an oversized message only after it has sent the rest, and a busy one may pause.
 constexpr Duration kDiscardTimeout = 2s;
 
@@ -167,16 +170,20 @@ Task<Ok> MessageChannel::read_in_background() {
 }
 
 void MessageChannel::start_probe() {
-  if (is_writing_ || is_receiving_copy_data_ || is_writing_in_background()) return;
-  if (!probe_write_ || probe_write_->is_ready()) probe_write_ = start_task(write_probe());
+  if (is_writing_ || is_writing_in_background() || (probe_write_ && !probe_write_->is_ready())) return;
+  if (is_receiving_copy_data_) {
+    const TimePoint now = get_monotonic_time();
+    const bool has_progress = std::exchange(probed_offset_, read_offset_) != read_offset_;
+    if (!has_progress && now < next_copy_probe_time_) return;
+    next_copy_probe_time_ = now + kCopyProbeInterval;
+    if (has_progress) return;
+  }
+  probe_write_ = start_task(write_probe());
 }
 
-// The protocol allows a ParameterStatus message at any time, and this parameter never changes.
 Task<Ok> MessageChannel::write_probe() {
-  constexpr char kParameterStatus = 'S';
-  std::string message;
-  MessageBuilder(message, kParameterStatus).add_string("server_encoding").add_string("UTF8");
-  if (!co_await stream_->write(message)) close();
+  const ProbeMessages& probes = get_probe_messages();
+  if (!co_await stream_->write(is_receiving_copy_data_ ? probes.notice : probes.parameter_status)) close();
   co_return Ok{};
 }
 

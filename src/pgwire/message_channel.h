@@ -38,7 +38,7 @@ class MessageChannel {
 
   // Reads in the background while the connection is not reading, so that is_closed() notices a disconnected client.
   void start_background_read();
-  // lib/pq rejects a ParameterStatus message during COPY FROM STDIN, so no probe is sent while is_receiving is true.
+  // lib/pq rejects a ParameterStatus message during COPY FROM STDIN, so the probe is a notice while is_receiving.
   void set_receiving_copy_data(bool is_receiving) { is_receiving_copy_data_ = is_receiving; }
   // After it, reads and writes fail. fatal_error is sent instead of the buffered output, unless a write is pending.
   // A second call gives up on sending it, unless the client is still sending a refused message.
@@ -84,6 +84,8 @@ class MessageChannel {
   std::optional<Future<>> input_event_;  // set during wait_for_input()
   std::optional<Future<>> probe_write_;
   std::optional<Future<>> fatal_error_write_;
+  uint64_t probed_offset_ = 0;  // read_offset_ at the last start_probe() during a COPY
+  TimePoint next_copy_probe_time_;
   size_t refused_message_bytes_ = 0;
   TimePoint discard_deadline_;  // for the next part of the refused message
   bool is_reading_ = false;

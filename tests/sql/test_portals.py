@@ -92,17 +92,16 @@ def test_waiting_copy_sends_no_parameter_status(cluster):
     with cluster.connect_primary() as holder, contextlib.closing(cluster.connect_primary(sslmode="disable")) as client:
         start_blocked_copy(holder, client)
         holder.execute("SELECT pg_sleep(1.5); ROLLBACK")
-        assert exchange_messages(client, (b"c", b"")) == [(b"C", b"COPY 11000\0")]
+        replies = [reply for reply in exchange_messages(client, (b"c", b"")) if reply[0] != b"N"]
+        assert replies == [(b"C", b"COPY 11000\0")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the connection is not tested during COPY")
 def test_waiting_copy_ends_with_its_client(cluster):
     with cluster.connect_primary() as holder:
         with contextlib.closing(cluster.connect_primary(sslmode="disable")) as client:
             client.execute("SELECT pg_advisory_lock(3)")
             start_blocked_copy(holder, client)
-        holder.execute("SELECT pg_sleep(2)")
-        assert holder.execute("SELECT pg_try_advisory_xact_lock(3)").fetchone() == (True,)
+        wait_until(lambda: holder.execute("SELECT pg_try_advisory_xact_lock(3)").fetchone()[0], "the lock is free")
 
 
 @pytest.mark.parametrize("endpoint", ["primary", "scan", "postgres"])
