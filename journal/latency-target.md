@@ -52,6 +52,15 @@ Transactions alone take 16 cores in the nodes, besides the client's. So bulk wor
 In the last, the slowest 1% waited 46 ms in the client's queue and 9 ms in the primary, while the sessions were 45 to 54% idle. So the client probably lacked CPU time or was
 saturated, which the primary cannot see. Nothing reserves cores for a client on the same machine.
 
+### Two nights on contended hosts
+
+**Question.** Does an interactive night of 4ed7c01e finish, and what do its slowest transactions wait for? Two fresh virtual machines with 32 cores were tried, and **neither was quiet enough to answer the second part.**
+The first lost 6 to 9 cores, could hardly keep 30,000/s without any bulk work, and was stopped. The second lost 1 to 8 in each second. Its night reached the final check without a failed transaction, and was stopped there.
+
+Its ratio was 164 (1,238 over 7.5 ms), and that of commits 2.5. It refreshed 65,000 rows/s and scanned 16 million. The first backlog of 300 ms began in the idle period, at 7.8 stolen cores.
+The longest lasted over 20 s, with the CPU limit at its floor throughout, and with waits for the log of up to 181 ms. So the backlog was detected, and bulk work did not cause most of it.
+But **scans used 1.1 to 2.2 cores under a limit of 0.5** in four of the backlogs' seconds, two of them just after the analysts' start. That excess is not traced.
+
 ## Result
 
 6d92323e and 2cf5c4a7 ran on one host in this order, with default settings, two refreshes and idle periods of 10 s. Each used its own benchmark, so the older one's loaded period may end
