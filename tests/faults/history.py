@@ -8,6 +8,7 @@ import dataclasses
 import functools
 import hashlib
 import json
+import math
 import threading
 import zlib
 from dataclasses import dataclass, field
@@ -123,6 +124,41 @@ class Load:
 
 
 @dataclass(slots=True)
+class LedgerWrite:
+    """If it took effect, its snapshot is from after start, and its commit from between commit_start and end."""
+
+    id: int
+    # transaction; one of ledger.STATEMENT_KINDS; copy, which writes another table; upsert load, update load or delete
+    # load; revert; or extract, which only reads the position for a keep-newer load.
+    kind: str
+    start: float
+    commit_start: float = 0
+    end: float = math.inf
+    outcome: str = "aborted"  # as of a Transaction
+    isolation: str = "READ COMMITTED"
+    changes: list = field(default_factory=list)  # of (old row, new row); a load's old row has only the id
+    predicate: list | None = None  # [first id, last id, grade limit]
+    row_count: int | None = None  # from the command tag
+    snapshot_rows: list | None = None  # what an earlier statement read at the same snapshot
+    description: str = ""
+    sqlstate: str | None = None
+    error_message: str | None = None
+    is_keep_newer: bool = False
+
+
+@dataclass(slots=True)
+class LedgerRead:
+    """The ledger had exactly these rows at some time between start and end."""
+
+    source: str
+    start: float
+    end: float
+    rows: list
+    lsn: int | None = None
+    copy_id: int | None = None  # the LedgerWrite that stored these rows in another table; no rows if it stored none
+
+
+@dataclass(slots=True)
 class FinalState:
     """Read after all clients have stopped. It decides the unknown outcomes."""
 
@@ -144,7 +180,10 @@ class Violation:
     message: str
 
 
-RECORD_TYPES = {type_.__name__: type_ for type_ in (Position, Transaction, Load, FinalState, Fault, Violation)}
+RECORD_TYPES = {
+    type_.__name__: type_
+    for type_ in (Position, Transaction, Load, LedgerWrite, LedgerRead, FinalState, Fault, Violation)
+}
 
 
 class HistoryWriter:
@@ -173,6 +212,11 @@ def parse_record(line):
     elif isinstance(record, Load):
         record.attempts = [LoadAttempt(*attempt) for attempt in record.attempts]
         record.since = record.since and Position(*record.since)
+    elif isinstance(record, LedgerWrite):
+        record.changes = [tuple(row and tuple(row) for row in change) for change in record.changes]
+        record.snapshot_rows = record.snapshot_rows and list(map(tuple, record.snapshot_rows))
+    elif isinstance(record, LedgerRead):
+        record.rows = list(map(tuple, record.rows))
     return record
 
 

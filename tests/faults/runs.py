@@ -9,10 +9,8 @@ import time
 from support.cluster import Cluster, wait_until
 
 from faults.history import HistoryWriter, Violation
-from faults.injector.injector import Injector
 from faults.injector.namespaces import Network, enter_private_namespaces, mount_disk
 from faults.injector.nodes import NodeProcesses, is_recovered
-from faults.recorder.recorder import Recorder
 from faults.recorder.workload import Workload
 
 HISTORY_FILE_NAME = "history.jsonl"
@@ -78,14 +76,14 @@ def run_local_nodes(cluster, seed, uses_namespaces):
         nodes.kill_nodes(list(nodes.processes))
 
 
-def record_with_faults(output_directory, seed, duration, fault_count, uses_namespaces, injector_type=Injector):
+def record_with_faults(output_directory, seed, duration, fault_count, uses_namespaces, injector_type, create_recorder):
     """Injects faults until both duration and fault_count are reached."""
     cluster = Cluster(output_directory)
     with open_workload(output_directory) as workload:
         with contextlib.ExitStack() as stack:
             stack.callback(record_failed_checks, workload, cluster)
             nodes = stack.enter_context(run_local_nodes(cluster, seed, uses_namespaces))
-            recorder = Recorder(workload, cluster, output_directory / "input", seed)
+            recorder = create_recorder(workload, cluster, output_directory / "input", seed)
             recorder.create_tables()
             injector = injector_type(recorder, nodes, seed)
             with recorder.run_clients():
@@ -117,12 +115,12 @@ def record_failed_checks(workload, cluster):
         workload.history.append_record(Violation("broken invariant", line))
 
 
-def record_without_faults(output_directory, seed, duration, cluster_file):
+def record_without_faults(output_directory, seed, duration, cluster_file, create_recorder):
     """Replaces the tables history_*. All nodes must be up again within 120 s after duration."""
     cluster = Cluster(cluster_file.parent)
     cluster.cluster_file = cluster_file
     with open_workload(output_directory) as workload:
-        recorder = Recorder(workload, cluster, output_directory / "input", seed)
+        recorder = create_recorder(workload, cluster, output_directory / "input", seed)
         recorder.create_tables()
         with recorder.run_clients():
             time.sleep(duration)

@@ -8,6 +8,8 @@ from faults.checker.check import check_history
 from faults.history import (
     FinalState,
     HistoryWriter,
+    LedgerRead,
+    LedgerWrite,
     Load,
     LoadAttempt,
     Position,
@@ -17,6 +19,7 @@ from faults.history import (
     read_history,
     select_records,
 )
+from faults.ledger import generate_row
 
 # Load 1 wrote rows 0 and 1 before time 1, at LSN 10.
 INITIAL = 1
@@ -325,3 +328,162 @@ def test_a_write_that_is_rolled_back_to_a_savepoint_must_leave_nothing():
     assert list_rules(transaction, make_transaction(3, make_read(0, INITIAL, 4))) == []
     assert list_rules(transaction, make_transaction(3, make_read(0, 2, 4))) == ["dirty read"]
     assert list_rules(make_transaction(2, *undone, make_read(0, 2, 2.4))) == ["dirty read"]
+
+
+# The ledger's rows before time 1. Row 3 does not satisfy the predicate of make_statement().
+FIRST, SECOND, THIRD = LEDGER_ROWS = [(1, 101, 0, 10), (2, 102, 0, 20), (3, 103, 5, 30)]
+# After the statement, which triples an amount and adds its id.
+NEW_FIRST, NEW_SECOND = (1, 101, 0, 39), (2, 102, 0, 69)
+
+
+def make_ledger_write(write_id, kind, start, end, **fields):
+    return LedgerWrite(write_id, kind, start, **{"commit_start": start, "end": end, "outcome": "committed"} | fields)
+
+
+def make_change(start, *changes, **fields):
+    return make_ledger_write(round(start * 100), "transaction", start, start + 0.1, changes=list(changes), **fields)
+
+
+def make_statement(kind="update amount", row_count=2, **fields):
+    """It runs from time 2 to 6."""
+    return make_ledger_write(9, kind, 2, 6, predicate=[1, 4, 4], row_count=row_count, **fields)
+
+
+def make_ledger_read(start, *rows, **fields):
+    return LedgerRead("read", start, start + 0.1, list(rows), **fields)
+
+
+def list_ledger_rules(*records):
+    return list_rules(make_change(0.5, *((None, row) for row in LEDGER_ROWS)), *records)
+
+
+def test_a_ledger_history_survives_its_file_format(tmp_path):
+    records = [make_change(2, (FIRST, None)), make_statement(snapshot_rows=LEDGER_ROWS), make_ledger_read(7, FIRST)]
+    with open(tmp_path / "history", "w") as file:
+        for record in records:
+            HistoryWriter(file).append_record(record)
+    assert read_history(tmp_path / "history") == records
+
+
+def test_a_large_write_is_atomic_and_respects_real_time():
+    new_rows = NEW_FIRST, NEW_SECOND, THIRD
+    assert list_ledger_rules(make_statement(), make_ledger_read(3, *LEDGER_ROWS), make_ledger_read(4, *new_rows)) == []
+    for reads in (
+        [make_ledger_read(3, NEW_FIRST, SECOND, THIRD)],
+        [make_ledger_read(3, *new_rows), make_ledger_read(4, *LEDGER_ROWS)],
+        [make_ledger_read(1, *new_rows)],
+        [make_ledger_read(7, *LEDGER_ROWS)],
+    ):
+        assert list_ledger_rules(make_statement(), *reads) == ["wrong ledger rows"]
+    assert list_ledger_rules(make_statement(commit_start=5), make_ledger_read(4, *new_rows)) == ["wrong ledger rows"]
+
+
+@pytest.mark.parametrize(("amount", "expected_rules"), [(42, []), (39, ["wrong ledger rows"])])
+def test_a_large_update_applies_to_the_newest_version(amount, expected_rules):
+    increment, read = (
+        make_change(3, (FIRST, (1, 101, 0, 11))),
+        make_ledger_read(7, (1, 101, 0, amount), NEW_SECOND, THIRD),
+    )
+    assert list_ledger_rules(make_statement(), increment, read) == expected_rules
+
+
+def test_a_large_write_reports_the_rows_that_it_changed():
+    deselection = make_change(3, (FIRST, (1, 101, 7, 10)))
+    assert list_ledger_rules(make_statement(row_count=1), deselection) == []
+    assert list_ledger_rules(make_statement(row_count=2), deselection) == ["no order of ledger writes"]
+
+
+def test_a_large_delete_keeps_a_row_that_was_inserted_after_its_snapshot():
+    new_row = generate_row(1, 8)
+    replacement = make_change(3, (FIRST, new_row))
+    for row_count, rows, expected_rules in (1, [new_row], []), (2, [], ["no order of ledger writes"]):
+        deletion = make_statement("delete", row_count, snapshot_rows=LEDGER_ROWS, commit_start=5)
+        assert list_ledger_rules(deletion, replacement, make_ledger_read(7, *rows, THIRD)) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("isolation", "change", "expected_rules"),
+    [
+        ("READ COMMITTED", (FIRST, (1, 101, 0, 11)), []),
+        ("REPEATABLE READ", (FIRST, (1, 101, 0, 11)), ["no order of ledger writes"]),
+        ("REPEATABLE READ", (THIRD, (3, 103, 0, 30)), []),
+        ("SERIALIZABLE", (THIRD, (3, 103, 0, 30)), ["no order of ledger writes"]),
+        ("SERIALIZABLE", (THIRD, (3, 103, 5, 31)), []),
+    ],
+)
+def test_a_large_write_commits_only_if_its_isolation_level_allows(isolation, change, expected_rules):
+    update = make_statement(isolation=isolation, snapshot_rows=LEDGER_ROWS, commit_start=5)
+    assert list_ledger_rules(update, make_change(3, change)) == expected_rules
+
+
+def test_a_large_insert_overwrites_no_row():
+    insertion = make_statement("insert", 1, commit_start=5)
+    assert list_ledger_rules(insertion, make_ledger_read(7, *LEDGER_ROWS, generate_row(4, 9))) == []
+    assert list_ledger_rules(insertion, make_change(3, (None, generate_row(4, 8)))) == ["no order of ledger writes"]
+
+
+def test_a_failed_large_write_leaves_nothing_and_an_unknown_one_is_decided_at_its_end():
+    old_read, new_read = make_ledger_read(7, *LEDGER_ROWS), make_ledger_read(8, NEW_FIRST, NEW_SECOND, THIRD)
+    canceled, unknown = make_statement(outcome="aborted", sqlstate="57014"), make_statement(outcome="unknown")
+    for records in (canceled, old_read), (unknown, old_read), (unknown, new_read):
+        assert list_ledger_rules(*records) == []
+    for records in (canceled, new_read), (unknown, old_read, new_read):
+        assert list_ledger_rules(*records) == ["wrong ledger rows"]
+    assert list_ledger_rules(make_statement(outcome="aborted", sqlstate="XX000")) == ["unexpected error"]
+
+
+def test_a_copy_has_one_snapshot_exactly_if_it_committed():
+    def list_copy_rules(outcome, *row_lists):
+        reads = [LedgerRead("copy", 2, 3, rows, copy_id=9) for rows in row_lists]
+        return list_ledger_rules(make_ledger_write(9, "copy", 2, 3, outcome=outcome), *reads)
+
+    assert list_copy_rules("committed", LEDGER_ROWS) == list_copy_rules("aborted", []) == []
+    assert list_copy_rules("unknown", [], []) == list_copy_rules("unknown", LEDGER_ROWS, LEDGER_ROWS) == []
+    assert list_copy_rules("committed", []) == list_copy_rules("aborted", LEDGER_ROWS) == ["wrong copy"]
+    assert list_copy_rules("unknown", [], LEDGER_ROWS) == ["wrong copy"]
+    assert list_copy_rules("committed", LEDGER_ROWS * 2) == ["surplus row"]
+    assert list_copy_rules("committed", LEDGER_ROWS[:2]) == ["wrong ledger rows"]
+
+
+def test_a_routine_writes_once_and_reads_one_snapshot():
+    new_rows = (1, 101, 0, 11), (2, 102, 0, 21)
+    transaction = make_change(2, *zip((FIRST, SECOND), new_rows, strict=True))
+    assert list_ledger_rules(transaction, make_ledger_read(2, *new_rows, THIRD)) == []
+    assert list_ledger_rules(transaction, make_ledger_read(2, FIRST, new_rows[1], THIRD)) == ["wrong ledger rows"]
+    # The update that the function's handler should have undone is the old row of the next one.
+    assert list_ledger_rules(make_change(2, (new_rows[0], (1, 101, 0, 12)))) == ["no order of ledger writes"]
+
+
+def test_a_revert_restores_exactly_the_keys_that_its_load_wrote_last():
+    loaded_rows = [generate_row(row_id, 9) for row_id in (1, 2, 4)]
+    records = [
+        make_ledger_write(9, "upsert load", 2, 3, changes=[(row[:1], row) for row in loaded_rows]),
+        make_change(4, (loaded_rows[1], None)),
+        make_ledger_write(10, "revert", 5, 6),
+    ]
+    assert list_ledger_rules(*records, make_ledger_read(7, FIRST, THIRD)) == []
+    for rows in LEDGER_ROWS, [loaded_rows[0], THIRD], [FIRST, THIRD, loaded_rows[2]]:
+        assert list_ledger_rules(*records, make_ledger_read(7, *rows)) == ["wrong ledger rows"]
+
+
+def test_keep_newer_keeps_the_rows_of_a_large_write():
+    changes = [((1,), None), ((3,), None)]
+    records = [
+        make_ledger_write(8, "extract", 1, 1.5, changes=changes),
+        make_statement(),
+        make_ledger_write(10, "delete load", 7, 8, changes=changes, is_keep_newer=True),
+    ]
+    assert list_ledger_rules(*records, make_ledger_read(9, NEW_FIRST, NEW_SECOND)) == []
+    for rows in [NEW_SECOND], [NEW_FIRST, NEW_SECOND, THIRD]:
+        assert list_ledger_rules(*records, make_ledger_read(9, *rows)) == ["wrong ledger rows"]
+
+
+def test_an_export_or_a_restore_has_the_rows_of_its_position():
+    deletion, scan = make_change(2, (FIRST, None)), make_ledger_read(2, SECOND, THIRD, lsn=20)
+    for rows, lsn, expected_rules in (
+        ([SECOND, THIRD], 20, []),
+        (LEDGER_ROWS, 19, []),
+        (LEDGER_ROWS, 20, ["wrong snapshot"]),
+        ([THIRD], 21, ["wrong ledger rows"]),
+    ):
+        assert list_ledger_rules(deletion, scan, make_ledger_read(2, *rows, lsn=lsn)) == expected_rules

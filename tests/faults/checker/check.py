@@ -2,6 +2,7 @@
 
 from faults.checker.constrained_order import check_constrained_tables
 from faults.checker.event_graph import Event, describe_cycle
+from faults.checker.ledger_order import check_ledger
 from faults.checker.outcomes import check_sequence_values, resolve_loads, resolve_transactions
 from faults.checker.reads import ReadChecker
 from faults.checker.version_order import build_row_histories, check_load_refusals
@@ -25,6 +26,7 @@ def check_history(records):
     for transaction in transactions:
         read_checker.check_transaction(transaction, writers.get(transaction.id))
     check_constrained_tables(transactions, loads, writers, violations)
+    check_ledger(records, violations)
 
     events = [event for writer in writers.values() for event in (writer.event, writer.since_event) if event]
     for position in select_records(records, Position):

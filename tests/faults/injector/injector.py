@@ -52,6 +52,8 @@ class Injector:
     def run_round(self, inject_faults):
         has_data_loss = inject_faults in (self.inject_data_loss, self.lose_longest_log, self.damage_last_log_write)
         needs_recovery = self.generator.random() < 0.7 or has_data_loss
+        if needs_recovery:
+            self.recorder.wait_for_slow_clients()
         status = self.nodes.wait_for_recovery() if needs_recovery else self.nodes.cluster.get_status()
         self.primary = next((node["name"] for node in status["nodes"] if node["role"] == "primary"), None)
         self.hold_faults(inject_faults, maximum_delay=1)

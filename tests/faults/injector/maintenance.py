@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -80,6 +81,17 @@ class MaintenanceInjector(Injector):
         finally:
             process.kill()
             process.wait()
+
+
+class OutdatedFileInjector(MaintenanceInjector):
+    """Nodes and commands use the cluster file from before the rounds, which replace two of its three log nodes."""
+
+    def run_rounds(self):
+        cluster = self.nodes.cluster
+        # Running commands may be reading the previous copy.
+        path = cluster.directory / f"outdated-{self.fault_count}.toml"
+        cluster.cluster_file = shutil.copy(cluster.directory / "cluster.toml", path)
+        super().run_rounds()
 
 
 class UpgradeInjector(MaintenanceInjector):

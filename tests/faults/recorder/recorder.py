@@ -49,8 +49,7 @@ class Recorder:
                 except SqlError:
                     time.sleep(0.05)
 
-    @contextlib.contextmanager
-    def run_clients(self):
+    def list_clients(self):
         def make_load_operation(choose):
             return lambda workload, _connection, generator: run_load(
                 workload, self.cluster, self.input_directory, choose(workload, generator), generator
@@ -60,7 +59,7 @@ class Recorder:
             return lambda workload, connection, _: constrained_clients.read_tables(workload, connection, endpoint)
 
         # Of (operation, URL, timeout, maximum think time).
-        clients = [
+        return [
             *[(sql_clients.run_transaction, self.urls["primary"], 1.5, 0.02)] * 3,
             *[(sql_clients.run_transaction, self.stable_primary_url, 1, 0.02)] * 3,
             *[(sql_clients.run_transaction, self.urls["primary"], 20, 0.02)] * 2,
@@ -77,6 +76,10 @@ class Recorder:
             *[(sql_clients.run_large_transaction, self.urls["primary"], 20, 0.3)] * 2,
             *[(sql_clients.run_queue_transaction, self.urls["primary"], 5, 0.04)] * 2,
         ]
+
+    @contextlib.contextmanager
+    def run_clients(self):
+        clients = self.list_clients()
         with concurrent.futures.ThreadPoolExecutor(len(clients)) as executor:
             futures = [executor.submit(self.repeat_operation, index, *client) for index, client in enumerate(clients)]
             try:
@@ -89,6 +92,9 @@ class Recorder:
     def wait_for_commits(self, commit_count):
         expected_count = len(self.workload.acknowledged_ids) + commit_count
         wait_until(lambda: len(self.workload.acknowledged_ids) >= expected_count, f"{commit_count} transactions commit")
+
+    def wait_for_slow_clients(self):
+        """The injector calls it before most rounds, for operations that rarely succeed during faults."""
 
     def read_all_rows(self, endpoint):
         """Reads all tables by primary key; on the primary also through their indexes."""
@@ -105,9 +111,12 @@ class Recorder:
     def list_loads(self):
         return json.loads(self.cluster.run_command("loads list", "--json").stdout)
 
+    def wait_for_open_loads(self):
+        wait_until(lambda: all(load["state"] == "published" for load in self.list_loads()), "no load is open", 60)
+
     def record_final_state(self):
         """Call it after the clients have stopped, on a cluster that has recovered."""
-        wait_until(lambda: all(load["state"] == "published" for load in self.list_loads()), "no load is open", 60)
+        self.wait_for_open_loads()
         self.read_all_rows("primary")
         self.read_all_rows("scan")
         with self.connect("scan") as connection:
