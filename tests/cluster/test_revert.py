@@ -10,7 +10,6 @@ import psycopg
 import pytest
 from support.backups import SHORT_HISTORY, SMALL_CLUSTER, execute_sql, load_csv, query_rows, run_json_command
 from support.cluster import run_cluster, wait_until
-from support.known_bugs import WrongResultError, check_result
 from support.loading import list_policy_options
 
 ROW_COUNT = 20_000
@@ -267,7 +266,6 @@ def test_holds_of_loads_are_bounded(source, table):
     assert failure.value.sqlstate == "72000"
 
 
-@pytest.mark.xfail(strict=False, raises=WrongResultError, reason="a merge under the holds is not repeated after them")
 def test_budget_keeps_the_latest_refresh_and_frees_the_earlier_rows(create_cluster):
     cluster = create_cluster(
         *SMALL_CLUSTER, settings=[*SHORT_HISTORY[:3], "minimum_shard_bytes=268435456", "load_revert_seconds=86400"]
@@ -279,23 +277,18 @@ def test_budget_keeps_the_latest_refresh_and_frees_the_earlier_rows(create_clust
         rows = [(k, generation, "\\x" + random.Random(k * 10 + generation).randbytes(value_bytes).hex()) for k in keys]
         load_csv(cluster, "blobs", "k,v,value", rows, f"--label=blobs-{generation}", "--on-conflict=replace")
 
-    def has_only_the_latest_hold():
-        return [load["revert"] for load in run_json_command(cluster, "loads list")] == ["impossible"] * 3 + ["possible"]
-
-    def are_earlier_rows_freed():
-        return cluster.get_node("page-1")["metrics"]["stored_bytes"] < 1.3 * row_count * value_bytes
+    def has_only_the_latest_refresh():
+        states = [load["revert"] for load in run_json_command(cluster, "loads list")]
+        stored_bytes = cluster.get_node("page-1")["metrics"]["stored_bytes"]
+        return states == ["impossible"] * 3 + ["possible"] and stored_bytes < 1.3 * row_count * value_bytes
 
     load_blobs(0, range(row_count))
     for generation in range(1, 4):
         load_blobs(generation, range(generation, row_count, 5))
-    wait_until(has_only_the_latest_hold, "the earlier holds are released")
-    deadline = time.monotonic() + 100
-    wait_until(lambda: are_earlier_rows_freed() or time.monotonic() > deadline, "the earlier refreshes are merged")
-    were_rows_freed = are_earlier_rows_freed()
+    wait_until(has_only_the_latest_refresh, "the earlier refreshes are merged")
     assert "over_budget" in run_failing_revert(cluster, "blobs-2")
     cluster.run_command("loads revert", "blobs-3")
     assert scan_rows(cluster, "blobs") == {k: k % 5 if k % 5 < 3 else 0 for k in range(row_count)}
-    check_result(were_rows_freed, True)
 
 
 def test_window_keeps_every_time_of_its_table(source, table):

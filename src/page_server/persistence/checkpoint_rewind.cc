@@ -23,17 +23,19 @@ void rewind_history(Lsn& horizon, LsnSet& gaps, Lsn lsn) {
 }
 
 Status copy_visible_versions(const ShardView& input, Lsn lsn, SegmentBuilder& output) {
-  SIDEDB_ASSIGN(const auto cursor,
-                VersionCursor::open_cursor(input, {.access = PageAccess::kStreamed, .maximum_lsn = lsn}));
+  SIDEDB_ASSIGN(
+      const auto cursor,
+      VersionCursor::open_cursor(input, {.access = PageAccess::kStreamed, .maximum_lsn = lsn, .splits_keys = true}));
+  std::optional<VersionStamp> previous_stamp;
   while (cursor->has_next_key()) {
     SIDEDB_TRY(cursor->read_next_key());
-    std::optional<VersionStamp> previous_stamp;
     for (const VersionReference& reference : cursor->get_versions()) {
       const VersionStamp stamp = reference.header.stamp;
       if (stamp.visibility > lsn || std::exchange(previous_stamp, stamp) == stamp) continue;
       SIDEDB_ASSIGN(const RowVersion version, reference.read_version());
       SIDEDB_TRY(output.append_row(cursor->get_key(), version.kind, stamp, version.row));
     }
+    if (!cursor->has_older_versions()) previous_stamp.reset();
   }
   return output.finish();
 }

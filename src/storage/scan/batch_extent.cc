@@ -28,6 +28,7 @@ BatchExtent find_batch_extent(const ShardView& view, const ScanRequest& request)
       return segment;
     };
     visit_stripes(*run, KeyRange(extent.range), request.lsn, find_segment, [&](const Segment& segment, size_t index) {
+      if (has_only_older_versions(segment, index)) return true;  // the batch reads few of these
       const StripeMetadata& stripe = segment.get_metadata().stripes[index];
       if ((run_bytes >= kMaximumReadBytes || stripe_cost >= kMaximumStripeCount * kSkippedStripeDiscount) &&
           stripe.first_key > extent.range.begin) {

@@ -1,6 +1,9 @@
 #include "storage/scan/scan_plan.h"
 
 #include <algorithm>
+#include <set>
+
+#include "storage/shard/version_cursor.h"
 
 namespace sidedb {
 namespace {
@@ -70,9 +73,29 @@ PlannedStripe describe_stripe(size_t run_index, const Segment& segment, size_t s
   return result;
 }
 
-// Adds the stripes of a run in the plan's range, and shortens the range if they alone exhaust a budget.
-Status add_run_stripes(const SortedRun& run, size_t run_index, const ScanRequest& request, ScanPlan& plan) {
+// The stripes that may hold the version of key that wins in segment at one of lsns.
+Result<std::set<size_t>> find_winning_stripes(const Segment& segment, std::string_view key, std::span<const Lsn> lsns) {
+  const std::vector<StripeMetadata>& stripes = segment.get_metadata().stripes;
+  std::set<size_t> indexes;
+  for (const Lsn lsn : lsns) {
+    SIDEDB_ASSIGN(const size_t block, find_first_visible_block(segment, key, lsn, read_segment_page));
+    if (block >= segment.get_metadata().blocks.size()) continue;
+    for (size_t index = segment.find_stripe_of_page(segment.locate_block(block).page);
+         index < stripes.size() && stripes[index].first_key <= key; ++index) {
+      indexes.insert(index);
+      if (stripes[index].maximum_visibility <= lsn) break;
+    }
+  }
+  return indexes;
+}
+
+// Adds the stripes of a run in the plan's range, and shortens the range if they alone exhaust a budget. Of the stripes
+// that one key fills, it adds only those that a read at one of lsns needs, because a batch cannot end within a key.
+Status add_run_stripes(const SortedRun& run, size_t run_index, const ScanRequest& request, std::span<const Lsn> lsns,
+                       ScanPlan& plan) {
   BatchBudget budget(request);
+  std::string_view searched_key;
+  std::set<size_t> winning_stripes;  // of searched_key
   Status status = Ok{};
   const auto load_segment = [&](const SegmentFile& file) -> LoadedSegment {
     Result<LoadedSegment> segment = file.load_segment();
@@ -80,7 +103,18 @@ Status add_run_stripes(const SortedRun& run, size_t run_index, const ScanRequest
     status = segment.get_error();
     return nullptr;
   };
+  const auto may_have_winner = [&](const Segment& segment, size_t index) -> Result<bool> {
+    if (!has_only_older_versions(segment, index)) return true;
+    const std::string& key = segment.get_metadata().stripes[index].first_key;
+    if (std::exchange(searched_key, key) != key) {
+      SIDEDB_ASSIGN(winning_stripes, find_winning_stripes(segment, key, lsns));
+    }
+    return winning_stripes.contains(index);
+  };
   visit_stripes(run, plan.range, request.lsn, load_segment, [&](const Segment& segment, size_t index) {
+    const Result<bool> is_needed = may_have_winner(segment, index);
+    if (!is_needed) status = is_needed.get_error();
+    if (!is_needed || !*is_needed) return static_cast<bool>(is_needed);
     const PlannedStripe stripe = describe_stripe(run_index, segment, index, request);
     if (budget.is_exhausted() && stripe.first_key > plan.range.begin) {
       plan.range.end = stripe.first_key;
@@ -155,6 +189,13 @@ bool is_stripe_skipped(const StripeMetadata& stripe, std::span<const ColumnBound
   return std::ranges::any_of(bounds, [&](const ColumnBounds& element) { return is_outside_bounds(stripe, element); });
 }
 
+bool has_only_older_versions(const Segment& segment, size_t stripe) {
+  const SegmentMetadata& metadata = segment.get_metadata();
+  return stripe > 0 && !metadata.stripes[stripe].has_only_live_rows &&
+         metadata.pages[metadata.stripes[stripe].end_page - 1].last_key ==
+             metadata.pages[metadata.stripes[stripe - 1].end_page - 1].last_key;
+}
+
 void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn,
                    absl::FunctionRef<LoadedSegment(const SegmentFile&)> get_segment, StripeVisitor visit) {
   for (const SegmentPointer& file : run.find_segments(range)) {
@@ -169,9 +210,11 @@ void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn,
   }
 }
 
-Result<ScanPlan> plan_scan(const ShardView& view, const ScanRequest& request) {
+Result<ScanPlan> plan_scan(const ShardView& view, const ScanRequest& request, std::span<const Lsn> base_lsns) {
+  std::vector<Lsn> lsns(base_lsns.begin(), base_lsns.end());
+  lsns.push_back(request.lsn);
   ScanPlan plan{intersect_ranges(view.range, request.range)};
-  for (size_t i = 0; i < view.runs.size(); ++i) SIDEDB_TRY(add_run_stripes(*view.runs[i], i, request, plan));
+  for (size_t i = 0; i < view.runs.size(); ++i) SIDEDB_TRY(add_run_stripes(*view.runs[i], i, request, lsns, plan));
   std::ranges::stable_sort(plan.stripes, {}, &PlannedStripe::first_key);
   limit_total_size(request, plan);
   for (const MemtablePointer& memtable : view.memtables) add_memtable_entries(*memtable, request, plan);

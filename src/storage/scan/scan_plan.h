@@ -1,4 +1,5 @@
-// Decides, from segment metadata and memtables, what one scan batch covers. It reads no page.
+// Decides, from segment metadata and memtables, what one scan batch covers. It reads blocks only to search the versions
+// of a key that fill whole stripes.
 #pragma once
 
 #include "storage/shard/shard_view.h"
@@ -42,6 +43,9 @@ inline bool are_all_rows_visible(const SortedRun& run, const StripeMetadata& str
 // Whether the stripe's statistics prove that none of its rows is within all bounds.
 bool is_stripe_skipped(const StripeMetadata& stripe, std::span<const ColumnBounds> bounds);
 
+// Whether the stripe holds only further versions of the previous stripe's last key.
+bool has_only_older_versions(const Segment& segment, size_t stripe);
+
 // Takes a segment and the index of one of its stripes. Returns false to stop.
 using StripeVisitor = absl::FunctionRef<bool(const Segment&, size_t)>;
 // Visits in key order the stripes that overlap range, in the segments that have a version visible at lsn. It stops
@@ -49,7 +53,8 @@ using StripeVisitor = absl::FunctionRef<bool(const Segment&, size_t)>;
 void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn,
                    absl::FunctionRef<LoadedSegment(const SegmentFile&)> get_segment, StripeVisitor visit);
 
-// The plan points into view. Its range starts at the request's, and is not empty unless the request's is.
-Result<ScanPlan> plan_scan(const ShardView& view, const ScanRequest& request);
+// The plan points into view. Its range starts at the request's, and is not empty unless the request's is. It has the
+// versions that win at request.lsn and at base_lsns.
+Result<ScanPlan> plan_scan(const ShardView& view, const ScanRequest& request, std::span<const Lsn> base_lsns);
 
 }  // namespace sidedb

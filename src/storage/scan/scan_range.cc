@@ -133,7 +133,7 @@ Status write_stripe(const LoadedStripe& stripe, size_t stripe_index, const Batch
 Result<std::optional<ScanResponse>> scan_columns(const ShardView& view, const ShardView& deferred_runs,
                                                  const ScanRequest& request,
                                                  std::span<const PrefetchedColumn> prefetched_columns) {
-  SIDEDB_ASSIGN(ScanPlan plan, plan_scan(view, request));
+  SIDEDB_ASSIGN(ScanPlan plan, plan_scan(view, request, list_deferred_base_lsns(deferred_runs, request.lsn)));
   for (PlannedStripe& stripe : plan.stripes) stripe.needs_merge |= !deferred_runs.runs.empty();
   std::vector<LoadedStripe> stripes(plan.stripes.size());
   StripeFilter filter(request);

@@ -25,20 +25,6 @@ Status append_version(std::string_view key, const VersionReference& version, Seg
   return output.append_page_row(key, stamp, version.page->get_decoded_page(), version.page_row);
 }
 
-// Replaces the contents of winners by those of one key's versions that win a read at a retained position.
-void select_winners(std::span<const VersionReference> versions, const RetentionHorizons& horizons,
-                    std::vector<const VersionReference*>& winners) {
-  winners.clear();
-  // A version wins the reads from its visibility up to the least visibility among the versions with greater stamps.
-  std::optional<Lsn> superseded_at;
-  for (const VersionReference& version : versions) {
-    const Lsn first_read = std::max(version.header.stamp.visibility, horizons.history);
-    if (superseded_at && first_read >= *superseded_at) continue;
-    if (!superseded_at || !horizons.gaps.contains_range({first_read, *superseded_at})) winners.push_back(&version);
-    superseded_at = first_read;
-  }
-}
-
 }  // namespace
 
 LsnSet RetentionHorizons::get_collected_positions() const {
@@ -68,28 +54,47 @@ Status VersionMerger::open_inputs() {
   SIDEDB_ASSIGN(cursor_, VersionCursor::open_cursor(inputs_, {.access = PageAccess::kDecoded,
                                                               .minimum_lsn = horizons_.history,
                                                               .on_stripe_read = on_progress_,
-                                                              .coded_columns = coded_columns_}));
+                                                              .coded_columns = coded_columns_,
+                                                              .splits_keys = true}));
   return Ok{};
 }
 
-Status VersionMerger::append_winners(std::vector<const VersionReference*>& winners) {
+Status VersionMerger::append_tombstones() {
+  for (const VersionStamp stamp : tombstones_)
+    SIDEDB_TRY(output_.append_row(cursor_->get_key(), VersionKind::kTombstone, stamp, {}));
+  tombstones_.clear();
+  return Ok{};
+}
+
+Status VersionMerger::append_winners() {
   const std::string& key = cursor_->get_key();
-  select_winners(cursor_->get_versions(), horizons_, winners);
-  // A tombstone that hides no version is equivalent to the absence of its key.
   const Lsn tombstone_limit = std::min(horizons_.get_continuous_begin(), horizons_.tombstone);
-  for (; !winners.empty(); winners.pop_back()) {
-    const auto& [kind, stamp] = winners.back()->header;
-    if (kind != VersionKind::kTombstone || stamp.visibility > tombstone_limit) break;
-    SIDEDB_ASSIGN(const bool may_hide_version, may_hold_older_version(others_, key, stamp));
+  // A version wins the reads from its visibility up to the least visibility among the versions with greater stamps.
+  for (const VersionReference& version : cursor_->get_versions()) {
+    const auto& [kind, stamp] = version.header;
+    const Lsn first_read = std::max(stamp.visibility, horizons_.history);
+    if (superseded_at_ && first_read >= *superseded_at_) continue;
+    const std::optional<Lsn> end = std::exchange(superseded_at_, first_read);
+    if (end && horizons_.gaps.contains_range({first_read, *end})) continue;
+    if (kind == VersionKind::kTombstone && stamp.visibility <= tombstone_limit) {
+      tombstones_.push_back(stamp);
+    } else {
+      SIDEDB_TRY(append_tombstones());
+      SIDEDB_TRY(append_version(key, version, output_));
+    }
+  }
+  if (cursor_->has_older_versions()) return Ok{};
+  superseded_at_.reset();
+  // A tombstone that hides no version is equivalent to the absence of its key.
+  for (; !tombstones_.empty(); tombstones_.pop_back()) {
+    SIDEDB_ASSIGN(const bool may_hide_version, may_hold_older_version(others_, key, tombstones_.back()));
     if (may_hide_version) break;
   }
-  for (const VersionReference* version : winners) SIDEDB_TRY(append_version(key, *version, output_));
-  return Ok{};
+  return append_tombstones();
 }
 
 Result<bool> VersionMerger::merge_keys(absl::FunctionRef<bool()> should_pause) {
   if (cursor_ == nullptr) SIDEDB_TRY(open_inputs());
-  std::vector<const VersionReference*> winners;
   size_t memtable_bytes = 0;  // since the last call of on_progress_
   while (cursor_->has_next_key()) {
     SIDEDB_TRY(cursor_->read_next_key());
@@ -100,12 +105,12 @@ Result<bool> VersionMerger::merge_keys(absl::FunctionRef<bool()> should_pause) {
       }
     }
     // The usual case: every retained position sees the same row.
-    if (const auto versions = cursor_->get_versions(); !versions.empty() &&
-                                                       versions[0].header.kind == VersionKind::kRow &&
-                                                       versions[0].header.stamp.visibility <= horizons_.history) {
+    if (const auto versions = cursor_->get_versions();
+        !versions.empty() && !superseded_at_ && !cursor_->has_older_versions() &&
+        versions[0].header.kind == VersionKind::kRow && versions[0].header.stamp.visibility <= horizons_.history) {
       SIDEDB_TRY(append_version(key, versions[0], output_));
     } else {
-      SIDEDB_TRY(append_winners(winners));
+      SIDEDB_TRY(append_winners());
     }
     if (memtable_bytes >= kSegmentPartBytes && on_progress_) {
       memtable_bytes = 0;

@@ -7,7 +7,6 @@
 namespace sidedb {
 
 class VersionCursor;
-struct VersionReference;
 
 struct RetentionHorizons {
   Lsn history;    // every read at or above it and outside gaps returns the same row after a merge as before
@@ -33,13 +32,15 @@ class VersionMerger {
                 SegmentBuilder& output, ProgressCallback on_progress = {});
   ~VersionMerger();
 
-  // Merges until should_pause, which is called between keys, returns true. Returns true once the builder is finished.
+  // Merges until should_pause, which is called between keys and between the pages of a key, returns true. Returns true
+  // once the builder is finished.
   Result<bool> merge_keys(absl::FunctionRef<bool()> should_pause);
 
  private:
   Status open_inputs();
-  // Appends the retained versions of the cursor's key. winners is working memory.
-  Status append_winners(std::vector<const VersionReference*>& winners);
+  // Appends those of the cursor's versions that win a read at a retained position.
+  Status append_winners();
+  Status append_tombstones();
 
   const ShardView& inputs_;
   const ShardView& others_;
@@ -48,6 +49,9 @@ class VersionMerger {
   ProgressCallback on_progress_;
   CodedColumns coded_columns_;
   std::unique_ptr<VersionCursor> cursor_;
+  // These describe the versions of the cursor's key so far.
+  std::optional<Lsn> superseded_at_;      // the first position at which one of them wins
+  std::vector<VersionStamp> tombstones_;  // the last winners, if they are tombstones that may hide nothing
 };
 
 struct CompactionPolicy {

@@ -91,6 +91,15 @@ Lsn find_deferred_base_lsn(const ShardView& view) {
   return base_lsn;
 }
 
+std::vector<Lsn> list_deferred_base_lsns(const ShardView& view, Lsn lsn) {
+  std::vector<Lsn> base_lsns;
+  for (const RunPointer& run : view.runs) {
+    if (run->is_deferred() && run->load_stamp->is_visible_at(lsn))
+      base_lsns.emplace_back(run->load_stamp->visibility.value - 1);
+  }
+  return base_lsns;
+}
+
 bool has_deferred_versions(const SortedRun& run, const ScanRequest& request) {
   return run.is_deferred() && run.load_stamp->is_visible_at(request.lsn) && run.overlaps_range(request.range);
 }

@@ -8,6 +8,8 @@ namespace sidedb {
 // The least LSN at which a deferred run of view reads the other versions, or the maximum if there is no such run. A
 // merge must keep the history from there on.
 Lsn find_deferred_base_lsn(const ShardView& view);
+// The LSNs at which the deferred runs of view that are visible at lsn read the other versions.
+std::vector<Lsn> list_deferred_base_lsns(const ShardView& view, Lsn lsn);
 
 // Whether run is deferred, and may affect the rows of request.
 bool has_deferred_versions(const SortedRun& run, const ScanRequest& request);

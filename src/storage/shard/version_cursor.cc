@@ -18,8 +18,11 @@ class VersionCursor::Source {
   // The next key in the cursor's range and direction; empty after the last.
   std::string_view get_key() const { return key_; }
   bool is_deferred() const { return is_deferred_; }
-  // Appends the versions of `key`, which is a copy of get_key(), and moves to the next key.
+  // Appends the versions of `key`, which is a copy of get_key(), and moves to the next key. With
+  // CursorOptions::splits_keys, a run stops at the end of a page instead.
   virtual Status pop_versions(std::string_view key, std::vector<VersionReference>& versions) = 0;
+  // After such a stop: the greatest stamp among the key's remaining versions.
+  VersionStamp get_next_stamp() const { return next_stamp_; }
 
  protected:
   explicit Source(const CursorOptions& options, const SortedRun* run = nullptr)
@@ -27,6 +30,7 @@ class VersionCursor::Source {
 
   const CursorOptions& get_options() const { return options_; }
   bool is_forward() const { return options_.direction == Direction::kForward; }
+  void set_next_stamp(VersionStamp stamp) { next_stamp_ = stamp; }
   // For a key that is known to be in the range.
   void set_key_in_range(std::string_view key) { key_ = key; }
   void set_key(std::string_view key) {
@@ -40,6 +44,7 @@ class VersionCursor::Source {
   const CursorOptions& options_;
   bool is_deferred_;
   std::string_view key_;
+  VersionStamp next_stamp_;
 };
 
 namespace {
@@ -49,7 +54,9 @@ constexpr size_t kPagesPerProgressCall = 2;
 
 class MemtableSource : public VersionCursor::Source {
  public:
-  MemtableSource(const Memtable& memtable, const CursorOptions& options) : Source(options), memtable_(memtable) {
+  // It omits the versions that cannot win from minimum_lsn on.
+  MemtableSource(const Memtable& memtable, const CursorOptions& options, Lsn minimum_lsn)
+      : Source(options), memtable_(memtable), minimum_lsn_(minimum_lsn) {
     set_node(is_forward() ? memtable.find_at_or_after(options.range.begin) : memtable.find_before(options.range.end));
   }
 
@@ -57,7 +64,7 @@ class MemtableSource : public VersionCursor::Source {
     for (const auto* version = node_->find_version(get_options().maximum_lsn); version != nullptr;
          version = version->older) {
       versions.push_back({{version->kind, version->get_stamp()}, version->row});
-      if (version->lsn <= get_options().minimum_lsn) break;
+      if (version->lsn <= minimum_lsn_) break;
     }
     set_node(is_forward() ? node_->get_next() : memtable_.find_before(key));
     return Ok{};
@@ -70,13 +77,19 @@ class MemtableSource : public VersionCursor::Source {
   }
 
   const Memtable& memtable_;
+  Lsn minimum_lsn_;
   const Memtable::Node* node_ = nullptr;
 };
 
 class RunSource : public VersionCursor::Source {
  public:
-  RunSource(const SortedRun& run, const CursorOptions& options, std::vector<PagePointer>& passed_pages)
-      : Source(options, &run), run_(run), segments_(run.find_segments(options.range)), passed_pages_(passed_pages) {}
+  RunSource(const SortedRun& run, const CursorOptions& options, std::span<const Lsn> base_lsns,
+            std::vector<PagePointer>& passed_pages)
+      : Source(options, &run),
+        run_(run),
+        segments_(run.find_segments(options.range)),
+        base_lsns_(base_lsns),
+        passed_pages_(passed_pages) {}
 
   // Moves to the next segment. If the range includes the segment's first key in the cursor's direction, no page is read
   // before that key is popped, so a read with a limit does not touch the runs that it does not reach.
@@ -125,24 +138,27 @@ class RunSource : public VersionCursor::Source {
     return Ok{};
   }
 
-  // Whether the current key's versions fill the next block in the cursor's direction.
-  bool fills_next_block(std::string_view key) const {
-    const size_t block = is_forward() ? page_index_ + 1 : page_index_ - 2;
-    return block < get_page_count() && compare_keys(get_block_key(segment_->get_metadata(), block), key) == 0;
+  // Whether the current key's versions fill the next page in the cursor's direction.
+  bool fills_next_page(std::string_view key) const {
+    const size_t page = is_forward() ? page_index_ + 1 : page_index_ - 2;
+    if (page >= get_page_count()) return false;
+    const SegmentMetadata& metadata = segment_->get_metadata();
+    return compare_keys(reads_blocks() ? get_block_key(metadata, page) : metadata.pages[page].last_key, key) == 0;
   }
 
   // Appends the versions of key that may win a read from minimum_lsn to maximum_lsn.
-  Status append_readable_versions(std::string_view key, std::vector<VersionReference>& versions) {
+  Status append_readable_versions(std::string_view key, Lsn minimum_lsn, Lsn maximum_lsn,
+                                  std::vector<VersionReference>& versions) {
     const CursorOptions& options = get_options();
-    SIDEDB_ASSIGN(size_t block, find_first_visible_block(*segment_, key, options.maximum_lsn, options.load_page));
-    for (KeyBuffer buffer; block < get_page_count(); ++block) {
+    SIDEDB_ASSIGN(size_t block, find_first_visible_block(*segment_, key, maximum_lsn, options.load_page));
+    for (KeyBuffer buffer; block < segment_->get_metadata().blocks.size(); ++block) {
       SIDEDB_ASSIGN(const PagePointer page, options.load_page(*segment_, block));
       passed_pages_.push_back(page);
       const KeyChunk& keys = page->get_keys();
       for (size_t row = keys.find_row(key); row < keys.get_row_count(); ++row) {
         if (keys.get_key(row, buffer) != key) return Ok{};
         versions.push_back({keys.get_header(row, run_.load_stamp), {}, page.get(), row});
-        if (versions.back().header.stamp.is_visible_at(options.minimum_lsn)) return Ok{};
+        if (versions.back().header.stamp.is_visible_at(minimum_lsn)) return Ok{};
       }
     }
     return Ok{};
@@ -150,21 +166,30 @@ class RunSource : public VersionCursor::Source {
 
   // A frequently updated row may have thousands of blocks, of which this reads a few.
   Status pop_versions_by_search(std::string_view key, std::vector<VersionReference>& versions) {
-    SIDEDB_TRY(append_readable_versions(key, versions));
-    page_ = nullptr;
+    SIDEDB_TRY(append_readable_versions(key, get_options().minimum_lsn, get_options().maximum_lsn, versions));
+    for (const Lsn lsn : base_lsns_) SIDEDB_TRY(append_readable_versions(key, lsn, lsn, versions));
+    release_page();
     if (!is_forward()) return seek_bound(key);
     if (key == segment_->get_metadata().pages.back().last_key) return enter_next_segment();
     return seek_bound(make_next_key(key));
   }
 
   [[gnu::noinline]] Status pop_undecoded_versions(std::string_view key, std::vector<VersionReference>& versions) {
-    if (reads_blocks() && fills_next_block(key)) return pop_versions_by_search(key, versions);
+    const bool splits_keys = get_options().splits_keys;
+    if (!splits_keys && fills_next_page(key)) return pop_versions_by_search(key, versions);
     do {
       if (page_ == nullptr) SIDEDB_TRY(load_page());
       versions.push_back({page_->get_keys().get_header(row_, run_.load_stamp), {}, page_.get(), row_});
       SIDEDB_TRY(move_to_next_row());
-    } while (compare_keys(get_key(), key) == 0);
+      if (compare_keys(get_key(), key) != 0) return Ok{};
+    } while (!splits_keys || page_ == nullptr || row_ > 0);
+    set_next_stamp(page_->get_keys().get_header(row_, run_.load_stamp).stamp);
     return Ok{};
+  }
+
+  void release_page() {
+    if (page_ != nullptr) passed_pages_.push_back(std::exchange(page_, nullptr));
+    decoded_row_count_ = 0;
   }
 
   // If true, each block counts as a page here.
@@ -177,8 +202,7 @@ class RunSource : public VersionCursor::Source {
     if (row_ != (is_forward() ? page_->get_keys().get_row_count() - 1 : 0)) {
       row_ += is_forward() ? 1 : -1;
     } else {
-      passed_pages_.push_back(std::exchange(page_, nullptr));
-      decoded_row_count_ = 0;
+      release_page();
       if (page_index_ == (is_forward() ? get_page_count() - 1 : 0)) return enter_next_segment();
       if (!is_forward()) {
         set_key(get_block_key(segment_->get_metadata(), --page_index_));
@@ -219,6 +243,7 @@ class RunSource : public VersionCursor::Source {
 
   const SortedRun& run_;
   std::span<const SegmentPointer> segments_;  // not entered yet
+  std::span<const Lsn> base_lsns_;
   std::vector<PagePointer>& passed_pages_;
   // A SegmentBuilder may use their pages until it finishes.
   absl::InlinedVector<LoadedSegment, 1> entered_segments_;
@@ -274,11 +299,13 @@ Result<std::unique_ptr<VersionCursor>> VersionCursor::open_cursor(const ShardVie
   SIDEDB_CHECK(options.access == PageAccess::kCached || options.direction == Direction::kForward,
                "a cursor that streams stripes cannot move backward");
   options.range = intersect_ranges(options.range, view.range);
-  options.minimum_lsn = std::min(options.minimum_lsn, find_deferred_base_lsn(view));
   std::unique_ptr<VersionCursor> cursor(new VersionCursor(std::move(options)));
   if (cursor->options_.range.is_empty()) return cursor;
+  cursor->base_lsns_ = list_deferred_base_lsns(view, cursor->options_.maximum_lsn);
+  cursor->options_.splits_keys &= cursor->base_lsns_.empty();
+  const Lsn minimum_lsn = std::min(cursor->options_.minimum_lsn, find_deferred_base_lsn(view));
   for (const MemtablePointer& memtable : view.memtables) {
-    cursor->sources_.push_back(std::make_unique<MemtableSource>(*memtable, cursor->options_));
+    cursor->sources_.push_back(std::make_unique<MemtableSource>(*memtable, cursor->options_, minimum_lsn));
   }
   // The remaining runs are entered after a failure too, so that a PageFetcher can read all their pages at once.
   Status status = Ok{};
@@ -289,7 +316,7 @@ Result<std::unique_ptr<VersionCursor>> VersionCursor::open_cursor(const ShardVie
     }
     if (run->is_deferred() && run->kind == RunKind::kExtractUpdates)
       cursor->extract_update_stamps_.push_back(*run->load_stamp);
-    auto source = std::make_unique<RunSource>(*run, cursor->options_, cursor->passed_pages_);
+    auto source = std::make_unique<RunSource>(*run, cursor->options_, cursor->base_lsns_, cursor->passed_pages_);
     if (Status entered = source->enter_next_segment(); status) status = std::move(entered);
     if (cursor->options_.access != PageAccess::kCached) SIDEDB_TRY(status);
     if (!source->get_key().empty()) cursor->sources_.push_back(std::move(source));
@@ -310,27 +337,69 @@ inline void VersionCursor::order_source(size_t index) {
   }
 }
 
-Status VersionCursor::read_next_key() {
-  assign_key(key_, sources_.front()->get_key());
-  versions_.clear();
-  passed_pages_.clear();
-  do {
-    Source& source = *sources_.front();
-    SIDEDB_TRY(source.pop_versions(key_, source.is_deferred() ? deferred_versions_ : versions_));
-    if (source.get_key().empty()) {
-      exhausted_sources_.push_back(std::move(sources_.front()));
-      sources_.erase(sources_.begin());
-    } else {
-      order_source(0);
-    }
-  } while (!sources_.empty() && compare_keys(sources_.front()->get_key(), key_) == 0);
-  if (options_.add_other_versions) SIDEDB_TRY(options_.add_other_versions(key_, versions_));
-  if (!deferred_versions_.empty() || !delete_all_versions_.empty()) SIDEDB_TRY(resolve_deferred_versions());
+inline Status VersionCursor::pop_source(size_t index) {
+  Source& source = *sources_[index];
+  SIDEDB_TRY(source.pop_versions(key_, source.is_deferred() ? deferred_versions_ : versions_));
+  if (source.get_key().empty()) {
+    exhausted_sources_.push_back(std::move(sources_[index]));
+    sources_.erase(sources_.begin() + index);
+  } else {
+    order_source(index);
+  }
+  return Ok{};
+}
+
+Status VersionCursor::read_older_versions() {
+  versions_ = std::exchange(older_versions_, {});
+  std::erase_if(passed_pages_, [&](const PagePointer& page) {
+    return std::ranges::find(versions_, page.get(), &VersionReference::page) == versions_.end();
+  });
+  SIDEDB_TRY(pop_source(find_newest_source()));
+  sort_versions();
+  split_versions();
+  return Ok{};
+}
+
+size_t VersionCursor::find_newest_source() const {
+  const auto end = std::ranges::find_if(sources_, [&](const auto& source) { return source->get_key() != key_; });
+  return std::ranges::max_element(sources_.begin(), end, {}, &Source::get_next_stamp) - sources_.begin();
+}
+
+void VersionCursor::split_versions() {
+  has_older_versions_ = !sources_.empty() && sources_.front()->get_key() == key_;
+  if (!has_older_versions_) return;
+  const VersionStamp next_stamp = sources_[find_newest_source()]->get_next_stamp();
+  const auto end = std::ranges::partition_point(
+      versions_, [&](const VersionReference& version) { return version.header.stamp >= next_stamp; });
+  older_versions_.assign(end, versions_.end());
+  versions_.erase(end, versions_.end());
+}
+
+inline void VersionCursor::sort_versions() {
   if (versions_.size() == 2) {
     if (versions_[0].header.stamp < versions_[1].header.stamp) std::swap(versions_[0], versions_[1]);
   } else if (versions_.size() > 2) {
     std::ranges::sort(versions_, std::greater(), [](const VersionReference& version) { return version.header.stamp; });
   }
+}
+
+Status VersionCursor::read_next_key() {
+  if (has_older_versions_) [[unlikely]]
+    return read_older_versions();
+  assign_key(key_, sources_.front()->get_key());
+  versions_.clear();
+  passed_pages_.clear();
+  size_t stopped_count = 0;  // of the sources that have stopped within the key, which stay at the front
+  do {
+    const Source& source = *sources_[stopped_count];
+    SIDEDB_TRY(pop_source(stopped_count));
+    // Only the end of a page stops a source.
+    if (!passed_pages_.empty() && compare_keys(source.get_key(), key_) == 0) ++stopped_count;
+  } while (stopped_count < sources_.size() && compare_keys(sources_[stopped_count]->get_key(), key_) == 0);
+  if (options_.add_other_versions) SIDEDB_TRY(options_.add_other_versions(key_, versions_));
+  if (!deferred_versions_.empty() || !delete_all_versions_.empty()) SIDEDB_TRY(resolve_deferred_versions());
+  sort_versions();
+  if (stopped_count > 0) split_versions();
   return Ok{};
 }
 

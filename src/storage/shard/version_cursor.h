@@ -43,6 +43,10 @@ struct CursorOptions {
   ColumnSelection resolved_columns;            // those that the rows of deferred runs must have
   // If it is set, it appends each key's versions from outside the view, whose rows stay valid until the next key.
   std::function<Status(std::string_view key, std::vector<VersionReference>& versions)> add_other_versions;
+  // Returns a key whose versions span pages several times, each time with about a page of versions from each run. The
+  // memory of a cursor from minimum_lsn to a later maximum_lsn is unbounded otherwise. It is for streamed access, and
+  // has no effect on a view with a visible deferred run.
+  bool splits_keys = false;
 };
 
 // Not thread-safe. The view must outlive it.
@@ -52,8 +56,10 @@ class VersionCursor {
   ~VersionCursor();
 
   bool has_next_key() const { return !sources_.empty(); }
-  // Moves to the next key. has_next_key() must be true.
+  // Moves to the next key, or to the next versions of the current one. has_next_key() must be true.
   Status read_next_key();
+  // With CursorOptions::splits_keys: whether the next move returns the same key, with stamps that are no greater.
+  bool has_older_versions() const { return has_older_versions_; }
 
   // These describe the current key, and are valid until the next move.
   const std::string& get_key() const { return key_; }
@@ -73,6 +79,15 @@ class VersionCursor {
 
   // Moves sources_[index] to its position among the later sources, which are in order.
   void order_source(size_t index);
+  // Appends the next versions of key_ in sources_[index], and moves that source to its new position.
+  Status pop_source(size_t index);
+  // The index of the source with the greatest next stamp, among those that have stopped within key_.
+  size_t find_newest_source() const;
+  void sort_versions();
+  // Makes older_versions_ the current versions, and adds the next page of find_newest_source().
+  Status read_older_versions();
+  // Moves the versions that may follow one that no source has returned yet to older_versions_.
+  void split_versions();
   // Replaces deferred_versions_ by what they stand for, in versions_.
   Status resolve_deferred_versions();
 
@@ -81,7 +96,10 @@ class VersionCursor {
   std::vector<std::unique_ptr<Source>> exhausted_sources_;  // they may own the pages of versions_
   std::string key_;
   std::vector<VersionReference> versions_;
-  std::vector<PagePointer> passed_pages_;              // keeps the pages of versions_ alive
+  std::vector<VersionReference> older_versions_;       // of key_; at most a page of each run
+  bool has_older_versions_ = false;                    // if so, sources_ starts with those that have some
+  std::vector<Lsn> base_lsns_;                         // see list_deferred_base_lsns()
+  std::vector<PagePointer> passed_pages_;              // keeps the pages of versions_ and older_versions_ alive
   std::vector<VersionReference> delete_all_versions_;  // one per RunKind::kDeleteAll run
   std::vector<VersionStamp> extract_update_stamps_;    // one per RunKind::kExtractUpdates run
   std::vector<VersionReference> deferred_versions_;
