@@ -26,7 +26,6 @@ constexpr uint64_t kMaximumSegmentRows = 4 << 20;
 // Bounds the decoded size of a page.
 constexpr uint64_t kMaximumCompressionRatio = 16;
 // The sampled keys take at most one byte in kBytesPerSampledKeyByte.
-constexpr size_t kMaximumSampledKeys = 128;
 constexpr uint64_t kBytesPerSampledKeyByte = 1024;
 
 // Unlike operator<, it has no branch on equal precedences, which the rows of a merge take unpredictably.
@@ -87,6 +86,9 @@ class SegmentBuilder::SegmentWriter {
     SIDEDB_TRY(end_stripe());
     SIDEDB_TRY(write_copies());
     limit_sampled_keys();
+    for (const std::optional<LsnRange>& lifetime : sampled_lifetimes_) {
+      if (lifetime) metadata_.superseded_lifetimes.push_back(*lifetime);
+    }
     metadata_.dictionaries = encoder_.serialize_dictionaries();
     if (key_filter_) metadata_.key_filter = key_filter_->build_filter();
 
@@ -162,6 +164,7 @@ class SegmentBuilder::SegmentWriter {
         .end_row = first_row + keys.size(), .last_key = std::string(keys.back()), .file_offset = size_bytes_};
     SIDEDB_TRY(has_row_blocks_ ? write_row_blocks(begin, end, page) : write_plain_page(begin, end));
     if (has_row_blocks_) record_row_sizes(begin, end, continues_key, size_bytes_ - page.file_offset);
+    last_visibility_ = encoder_.get_headers()[end - 1].stamp.visibility;
     page.end_offset = get_stored_bytes();
     page.end_block = metadata_.blocks.size();
     metadata_.pages.push_back(std::move(page));
@@ -178,20 +181,25 @@ class SegmentBuilder::SegmentWriter {
       const uint64_t base = encoder_.get_raw_bytes(begin);
       return (encoder_.get_raw_bytes(row) - base) * page_bytes / (encoder_.get_raw_bytes(end) - base);
     };
+    const auto is_superseded = [&](size_t row) { return row == begin ? continues_key : keys[row] == keys[row - 1]; };
     for (size_t row = begin; row < end && metadata_.key_count != row_count_; ++row) {
-      if (row == begin ? continues_key : keys[row] == keys[row - 1]) {
-        metadata_.superseded_bytes += get_offset(row + 1) - get_offset(row);
-      }
+      if (is_superseded(row)) metadata_.superseded_bytes += get_offset(row + 1) - get_offset(row);
     }
     // Each element is a reservoir sample of one byte.
     sampled_bytes_ += page_bytes;
-    metadata_.sampled_keys.resize(kMaximumSampledKeys);
-    for (std::string& sampled_key : metadata_.sampled_keys) {
+    metadata_.sampled_keys.resize(kSampledByteCount);
+    const auto headers = encoder_.get_headers();
+    for (size_t index = 0; index < kSampledByteCount; ++index) {
       const uint64_t offset = random_generator_() % sampled_bytes_;
       if (offset >= page_bytes) continue;
       const auto rows = std::views::iota(static_cast<uint32_t>(begin), static_cast<uint32_t>(end));
-      sampled_key =
-          keys[*std::ranges::partition_point(rows, [&](uint32_t row) { return get_offset(row + 1) <= offset; })];
+      const size_t row =
+          *std::ranges::partition_point(rows, [&](uint32_t other) { return get_offset(other + 1) <= offset; });
+      metadata_.sampled_keys[index] = keys[row];
+      sampled_lifetimes_[index].reset();
+      if (!is_superseded(row)) continue;
+      sampled_lifetimes_[index] = {headers[row].stamp.visibility,
+                                   row == begin ? last_visibility_ : headers[row - 1].stamp.visibility};
     }
   }
 
@@ -271,6 +279,8 @@ class SegmentBuilder::SegmentWriter {
   uint64_t size_bytes_ = 0;
   uint64_t row_count_ = 0;
   uint64_t sampled_bytes_ = 0;
+  std::array<std::optional<LsnRange>, kSampledByteCount> sampled_lifetimes_;
+  Lsn last_visibility_;               // of the last version of the previous page
   std::mt19937_64 random_generator_;  // its constant seed gives equal rows equal files
   bool is_stripe_open_ = false;
   bool has_row_blocks_ = false;  // of the open stripe

@@ -10,6 +10,7 @@ SegmentOutline make_outline(const Segment& segment) {
   SegmentOutline outline{segment.get_summary(),    segment.get_format_version(), metadata.key_count,
                          metadata.tombstone_count, metadata.superseded_bytes,    metadata.minimum_stamp,
                          metadata.maximum_stamp,   metadata.minimum_visibility,  metadata.maximum_visibility};
+  outline.superseded_lifetimes = metadata.superseded_lifetimes;
   const size_t page_count = metadata.pages.size();
   const size_t stride = (page_count + kMaximumOutlinePages - 1) / kMaximumOutlinePages;
   for (size_t i = 0; i < page_count; ++i) {

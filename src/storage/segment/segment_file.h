@@ -27,6 +27,7 @@ struct SegmentOutline {
   Lsn maximum_visibility;
   uint64_t largest_page_bytes = 0;
   std::vector<PageBoundary> pages;  // evenly spaced ones, and the last
+  std::vector<LsnRange> superseded_lifetimes;
 
   uint64_t get_data_bytes() const { return pages.back().end_offset; }
   uint64_t get_footer_bytes() const { return summary.size_bytes - get_data_bytes(); }

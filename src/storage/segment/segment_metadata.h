@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/key_range.h"
+#include "common/lsn_set.h"
 #include "common/row.h"
 #include "common/version.h"
 #include "storage/segment/key_filter.h"
@@ -17,6 +18,7 @@ namespace sidedb {
 constexpr uint32_t kSegmentFormatVersion = 3;
 constexpr uint32_t kOldestSegmentFormatVersion = 1;
 constexpr uint32_t kSegmentMagic = 0x47455353;  // "SSEG"
+constexpr size_t kSampledByteCount = 128;
 constexpr uint32_t kMaximumPageRows = 1024;
 // The chunk of a page that holds its keys, version kinds and stamps.
 constexpr ColumnId kKeyColumn{0};
@@ -129,6 +131,8 @@ struct SegmentMetadata {
   // Format 2 does not store the other fields.
   std::vector<std::string> sampled_keys;  // each of a random stored byte; none in a small segment or an index
   uint64_t superseded_bytes = 0;          // about the size of the versions that follow another of their key
+  // For those of kSampledByteCount random bytes that belong to such a version: the positions at which it may win.
+  std::vector<LsnRange> superseded_lifetimes;
 };
 
 inline KeyRange get_key_range(const SegmentMetadata& metadata) {

@@ -41,9 +41,9 @@ std::vector<RunProfile> profile_runs(const ShardView& view) {
   return runs;
 }
 
-bool exceeds_obsolete_limit(uint64_t obsolete_count, uint64_t total_count, const CompactionPolicy& policy) {
-  return obsolete_count > 0 && __uint128_t{obsolete_count} * 100 >=
-                                   __uint128_t{total_count - obsolete_count} * policy.maximum_obsolete_percent;
+bool exceeds_obsolete_limit(uint64_t obsolete_count, uint64_t total_count, uint64_t maximum_percent) {
+  return obsolete_count > 0 &&
+         __uint128_t{obsolete_count} * 100 >= __uint128_t{total_count - obsolete_count} * maximum_percent;
 }
 
 // All overlapping runs, once they may have superseded too many of each other's versions.
@@ -56,7 +56,9 @@ std::vector<size_t> pick_overlapping_runs(std::span<const RunProfile> runs, cons
     overlapping_count += run.overlapping_row_count;
     if (run.overlaps_other_run) picked.push_back(run.index);
   }
-  return exceeds_obsolete_limit(overlapping_count, total_count, policy) ? picked : std::vector<size_t>();
+  return exceeds_obsolete_limit(overlapping_count, total_count, policy.maximum_obsolete_percent)
+             ? picked
+             : std::vector<size_t>();
 }
 
 // The smallest runs, once there are too many, and every further run that is at most twice as large as they are.
@@ -86,7 +88,16 @@ uint64_t count_earlier_positions(const SegmentOutline& metadata, const Retention
   return position_count;
 }
 
-// Whether rewriting the run by itself is certain to drop many versions, now that the horizons have passed them.
+// The bytes of the segment's versions that were kept for holds or snapshots which have ended since, from its sample.
+uint64_t estimate_released_bytes(const SegmentOutline& metadata, const RetentionHorizons& horizons) {
+  const uint64_t released_count = std::ranges::count_if(metadata.superseded_lifetimes, [&](LsnRange lifetime) {
+    lifetime.begin = std::max(lifetime.begin, horizons.history);
+    return lifetime.is_empty() || horizons.gaps.contains_range(lifetime);
+  });
+  return std::min(metadata.summary.size_bytes, metadata.get_data_bytes() * released_count / kSampledByteCount);
+}
+
+// Whether rewriting the run by itself would drop many versions, now that the horizons have passed them.
 bool has_expired_versions(const ShardView& view, const RunProfile& run, const RetentionHorizons& horizons,
                           const CompactionPolicy& policy) {
   if (run.run->load_stamp) return false;
@@ -98,6 +109,7 @@ bool has_expired_versions(const ShardView& view, const RunProfile& run, const Re
   uint64_t expired_count = 0;
   uint64_t total_bytes = 0;
   uint64_t expired_bytes = 0;
+  uint64_t released_bytes = 0;
   for (const SegmentPointer& segment : run.segments) {
     const SegmentOutline& metadata = segment->get_outline();
     const uint64_t row_count = segment->get_summary().row_count;
@@ -105,14 +117,19 @@ bool has_expired_versions(const ShardView& view, const RunProfile& run, const Re
     const uint64_t position_count = count_earlier_positions(metadata, horizons);
     total_bytes += segment->get_summary().size_bytes;
     if (position_count == 0) expired_bytes += std::min(metadata.superseded_bytes, segment->get_summary().size_bytes);
+    // While the horizon moves through a segment, a later merge frees more.
+    if (position_count > 0 && metadata.maximum_visibility.value - 1 <= horizons.get_continuous_begin().value)
+      released_bytes += estimate_released_bytes(metadata, horizons);
     if (position_count >= row_count) continue;
     const uint64_t kept_count = std::min(row_count, metadata.key_count * (position_count + 1));
     const bool can_drop_tombstones =
         position_count == 0 && !run.overlaps_other_run && metadata.maximum_visibility <= tombstone_limit;
     expired_count += std::min(row_count, row_count - kept_count + (can_drop_tombstones ? metadata.tombstone_count : 0));
   }
-  return exceeds_obsolete_limit(expired_count, total_count, policy) ||
-         exceeds_obsolete_limit(expired_bytes, total_bytes, policy);
+  return exceeds_obsolete_limit(expired_count, total_count, policy.maximum_obsolete_percent) ||
+         exceeds_obsolete_limit(expired_bytes, total_bytes, policy.maximum_obsolete_percent) ||
+         // A sample is imprecise, and one released refresh is about a sixth of its run.
+         exceeds_obsolete_limit(released_bytes, total_bytes, policy.maximum_obsolete_percent / 2);
 }
 
 }  // namespace

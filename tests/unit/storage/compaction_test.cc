@@ -114,6 +114,28 @@ TEST_F(CompactionTest, MergesDisjointRunsOnlyWhileTheyAreSmall) {
   EXPECT_LE(view.runs.size(), 10 + policy.maximum_run_count);
 }
 
+TEST_F(CompactionTest, RewritesARunThatWasMergedUnderHoldsOnceSomeAreReleased) {
+  // Three refreshes replace a fifth of the rows each. The hold of each keeps its publish and the position before.
+  const auto make_horizons = [](const std::vector<uint64_t>& publish_lsns) {
+    RetentionHorizons horizons{Lsn(publish_lsns.front() - 1)};
+    horizons.gaps.add_range({horizons.history, Lsn(publish_lsns.back())});
+    for (const uint64_t lsn : publish_lsns) horizons.gaps.remove_range({Lsn(lsn - 1), Lsn(lsn + 1)});
+    return horizons;
+  };
+  view.runs = {build_load(0, 50'000, 1, 100)};
+  for (uint64_t index = 1; index <= 3; ++index) view.runs.push_back(build_load(index, 50'000, 5, 100 + 100 * index));
+  view.runs = {merge_view(view, {}, make_horizons({200, 300, 400}))};
+  ASSERT_EQ(estimate_view_size(view).row_count, 80'000);
+  EXPECT_THAT(pick_compaction(view, make_horizons({200, 300, 400})), IsEmpty());
+  // The first hold still needs the rows that the later refreshes have replaced.
+  EXPECT_THAT(pick_compaction(view, make_horizons({200, 400})), IsEmpty());
+
+  ASSERT_THAT(pick_compaction(view, make_horizons({400})), ElementsAre(0));
+  view.runs = {merge_view(view, {}, make_horizons({400}))};
+  EXPECT_EQ(estimate_view_size(view).row_count, 60'000);
+  EXPECT_THAT(pick_compaction(view, make_horizons({400})), IsEmpty());
+}
+
 TEST_F(CompactionTest, RewritesASingleRunOnceTheHorizonsPassItsGarbage) {
   view.runs = {build_run({make_tombstone(1, make_stamp(20)), make_row_version(1, make_stamp(10), row)})};
   EXPECT_THAT(pick_compaction(view, {Lsn(19), Lsn(19)}), IsEmpty());
