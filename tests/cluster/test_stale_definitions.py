@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 from psycopg import errors
-from support.known_bugs import check_result, mark_known_bug
+from support.known_bugs import check_result
 
 
 def test_expression_index_follows_a_changed_collation(administrator):
@@ -77,7 +77,6 @@ def test_repeated_statement_calls_a_function_that_was_moved_into_the_search_path
     check_result(administrator.execute("SELECT get_version()").fetchall(), [(2,)])
 
 
-@mark_known_bug("trigger DDL takes ACCESS EXCLUSIVE instead of SHARE ROW EXCLUSIVE", errors.LockNotAvailable)
 def test_disable_trigger_does_not_wait_for_a_reader(cluster, administrator):
     administrator.execute("""
         CREATE TABLE tariffs (id int);
