@@ -17,7 +17,7 @@ Status merge_small_layers(LogReplay& replay, MapId table, uint64_t& merged_bytes
   const auto is_small = [](const LayerReference& layer) {
     return layer.id.kind != LayerKind::kFull && *layer.entry_bytes < kSmallLayerBytes;
   };
-  if (std::ranges::count_if(layers, is_small) + replay.entries.count(table) < 2) return Ok{};
+  if (std::ranges::count_if(layers, is_small) + (replay.entries.has_table(table) ? 1 : 0) < 2) return Ok{};
   for (const LayerReference& layer : std::exchange(layers, {})) {
     if (!is_small(layer) || merged_bytes >= kMaximumMergedBytes) {
       layers.push_back(layer);
@@ -25,11 +25,8 @@ Status merge_small_layers(LogReplay& replay, MapId table, uint64_t& merged_bytes
     }
     merged_bytes += *layer.entry_bytes;
     SIDEDB_ASSIGN(const LayerSlice slice, read_layer_index(replay.timeline, layer.id));
-    LoggedEntries& entries = replay.entries[table];
-    SIDEDB_TRY(merge_slices(replay.timeline.archive, {&slice, 1}, {}, [&](const LayerEntry& entry) -> Status {
-      entries.add_entry(entry);
-      return Ok{};
-    }));
+    SIDEDB_TRY(merge_slices(replay.timeline.archive, {&slice, 1}, {},
+                            [&](const LayerEntry& entry) { return replay.entries.add_entry(table, entry); }));
   }
   return Ok{};
 }
@@ -103,9 +100,10 @@ Result<CheckpointResult> write_checkpoint(const Timeline& timeline, const Checkp
     }
     SIDEDB_TRY(merge_small_layers(replay, table, merged_bytes));
   }
-  for (const auto& [table, entries] : replay.entries) {
+  for (const MapId table : replay.entries.list_tables()) {
     const LayerId layer{lsn, table, LayerKind::kLog, get_environment().draw_random()};
-    SIDEDB_ASSIGN(const LayerSlice slice, entries.write_slice({archive, timeline.format_layer_directory(layer)}));
+    SIDEDB_ASSIGN(const LayerSlice slice,
+                  replay.entries.take_slice(archive, table, {archive, timeline.format_layer_directory(layer)}));
     SIDEDB_TRY(archive.write_value(timeline.format_index_name(layer), LayerIndex{slice.blocks}));
     replay.state.layers[table].push_back({layer, sum_entry_bytes(slice.blocks)});
   }

@@ -66,9 +66,10 @@ class BlockFetcher {
 
 class SliceCursor {
  public:
-  SliceCursor(const Archive& archive, const LayerSlice& slice)
-      : fetcher_(archive, slice), minimum_lsn_(slice.minimum_lsn) {}
+  SliceCursor(const Archive& archive, const LayerSlice& slice) : fetcher_(archive, slice), slice_(slice) {}
 
+  // Among the cursors of one span of slices that are at the same key, the greatest has the newest entry.
+  std::pair<Lsn, const LayerSlice*> get_precedence() const { return {entry_.lsn, &slice_}; }
   const LayerEntry& get_entry() const { return entry_; }
 
   // Returns false after the last entry in range.
@@ -87,13 +88,13 @@ class SliceCursor {
       entry_.key = reader_.read_length_prefixed();
       entry_.row = reader_.read_length_prefixed();
       if (reader_.has_failed()) return fetcher_.make_damage_error();
-    } while (entry_.key < range.begin || entry_.lsn < minimum_lsn_);
+    } while (entry_.key < range.begin || entry_.lsn < slice_.minimum_lsn);
     return range.is_before_end(entry_.key);
   }
 
  private:
   BlockFetcher fetcher_;
-  const Lsn minimum_lsn_;
+  const LayerSlice& slice_;
   std::optional<std::string> entries_;
   ByteReader reader_{std::string_view()};
   LayerEntry entry_;
@@ -182,7 +183,7 @@ Status merge_slices(const Archive& archive, std::span<const LayerSlice> slices, 
   std::vector<std::unique_ptr<SliceCursor>> heap;
   const auto is_later = [](const auto& left, const auto& right) {
     const int order = left->get_entry().key.compare(right->get_entry().key);
-    return order != 0 ? order > 0 : left->get_entry().lsn < right->get_entry().lsn;
+    return order != 0 ? order > 0 : left->get_precedence() < right->get_precedence();
   };
   const auto advance_last_cursor = [&]() -> Status {
     SIDEDB_ASSIGN(const bool has_entry, heap.back()->read_next_entry(range));

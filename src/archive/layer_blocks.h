@@ -58,7 +58,7 @@ class LayerWriter {
 Status write_layer_index(const Timeline& timeline, const LayerId& layer, const LayerIndex& index);
 Result<LayerSlice> read_layer_index(const Timeline& timeline, const LayerId& layer);
 
-// Visits the newest entry of each key in range, in key order.
+// Visits the newest entry of each key in range, in key order. Among equal LSNs it is that of the last slice.
 Status merge_slices(const Archive& archive, std::span<const LayerSlice> slices, const KeyRange& range,
                     EntryVisitor visit);
 

@@ -6,23 +6,6 @@
 
 namespace sidedb {
 
-void LoggedEntries::add_entry(const LayerEntry& entry) {
-  Version& version = versions_[entry.key];
-  if (entry.lsn < version.lsn) return;
-  version.lsn = entry.lsn;
-  version.kind = entry.kind;
-  version.row = entry.row;
-}
-
-Result<LayerSlice> LoggedEntries::write_slice(LayerWriter writer) const {
-  std::vector<LayerEntry> entries;
-  entries.reserve(versions_.size());
-  for (const auto& [key, version] : versions_) entries.push_back({version.lsn, version.kind, key, version.row});
-  std::ranges::sort(entries, {}, &LayerEntry::key);
-  for (const LayerEntry& entry : entries) SIDEDB_TRY(writer.add_entry(entry));
-  return writer.finish_slice();
-}
-
 Status LogReplay::advance_to(ArchivePosition target) {
   while (state.position.lsn < target.lsn) {
     SIDEDB_ASSIGN(const LogChunk chunk, read_next_chunk());
@@ -55,7 +38,7 @@ Status LogReplay::apply_record(const ArchivedRecord& record) {
     // The layer of a record includes its mutations.
     const auto layers = state.layers.find(mutation.map);
     if (layers != state.layers.end() && !layers->second.empty() && layers->second.back().id.lsn == record.lsn) continue;
-    entries[mutation.map].add_entry({record.lsn, mutation.kind, mutation.key, mutation.row});
+    SIDEDB_TRY(entries.add_entry(mutation.map, {record.lsn, mutation.kind, mutation.key, mutation.row}));
   }
   if (!reader.has_failed()) return Ok{};
   return make_error(ErrorCode::kDataCorrupted, "the archived record at LSN {} is malformed", record.lsn);
@@ -66,16 +49,17 @@ Status LogReplay::apply_catalog_changes(const ArchivedRecord& record) {
   const uint64_t schema_version = state.catalog->schema_version;
   SIDEDB_ASSIGN(state.catalog, state.catalog->apply(changes, record.lsn));
   if (state.catalog->schema_version != schema_version) {
-    const auto is_dropped = [&](const auto& entry) { return !state.catalog->tables.contains(entry.first); };
-    std::erase_if(state.layers, is_dropped);
-    std::erase_if(entries, is_dropped);
+    std::erase_if(state.layers, [&](const auto& entry) { return !state.catalog->tables.contains(entry.first); });
+    for (const MapId table : entries.list_tables()) {
+      if (!state.catalog->tables.contains(table)) entries.erase_table(table);
+    }
   }
   const std::vector<PendingImage>& images = state.catalog->backup->pending_images;
   if (images.empty() || images.back().lsn != record.lsn || images.back().is_optional) return Ok{};
   for (const auto& [table, kind] : images.back().tables) {
     if (kind == LayerKind::kFull) {
       state.layers.erase(table);
-      entries.erase(table);
+      entries.erase_table(table);
     }
     state.layers[table].push_back({{record.lsn, table, kind}});
   }

@@ -75,8 +75,8 @@ Result<RestorePoint> read_restore_point(const Timeline& timeline, Lsn lsn, const
   LogReplay replay{timeline, chunks, std::move(state)};
   SIDEDB_TRY(replay.advance_to(limit));
   RestorePoint point{timeline, std::move(replay.state)};
-  for (const auto& [table, entries] : replay.entries) {
-    SIDEDB_ASSIGN(point.logged_slices[table], entries.write_slice({}));
+  for (const MapId table : replay.entries.list_tables()) {
+    SIDEDB_ASSIGN(point.logged_slices[table], replay.entries.take_slice(timeline.archive, table, {}));
   }
   return point;
 }

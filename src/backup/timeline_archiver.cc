@@ -8,6 +8,7 @@
 #include "archive/archiver_status.h"
 #include "archive/record_clock.h"
 #include "backup/archive_ownership.h"
+#include "bulk_load/memory_budget.h"
 #include "catalog/skipped_positions.h"
 #include "runtime/wall_clock.h"
 
@@ -23,10 +24,17 @@ constexpr Duration kWatchInterval = 250ms;
 constexpr Duration kArchiverRetryDelay = 1s;
 // An idle cluster then gets no records of progress.
 constexpr uint64_t kProgressBytes = uint64_t{1} << 20;
-// A restore and a checkpoint keep the rows of this much log in memory.
-constexpr uint64_t kCheckpointLogBytes = uint64_t{128} << 20;
+constexpr uint64_t kMaximumCheckpointLogBytes = uint64_t{128} << 20;
 constexpr int64_t kCheckpointsPerRetention = 8;
 constexpr int64_t kMaximumCheckpointIntervalMicroseconds = 1h / 1us;
+
+// The log between two checkpoints. A loader keeps its rows in memory, which take as much if they do not compress.
+uint64_t choose_checkpoint_log_bytes(const ClusterConfig& cluster) {
+  uint64_t log_bytes = kMaximumCheckpointLogBytes;
+  for (const NodeConfig* loader : cluster.list_active_nodes(Role::kLoader))
+    log_bytes = std::min(log_bytes, MemoryBudget(loader->settings).working_bytes);
+  return std::max(log_bytes, kChunkBytes);
+}
 
 // One timeline under one epoch. Its tasks share its ownership, and end soon after is_stopped_ is set.
 class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
@@ -352,8 +360,9 @@ class TimelineArchiver : public std::enable_shared_from_this<TimelineArchiver> {
     if (head_.is_restorable() && !checkpoints_.empty()) {
       const ArchivePosition previous = checkpoints_.back().position;
       const bool is_outdated = is_due && std::abs(now - previous.unix_microseconds) >= interval;
+      const uint64_t log_bytes = choose_checkpoint_log_bytes(resources_.clients.get_cluster());
       const Lsn lsn = std::min(head_.last.lsn, pass_skipped_positions(*resources_.clients.get_cached_catalog(),
-                                                                      Lsn(previous.lsn.value + kCheckpointLogBytes)));
+                                                                      Lsn(previous.lsn.value + log_bytes)));
       const bool has_full_layers = written_optional_image_ && written_optional_image_->lsn <= lsn;
       if (lsn > previous.lsn && (is_outdated || has_full_layers || lsn < head_.last.lsn))
         status = co_await add_checkpoint(lsn, has_full_layers);

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaximumExportsPerTask = 64;
 // Two responses of page servers, and one object.
 constexpr uint64_t kArchiveRowsBytes = uint64_t{48} << 20;
+// Beside the compressed rows: the forms of one log chunk, the unsorted entries, and one object.
+constexpr uint64_t kCheckpointBufferBytes = uint64_t{80} << 20;
 constexpr uint64_t kCheckpointBytes = uint64_t{512} << 20;
 constexpr size_t kMaximumSampledBlockCount = 16;
 constexpr uint64_t kSampledRowsPerBlock = 64;
@@ -108,7 +110,7 @@ Task<Result<CheckpointResult>> write_checkpoint(TaskResources& resources, WriteC
   SIDEDB_CO_ASSIGN(const Archive archive, Archive::open_for_writing(request.url));
   const uint64_t log_bytes = request.lsn.value - request.previous.position.lsn.value;
   const Semaphore::Permit memory =
-      co_await resources.working_memory.acquire(std::min(kCheckpointBytes, kArchiveRowsBytes + 2 * log_bytes));
+      co_await resources.working_memory.acquire(std::min(kCheckpointBytes, kCheckpointBufferBytes + log_bytes));
   co_return co_await run_blocking(resources.compute_pool, [&] {
     return write_checkpoint({archive, request.timeline}, request.previous, request.lsn, request.full_layers,
                             request.maximum_time);
