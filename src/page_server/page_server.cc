@@ -295,6 +295,7 @@ class PageServer : public Node {
     applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, labels_, binding_, create_log_reader());
     co_await applier_->wait_for_confirmation();
     spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
+    spawn_on(executors_.bulk_loop, [this] { return staging_.scrub_waiting_loads(); });
     spawn_on(executors_.repair_loop, [this] { return sweeper_.sweep_indexes(); });
     spawn(applier_->follow_log());
     spawn(store_.collect_history());

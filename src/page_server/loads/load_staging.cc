@@ -7,6 +7,7 @@
 #include "page_server/loads/load_confirmation.h"
 #include "page_server/loads/load_preview.h"
 #include "page_server/loads/row_growth.h"
+#include "page_server/repair/scrubber.h"
 #include "runtime/node.h"
 #include "storage/shard/deferred_runs.h"
 
@@ -17,6 +18,9 @@ constexpr Duration kApplyTimeout = 5s;
 // Less than half of the time for which the driver waits for a PrepareLoad.
 constexpr Duration kPeerStatusTimeout = 4s;
 constexpr Duration kCollectionInterval = 200ms;
+constexpr Duration kWaitingLoadScrubInterval = 1s;
+// That scrubbing then takes at most 5% of one thread, and a larger load gets longer passes.
+constexpr int kPausePerStagedReadTime = 19;
 // How long RowRead::staged_load keeps working after the publish.
 constexpr Duration kPublishedRetention = 5s;
 constexpr uint64_t kMinimumQueuedPartBytes = 16 * kUploadPartBytes;
@@ -414,6 +418,33 @@ Task<> LoadStaging::collect_closed_loads() {
     });
     co_await sleep_for(kCollectionInterval);
   }
+}
+
+Task<> LoadStaging::scrub_waiting_loads() {
+  for (;;) {
+    co_await sleep_for(kWaitingLoadScrubInterval);
+    std::vector<std::pair<LoadId, std::string>> files;
+    const CatalogPointer catalog = store_.get_view()->catalog;
+    for (const auto& [load, staged] : loads_) {
+      const OpenLoad* open = catalog->find_open_load(load);
+      if (open == nullptr || !open->seal_lsn || !std::exchange(staged->was_sealed, true)) continue;
+      for (const std::string& file_name : std::views::keys(staged->segments)) files.emplace_back(load, file_name);
+    }
+    for (const auto& [load, file_name] : files) {
+      const TimePoint start_time = get_monotonic_time();
+      co_await scrub_staged_segment(load, file_name);
+      co_await sleep_for(kPausePerStagedReadTime * (get_monotonic_time() - start_time));
+    }
+  }
+}
+
+Task<> LoadStaging::scrub_staged_segment(LoadId load, const std::string& file_name) {
+  if (!loads_.contains(load) || store_.get_view()->catalog->find_open_load(load) == nullptr) co_return;
+  const StagedLoadPointer staged = loads_.at(load);
+  // Otherwise the report could follow the fetch that has replaced the file.
+  const Semaphore::Permit permit = co_await staged->prepare_mutex.acquire();
+  const auto entry = staged->segments.find(file_name);
+  if (entry != staged->segments.end()) co_await scrub_segment(store_, directory_, pool_, *entry->second);
 }
 
 void LoadStaging::discard_load(LoadId load) {

@@ -22,6 +22,9 @@ class LoadStaging {
   Status recover_files(const std::vector<std::string>& file_names);
   // Never returns.
   Task<> collect_closed_loads();
+  // Reads the segments of sealed loads again and again while their publish waits, so that damage by the disk is
+  // repaired or rebuilt before it. A publish does not wait for that. Never returns.
+  Task<> scrub_waiting_loads();
   // For an abort that is committed but not applied. Does nothing while a request uses the load.
   void discard_load(LoadId load);
 
@@ -50,6 +53,7 @@ class LoadStaging {
     std::map<std::string, SegmentPointer> segments;  // by file name
     FileNameSet file_names;                          // every finished file that may exist
     Semaphore prepare_mutex{1};
+    bool was_sealed = false;  // at the previous pass of scrub_waiting_loads()
     uint64_t counted_bytes = 0;
   };
   using StagedLoadPointer = std::shared_ptr<StagedLoad>;
@@ -72,6 +76,7 @@ class LoadStaging {
   Task<Status> fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object,
                             std::vector<const NodeConfig*>& responsive_peers);
   Task<Status> check_updated_rows(const LoadManifest& manifest, const StagedLoad& staged);
+  Task<> scrub_staged_segment(LoadId load, const std::string& file_name);
   Task<> collect_load(LoadId load, StagedLoadPointer staged);
 
   const ClusterConfig& cluster_;

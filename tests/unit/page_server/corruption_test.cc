@@ -1,4 +1,6 @@
 // Detection and repair of corrupt pages.
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include "page_server/persistence/data_directory.h"
@@ -352,6 +354,26 @@ TEST_F(PageServerScrubTest, ReplicaWithADamagedFileOfASealedLoadIsNoCompleteCopy
   ASSERT_TRUE(wait_until_complete(kServerA));
   get_machine(kServerB).kill();
   expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerCorruptionTest, DamageToAllCopiesOfAWaitingLoadIsFoundWithinSeconds) {
+  const TestLoad load = begin_load(0, 800);
+  stage_load(load);
+  append_change(SealLoad{load.manifest.load, compute_manifest_hash(load.manifest), log.get_catalog().lsn});
+  simulation.run_for(5s);
+  ASSERT_TRUE(prepare_load(kServerA, load));
+  for (const NodeName& server : {kServerA, kServerB}) corrupt_file(server, "-0-0-0.segment");
+  simulation.run_for(3s);
+  // The driver builds the object again after this error.
+  for (const NodeName& server : {kServerA, kServerB})
+    EXPECT_TRUE(prepare_load(server, load).has_error(ErrorCode::kUndefinedFile));
+}
+
+TEST_F(PageServerCorruptionTest, ExpectedFailureDamageJustBeforeThePublishIsFound) {
+  const TestLoad load = begin_load(0, 800);
+  stage_load(load);
+  for (const NodeName& server : {kServerA, kServerB}) corrupt_file(server, "-0-0-0.segment");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(prepare_load(kServerA, load).is_ok()), "prepare_load");
 }
 
 TEST_F(PageServerScrubTest, ReachesTheLastFileAlthoughNoPassOutlastsAProcess) {

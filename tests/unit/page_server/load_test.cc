@@ -395,8 +395,8 @@ TEST_F(PageServerLoadTest, ConcurrentUploadsLeaveTheReservedDiskSpace) {
 }
 
 TEST_F(PageServerLoadTest, ScansAreSlowerOnlyWhileUploadsAreBacklogged) {
-  const Lsn lsn = write_rows(0, 10);
   const TestLoad load = begin_load(100, 100);
+  const Lsn lsn = write_rows(0, 10);  // the last position, which needs no lease
   ASSERT_TRUE(wait_until_flushed(kServerA));
   const auto upload_parts = [&](uint32_t segment_count) {
     for (uint32_t task = 0; task < segment_count; ++task)
