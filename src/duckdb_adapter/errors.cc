@@ -33,13 +33,17 @@ constexpr ErrorRule kErrorRules[] = {
 constexpr const char* kSqlstateKey = "sidedb_sqlstate";
 constexpr const char* kDetailKey = "sidedb_detail";
 constexpr const char* kHintKey = "sidedb_hint";
+constexpr const char* kReasonKey = "sidedb_reason";
 
 }  // namespace
 
 void throw_error(const Error& error) {
-  throw duckdb::Exception(
-      ExceptionType::INVALID_INPUT, error.message,
-      {{kSqlstateKey, format_sqlstate(error.code)}, {kDetailKey, error.detail}, {kHintKey, error.hint}});
+  duckdb::unordered_map<std::string, std::string> fields{
+      {kSqlstateKey, format_sqlstate(error.code)}, {kDetailKey, error.detail}, {kHintKey, error.hint}};
+  for (const auto& [field_code, value] : error.fields) {
+    if (field_code == ErrorReason::kFieldCode) fields.emplace(kReasonKey, value);
+  }
+  throw duckdb::Exception(ExceptionType::INVALID_INPUT, error.message, fields);
 }
 
 void throw_unsupported_error(std::string_view feature) { throw_error(make_unsupported_error(feature)); }
@@ -47,7 +51,9 @@ void throw_unsupported_error(std::string_view feature) { throw_error(make_unsupp
 Error convert_error(const duckdb::ErrorData& error) {
   const std::string& message = error.RawMessage();
   if (const auto& fields = error.ExtraInfo(); fields.contains(kSqlstateKey)) {
-    return {ErrorCode{pack_sqlstate(fields.at(kSqlstateKey))}, message, fields.at(kDetailKey), fields.at(kHintKey)};
+    const Error result{ErrorCode{pack_sqlstate(fields.at(kSqlstateKey))}, message, fields.at(kDetailKey),
+                       fields.at(kHintKey)};
+    return fields.contains(kReasonKey) ? add_reason(result, {fields.at(kReasonKey)}) : result;
   }
   const auto* rule = std::ranges::find_if(kErrorRules, [&](const ErrorRule& candidate) {
     return candidate.type == error.Type() && absl::StrContains(message, candidate.message_part);

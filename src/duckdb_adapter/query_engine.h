@@ -28,6 +28,8 @@ constexpr std::string_view kTimeZoneRules = "the rules of TimeZone";
 
 // With kOutOfMemory: the blocks that all running queries have pinned fill memory_bytes.
 constexpr ErrorReason kBuffersExhausted{"evict_blocks"};
+// With kOutOfMemory: the query holds aggregate states that cannot spill. See QueryRequest::spills_aggregate_inputs.
+constexpr ErrorReason kAggregateStatesTooLarge{"reserve_state_memory"};
 
 struct DecimalScan;
 class MemoryPool;
@@ -49,7 +51,8 @@ struct QueryRequest {
   std::shared_ptr<const StageDispatcher> dispatcher;  // null: the query runs on this worker alone
   // The table scan sidedb_scan(table, n) reads only the keys of element n, whose ranges are disjoint.
   std::vector<std::vector<KeyRange>> scan_ranges;
-  // Selects slower plans for string_agg, percentiles and the like, which sort their inputs. It excludes a dispatcher.
+  // Selects slower plans for string_agg, percentiles, max() of strings and the like, which sort their inputs. It
+  // excludes a dispatcher.
   bool spills_aggregate_inputs = false;
   // Each operator reserves at most a quarter of memory_bytes, and pins half as much while it spills.
   bool spills_early = false;

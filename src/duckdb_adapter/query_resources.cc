@@ -36,6 +36,9 @@ constexpr uint64_t kTotalMarginBytes = uint64_t{256} << 20;
 // Eviction starts this far below the total limit, because other threads allocate meanwhile.
 constexpr uint64_t kEvictionMarginBytes = uint64_t{64} << 20;
 
+// Below this share of memory_bytes, a plan without aggregate states would fail too.
+constexpr uint64_t kLargeStatesDivisor = 32;
+
 // The resident size is checked whenever this much has been freed.
 constexpr uint64_t kPurgeIntervalBytes = uint64_t{32} << 20;
 constexpr const char* kObserverKey = "sidedb_resources";
@@ -83,6 +86,7 @@ struct QueryUsage {
   std::atomic<uint64_t> transferred_bytes = 0;  // the part of its large blocks for which its session accounts
   std::atomic<uint64_t> spilled_bytes = 0;      // written by its tasks, which may evict the blocks of other queries
   std::atomic<uint64_t> small_block_bytes = 0;
+  std::atomic<uint64_t> state_bytes = 0;  // see reserve_state_memory()
   std::atomic<bool> has_excess_small_blocks = false;
   ManagedBlocks managed_blocks;
 };
@@ -149,26 +153,34 @@ class BlockLedger {
   duckdb::data_ptr_t allocate_block(uint64_t size_bytes) {
     if (size_bytes < kLargeBlockBytes) return allocate_small_block(size_bytes);
     UsagePointer owner = get_current_usage();
+    reserve_bytes(owner, size_bytes);
+    absl::Cleanup release_after_failure = [&] { release_bytes(owner, size_bytes); };
+    duckdb::data_ptr_t block = duckdb::Allocator::DefaultAllocate(nullptr, size_bytes);
+    std::move(release_after_failure).Cancel();
+    const std::scoped_lock lock(mutex_);
+    blocks_.emplace(block, Block{std::move(owner), size_bytes});
+    return block;
+  }
+
+  // Throws at the limit.
+  void reserve_bytes(const UsagePointer& owner, uint64_t size_bytes) {
     if (owner && !is_evicting) evict_excess_blocks(size_bytes);
     const std::scoped_lock lock(mutex_);
     if (!is_evicting) check_limits(owner, size_bytes);
-    duckdb::data_ptr_t block = duckdb::Allocator::DefaultAllocate(nullptr, size_bytes);
     used_bytes_ += size_bytes;
     bytes_by_owner_[owner] += size_bytes;
-    blocks_.emplace(block, Block{std::move(owner), size_bytes});
-    return block;
+  }
+
+  void release_bytes(const UsagePointer& owner, uint64_t size_bytes) {
+    const std::scoped_lock lock(mutex_);
+    subtract_bytes(owner, size_bytes);
   }
 
   void free_block(duckdb::data_ptr_t block, uint64_t size_bytes) {
     if (size_bytes < kLargeBlockBytes) return SmallBlockHeader::free_block(block);
     {
       const std::scoped_lock lock(mutex_);
-      if (const auto entry = blocks_.extract(block)) {
-        const auto& [owner, counted_bytes] = entry.mapped();
-        used_bytes_ -= counted_bytes;
-        const uint64_t remaining_bytes = bytes_by_owner_[owner] -= counted_bytes;
-        if (remaining_bytes == 0) bytes_by_owner_.erase(owner);
-      }
+      if (const auto entry = blocks_.extract(block)) subtract_bytes(entry.mapped().owner, entry.mapped().size_bytes);
     }
     duckdb::Allocator::DefaultFree(nullptr, block, size_bytes);
     // DuckDB's jemalloc keeps the free pages of each thread's arena until that thread allocates again.
@@ -214,7 +226,7 @@ class BlockLedger {
       if (queries.empty() && !reserve_total_memory(0)) queries.push_back(find_largest_query().first);
     }
     for (const UsagePointer& query : queries) {
-      if (query) query->interrupt_query(make_limit_error());
+      if (query) query->interrupt_query(make_limit_error(query));
     }
   }
 
@@ -268,6 +280,12 @@ class BlockLedger {
 
   // The methods below require mutex_.
 
+  void subtract_bytes(const UsagePointer& owner, uint64_t size_bytes) {
+    used_bytes_ -= size_bytes;
+    const uint64_t remaining_bytes = bytes_by_owner_[owner] -= size_bytes;
+    if (remaining_bytes == 0) bytes_by_owner_.erase(owner);
+  }
+
   // The owner of the most bytes for which no session accounts, and their number.
   std::pair<UsagePointer, uint64_t> find_largest_query() const {
     std::pair<UsagePointer, uint64_t> largest;
@@ -297,16 +315,17 @@ class BlockLedger {
     const auto [largest_owner, largest_bytes] = find_largest_query();
     const bool is_within_overdraft = running_bytes <= 2 * memory_bytes_ + kOverdraftBytes &&
                                      running_bytes + get_session_bytes() <= get_total_limit() + kOverdraftBytes;
-    if (largest_owner == owner || largest_bytes == 0 || !is_within_overdraft) throw_error(make_limit_error());
+    if (largest_owner == owner || largest_bytes == 0 || !is_within_overdraft) throw_error(make_limit_error(owner));
   }
 
-  Error make_limit_error() const {
+  Error make_limit_error(const UsagePointer& query) const {
     Error error = make_error(ErrorCode::kOutOfMemory,
                              "the buffers and the values of the rows in progress exceed memory_bytes ({}) of the scan "
                              "worker, whose sessions and cursors hold {} bytes",
                              memory_bytes_, get_session_bytes());
     error.hint = "Each thread holds the results of an expression for 2,048 rows. Compute shorter values.";
-    return error;
+    const bool has_large_states = query && query->state_bytes >= memory_bytes_ / kLargeStatesDivisor;
+    return has_large_states ? add_reason(std::move(error), kAggregateStatesTooLarge) : error;
   }
 
   const uint64_t memory_bytes_;
@@ -508,6 +527,18 @@ void track_query_resources(duckdb::ClientContext& context, QueryInterrupter inte
 
 void stop_query_interrupts(duckdb::ClientContext& context) {
   context.registered_state->Get<TaskObserver>(kObserverKey)->stop_interrupts();
+}
+
+std::shared_ptr<void> reserve_state_memory(uint64_t size_bytes) {
+  const UsagePointer owner = get_current_usage();
+  if (!owner) return nullptr;
+  const std::shared_ptr<BlockLedger>& ledger = get_ledger(*owner->context.db);
+  ledger->reserve_bytes(owner, size_bytes);
+  owner->state_bytes += size_bytes;
+  return {nullptr, [ledger, owner, size_bytes](void* /*null*/) {
+            owner->state_bytes -= size_bytes;
+            ledger->release_bytes(owner, size_bytes);
+          }};
 }
 
 uint64_t transfer_query_memory(duckdb::ClientContext& context, uint64_t maximum_bytes) {

@@ -20,6 +20,9 @@ using QueryInterrupter = std::function<void(const Error& error)>;
 // Call it for each connection that runs a query. Any thread may call interrupt, until stop_query_interrupts() returns.
 void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt, bool spills_early);
 void stop_query_interrupts(duckdb::ClientContext& context);
+// Counts size_bytes of aggregate states like a block of the query whose task runs on this thread, until the result is
+// destroyed. Throws at the memory limit. Outside a task it counts nothing.
+std::shared_ptr<void> reserve_state_memory(uint64_t size_bytes);
 // As Query::transfer_memory(), for what the tasks of a tracked connection have taken from DuckDB's allocators.
 uint64_t transfer_query_memory(duckdb::ClientContext& context, uint64_t maximum_bytes);
 

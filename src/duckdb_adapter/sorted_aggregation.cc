@@ -1,6 +1,6 @@
 // An optimizer rule for QueryRequest::spills_aggregate_inputs. DuckDB cannot spill the states of aggregates that
-// collect their inputs. So a GROUP BY with one sorts its rows by the hash of their keys, which spills, and then
-// aggregates a few groups at a time.
+// collect their inputs or own heap blocks. So a GROUP BY with one sorts its rows by the hash of their keys, which
+// spills, and then aggregates a few groups at a time.
 #include <duckdb/execution/aggregate_hashtable.hpp>
 #include <duckdb/execution/operator/aggregate/physical_hash_aggregate.hpp>
 #include <duckdb/execution/operator/order/physical_order.hpp>
@@ -232,9 +232,10 @@ class LogicalSortedAggregate final : public duckdb::LogicalExtensionOperator {
   void ResolveTypes() override { types = children[0]->types; }
 };
 
-bool collects_inputs(const duckdb::unique_ptr<duckdb::Expression>& call) {
-  const std::string& name = call->Cast<BoundAggregateExpression>().function.name;
-  return name == "list" || name == "string_agg";
+bool has_unspillable_states(const duckdb::unique_ptr<duckdb::Expression>& expression) {
+  const auto& call = expression->Cast<BoundAggregateExpression>();
+  const std::string& name = call.function.name;
+  return name == "list" || name == "string_agg" || call.function.destructor != nullptr || call.order_bys;
 }
 
 void replace_aggregates(PlanPointer& plan) {
@@ -242,7 +243,7 @@ void replace_aggregates(PlanPointer& plan) {
   if (plan->type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
   const auto& aggregate = plan->Cast<duckdb::LogicalAggregate>();
   if (aggregate.groups.empty() || aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty() ||
-      std::ranges::none_of(aggregate.expressions, collects_inputs))
+      std::ranges::none_of(aggregate.expressions, has_unspillable_states))
     return;
   auto sorted_aggregate = duckdb::make_uniq<LogicalSortedAggregate>();
   sorted_aggregate->children.push_back(std::move(plan));

@@ -6,10 +6,11 @@
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <functional>
 #include <mutex>
+#include <vector>
 
 namespace sidedb {
 
-// Thread-safe.
+// Thread-safe. Its blocks count against the memory of the queries that allocate them.
 class StatePool {
  public:
   using BlockDestructor = std::function<void(void* block)>;
@@ -19,22 +20,25 @@ class StatePool {
   StatePool(const StatePool&) = delete;
   ~StatePool();
 
-  // The block is aligned to 16 bytes.
+  // The block is aligned to 16 bytes. Throws at the memory limit.
   void* allocate_block(size_t size_bytes);
   // block is a result of allocate_block(), whose pool still exists.
   static void free_block(void* block);
 
  private:
+  struct BlockList;
   // A node of a circular list. The block follows it.
   struct BlockHeader {
     BlockHeader* previous;
     BlockHeader* next;
-    std::mutex* mutex;
+    BlockList* list;
     size_t size_bytes;
   };
   struct alignas(64) BlockList {
     std::mutex mutex;
-    BlockHeader sentinel{&sentinel, &sentinel, &mutex, 0};
+    BlockHeader sentinel{&sentinel, &sentinel, this, 0};
+    uint64_t counted_bytes = 0;
+    std::vector<std::shared_ptr<void>> reservations;  // for counted_bytes, in equal steps
   };
 
   std::array<BlockList, 32> lists_;  // several, so that threads seldom share a mutex

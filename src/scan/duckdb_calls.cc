@@ -125,7 +125,8 @@ Task<Result<std::unique_ptr<RunningQuery>>> start_query(QueryContext& context, S
   const auto start = [&](Query& running) { return running.start(statement.parameter_types, parameters); };
   std::unique_ptr<RunningQuery> query = create_query(context, request);
   Status status = co_await run_query_call(context, *query, start);
-  if (status.has_error(ErrorCode::kOutOfMemory) && statement.has_collecting_aggregate) {
+  if (status.has_error(ErrorCode::kOutOfMemory) &&
+      (statement.has_collecting_aggregate || has_reason(status.get_error(), kAggregateStatesTooLarge))) {
     request.dispatcher = nullptr;
     request.spills_aggregate_inputs = true;
     query = create_query(context, request);

@@ -146,9 +146,10 @@ def test_unfinished_grouping_frees_the_inputs_of_ordered_sums(create_cluster):
 
 
 @requires_own_allocator
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strings of min() and max() cannot spill")
-def test_string_states_stay_within_the_budget(cluster):
-    groups = "SELECT max(lpad(n::text, 2000)) AS v FROM generate_series(1, 600000) n GROUP BY n"
+def test_string_states_stay_within_the_budget(create_cluster):
+    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={256 << 20}"])
+    groups = "SELECT max(lpad(n::text, 2000)) AS v FROM generate_series(1, 400000) n GROUP BY n"
     with cluster.connect_scan() as scan:
-        scan.execute(f"SELECT count(v) FROM ({groups}) g")
-    assert read_peak_mebibytes(cluster) <= MEMORY_MEBIBYTES + ALLOWANCE_MEBIBYTES
+        row = scan.execute(f"SELECT count(*), min(length(v)), sum(right(v, 6)::int) FROM ({groups}) g").fetchone()
+    assert row == (400_000, 2000, 400_000 * 400_001 // 2)
+    assert read_peak_mebibytes(cluster) <= 256 + ALLOWANCE_MEBIBYTES

@@ -80,6 +80,7 @@ Task<FragmentResult> FragmentRunner::run_fragment(RunFragment request, SnapshotP
   // Which of several fragments finds the memory exhausted is chance, so those that did try again one after the other.
   for (size_t count = 0; count < kMaximumMemoryRetryCount; ++count) {
     if (!status.has_error(ErrorCode::kOutOfMemory) || (executions_.size() == 1 && count > 0)) break;
+    if (has_reason(status.get_error(), kAggregateStatesTooLarge)) break;  // the coordinator chooses another plan
     const Semaphore::Permit turn = co_await memory_retry_.acquire();
     status = co_await execute_plan(request, snapshot, execution, /*spills_early=*/true);
   }
