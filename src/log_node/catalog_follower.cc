@@ -11,6 +11,8 @@ constexpr Duration kIdleInterval = 200ms;
 // A reader that is further behind gets the whole catalog.
 constexpr size_t kMaximumRecentRecords = 1024;
 constexpr size_t kMaximumRecentRecordBytes = size_t{1} << 20;
+// Ranges of catalog changes that are closer are joined. Reading the records between them costs no further extent.
+constexpr uint64_t kMinimumChangeRangeGapBytes = uint64_t{256} << 10;
 // The directory's fixed reserve covers a checkpoint of up to this size.
 constexpr uint64_t kUnreservedCheckpointBytes = uint64_t{1} << 20;
 // The catalog is measured again once it may have grown by this fraction.
@@ -36,12 +38,12 @@ bool is_checkpoint_due(const LogCheckpoint& previous, Lsn lsn) {
 
 Task<> CatalogFollower::follow_log() {
   LsnWatermark& commit_watermark = store_.get_commit_watermark();
+  spawn(advance_checkpoints());
   for (;;) {
-    Status status = co_await apply_next_records();
-    if (status) status = co_await advance_checkpoint();
-    if (status) status = update_first_readable_checkpoint();
+    const Status status = co_await apply_next_records();
+    checkpoint_notifier_.notify();
     if (!status) {
-      // A full disk, a damaged entry or a checkpoint from a peer.
+      // A damaged entry or a checkpoint from a peer.
       co_await sleep_for(kIdleInterval);
     } else if (applied_watermark_.get_lsn().value + kMaximumLogEntryBytes < commit_watermark.get_lsn().value) {
       co_await yield_to_loop();
@@ -62,19 +64,22 @@ Task<Status> CatalogFollower::apply_next_records() {
   }
   CatalogPointer catalog = catalog_;
   const auto apply_record = [&](Lsn lsn, std::string_view catalog_changes) -> Status {
-    SIDEDB_ASSIGN(changes_[lsn], parse_catalog_changes(catalog_changes));
-    if (std::holds_alternative<StartTerm>(changes_[lsn].front())) spans_.discard_open_transactions();
+    SIDEDB_ASSIGN(const std::vector<CatalogChange> changes, parse_catalog_changes(catalog_changes));
+    if (std::holds_alternative<StartTerm>(changes.front())) spans_.discard_open_transactions();
     unmeasured_bytes_ += catalog_changes.size();
     const Lsn previous_catalog_lsn = catalog->lsn;
-    SIDEDB_ASSIGN(catalog, catalog->apply(changes_[lsn], lsn));
+    SIDEDB_ASSIGN(catalog, catalog->apply(changes, lsn));
     remember_record({previous_catalog_lsn, lsn, std::string(catalog_changes)});
     return Ok{};
   };
   const int64_t current_time = get_unix_microseconds();
+  Lsn visited_lsn = applied_watermark_.get_lsn();
   const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
+    const Lsn begin_lsn = std::exchange(visited_lsn, lsn);
     record_times_.add_record(lsn, record.size, record.unix_microseconds, current_time, record.durable);
     if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) spans_.add_part(*part, lsn);
     if (record.catalog_changes.empty()) return true;
+    add_change_range(begin_lsn, lsn);
     const Status applied = apply_record(lsn, record.catalog_changes);
     if (!applied) {
       get_environment().terminate_node(
@@ -102,6 +107,28 @@ void CatalogFollower::reserve_checkpoint_space() {
   directory_.reserve_checkpoint_space(size_bytes > kUnreservedCheckpointBytes ? maximum_bytes : 0);
 }
 
+void CatalogFollower::add_change_range(Lsn begin_lsn, Lsn end_lsn) {
+  if (!change_ranges_.empty()) {
+    const auto last = std::prev(change_ranges_.end());
+    if (last->first >= end_lsn) return;  // a failed scan is repeated
+    if (last->first.value + kMinimumChangeRangeGapBytes >= begin_lsn.value) {
+      begin_lsn = last->second;
+      change_ranges_.erase(last);
+    }
+  }
+  change_ranges_.emplace(end_lsn, begin_lsn);
+}
+
+Task<> CatalogFollower::advance_checkpoints() {
+  for (;;) {
+    co_await checkpoint_notifier_.wait_without_timeout();
+    Status status = co_await advance_checkpoint();
+    if (status) status = co_await update_first_readable_checkpoint();
+    // A full disk, a damaged entry or a checkpoint from a peer.
+    if (!status) co_await sleep_for(kIdleInterval);
+  }
+}
+
 Task<Status> CatalogFollower::advance_checkpoint() {
   const Lsn read_lsn = std::min(acceptor_.get_truncation_lsn(), applied_watermark_.get_lsn());
   const std::optional<LogPosition> position = store_.find_checkpoint_position(spans_.limit_truncation(read_lsn));
@@ -109,8 +136,8 @@ Task<Status> CatalogFollower::advance_checkpoint() {
   LogCheckpoint checkpoint = store_.get_checkpoint();
   const bool is_space_short = directory_.get_available_bytes() < directory_.get_disk_bytes();
   if (!is_space_short && !is_checkpoint_due(checkpoint, position->lsn)) co_return Ok{};
-  changes_.erase(changes_.begin(), changes_.upper_bound(checkpoint.position.lsn));
-  SIDEDB_CO_ASSIGN(checkpoint.catalog, compute_catalog(checkpoint, position->lsn));
+  change_ranges_.erase(change_ranges_.begin(), change_ranges_.upper_bound(checkpoint.position.lsn));
+  SIDEDB_CO_ASSIGN(checkpoint.catalog, co_await compute_catalog(checkpoint, position->lsn));
   checkpoint.position = *position;
   std::vector<LogPosition> term_ends = store_.list_term_ends();
   std::erase_if(term_ends, [&](LogPosition end) { return end.term >= position->term; });
@@ -121,25 +148,48 @@ Task<Status> CatalogFollower::advance_checkpoint() {
   co_return co_await store_.install_checkpoint(std::move(checkpoint));
 }
 
-Result<CatalogPointer> CatalogFollower::compute_catalog(const LogCheckpoint& checkpoint, Lsn lsn) const {
+Task<Result<CatalogPointer>> CatalogFollower::compute_catalog(const LogCheckpoint& checkpoint, Lsn lsn) {
   CatalogPointer catalog = checkpoint.catalog;
-  for (auto record = changes_.upper_bound(checkpoint.position.lsn); record != changes_.end() && record->first <= lsn;
-       ++record) {
-    SIDEDB_ASSIGN(catalog, catalog->apply(record->second, record->first));
+  for (Lsn replayed_lsn = checkpoint.position.lsn; replayed_lsn < lsn;) {
+    const auto range = change_ranges_.upper_bound(replayed_lsn);
+    if (range == change_ranges_.end() || range->second >= lsn) break;
+    const Lsn begin_lsn = std::max(range->second, replayed_lsn);
+    replayed_lsn = std::min(range->first, lsn);
+    SIDEDB_CO_ASSIGN(catalog, co_await replay_changes(std::move(catalog), begin_lsn, replayed_lsn));
   }
-  return catalog;
+  co_return catalog;
 }
 
-Status CatalogFollower::update_first_readable_checkpoint() {
+Task<Result<CatalogPointer>> CatalogFollower::replay_changes(CatalogPointer catalog, Lsn begin_lsn, Lsn end_lsn) {
+  Result<CatalogPointer> result = std::move(catalog);
+  const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
+    if (!record.catalog_changes.empty()) {
+      const auto changes = parse_catalog_changes(record.catalog_changes);
+      result = changes ? (*result)->apply(*changes, lsn) : changes.get_error();
+    }
+    return result && lsn < end_lsn;
+  };
+  Lsn lsn = begin_lsn;
+  for (; lsn < end_lsn; co_await yield_to_loop()) {
+    SIDEDB_CO_ASSIGN(const Lsn next_lsn, co_await scanner_.scan_records(lsn, visit_record, end_lsn));
+    SIDEDB_CO_TRY(result);
+    if (std::exchange(lsn, next_lsn) == next_lsn) break;  // the log's tail was replaced
+  }
+  if (lsn != end_lsn)
+    co_return make_error(ErrorCode::kUnavailable, "the log has no record that ends at LSN {}", end_lsn);
+  co_return result;
+}
+
+Task<Status> CatalogFollower::update_first_readable_checkpoint() {
   const LogCheckpoint checkpoint = store_.get_checkpoint();
   spans_.remove_spans_until(checkpoint.position.lsn);
   const Lsn lsn = spans_.find_first_readable_lsn(checkpoint.position.lsn);
-  if (lsn <= first_readable_checkpoint_.position.lsn) return Ok{};
-  SIDEDB_ASSIGN(CatalogPointer catalog, compute_catalog(checkpoint, lsn));
+  if (lsn <= first_readable_checkpoint_.position.lsn) co_return Ok{};
+  SIDEDB_CO_ASSIGN(CatalogPointer catalog, co_await compute_catalog(checkpoint, lsn));
   const std::scoped_lock lock(mutex_);
   first_readable_checkpoint_.position.lsn = lsn;
   first_readable_checkpoint_.catalog = std::move(catalog);
-  return Ok{};
+  co_return Ok{};
 }
 
 LogCheckpoint CatalogFollower::get_first_readable_checkpoint() {
@@ -228,23 +278,7 @@ Task<Result<SettingOverrides>> CatalogFollower::read_setting_overrides() {
 
 Task<Result<CatalogPointer>> CatalogFollower::read_stored_catalog(Lsn end_lsn) {
   const LogCheckpoint checkpoint = store_.get_checkpoint();
-  Result<CatalogPointer> catalog = checkpoint.catalog;
-  const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
-    if (!record.catalog_changes.empty()) {
-      const auto changes = parse_catalog_changes(record.catalog_changes);
-      catalog = changes ? (*catalog)->apply(*changes, lsn) : changes.get_error();
-    }
-    return catalog && lsn < end_lsn;
-  };
-  Lsn lsn = checkpoint.position.lsn;
-  for (; lsn < end_lsn; co_await yield_to_loop()) {
-    SIDEDB_CO_ASSIGN(const Lsn next_lsn, co_await scanner_.scan_records(lsn, visit_record, end_lsn));
-    SIDEDB_CO_TRY(catalog);
-    if (std::exchange(lsn, next_lsn) == next_lsn) break;  // the log's tail was replaced
-  }
-  if (lsn != end_lsn)
-    co_return make_error(ErrorCode::kUnavailable, "the log has no record that ends at LSN {}", end_lsn);
-  co_return catalog;
+  return replay_changes(checkpoint.catalog, checkpoint.position.lsn, end_lsn);
 }
 
 Task<Result<Members>> CatalogFollower::wait_for_members(WaitForMembers request) {

@@ -43,18 +43,24 @@ class CatalogFollower {
   Task<Status> apply_next_records();
   void measure_catalog();
   void reserve_checkpoint_space();
+  void add_change_range(Lsn begin_lsn, Lsn end_lsn);
+  // Runs forever. It reads the log again, which must not delay the application of new records.
+  Task<> advance_checkpoints();
   Task<Status> advance_checkpoint();
   // The catalog at lsn, which is between checkpoint and the applied position.
-  Result<CatalogPointer> compute_catalog(const LogCheckpoint& checkpoint, Lsn lsn) const;
-  Status update_first_readable_checkpoint();
+  Task<Result<CatalogPointer>> compute_catalog(const LogCheckpoint& checkpoint, Lsn lsn);
+  // Applies to catalog the changes of the records between two record boundaries.
+  Task<Result<CatalogPointer>> replay_changes(CatalogPointer catalog, Lsn begin_lsn, Lsn end_lsn);
+  Task<Status> update_first_readable_checkpoint();
   void publish_catalog(CatalogPointer catalog, Lsn applied_lsn);
 
   LogDirectory& directory_;
   LogStore& store_;
   RecordScanner& scanner_;
   const Acceptor& acceptor_;
-  // The applied changes after the checkpoint, by record, from which the catalog of the next checkpoint is computed.
-  std::map<Lsn, std::vector<CatalogChange>> changes_;
+  // The ranges of the log that contain the applied changes after the checkpoint: the begin of each, by its end.
+  std::map<Lsn, Lsn> change_ranges_;
+  Notifier checkpoint_notifier_;
   uint64_t catalog_bytes_ = 0;     // serialized, at the last measurement
   uint64_t unmeasured_bytes_ = 0;  // of the changes since then
   TransactionSpans spans_;
@@ -62,7 +68,7 @@ class CatalogFollower {
   LsnWatermark membership_watermark_;  // the greatest Member::version
   RecordTimes record_times_;
   std::mutex mutex_;
-  LogCheckpoint first_readable_checkpoint_;  // changed only by follow_log(); its term is not set
+  LogCheckpoint first_readable_checkpoint_;  // changed only by advance_checkpoints(); its term is not set
   std::deque<RecentRecord> recent_records_;  // consecutive
   size_t recent_record_bytes_ = 0;
   CatalogPointer catalog_ = std::make_shared<Catalog>();  // changed only by follow_log()
