@@ -69,7 +69,7 @@ compile: configure
 test: unit-test cluster-test $(if $(SANITIZER),,distributed-test offload-test model-test)
 
 model-test:
-	DEPENDENCY_DIRECTORY=$(DEPENDENCY_DIRECTORY) tests/models/check_models.sh --short
+	DEPENDENCY_DIRECTORY=$(DEPENDENCY_DIRECTORY) tests/models/check_models.sh
 
 # Runs the test executables in TARGETS (default: all).
 unit-test: compile

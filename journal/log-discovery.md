@@ -31,15 +31,18 @@ it waited for ever, although the current members were calling it. A model tester
 
 ## Checks
 
-The membership model already lets any node take any committed configuration at any time, so it covers the safety of this. It takes
-minutes, and stays outside CI. The new model starts the three last members in any order, with any stored configuration, an empty
-disk or an old file, and may stop one. It asserts that each running one ends with the latest configuration. It omits cluster ids,
-the other roles and accepted losses. It takes 2 s, in `make test`.
+The membership model already lets any node take any committed configuration at any time, so it covers the safety of this.
+`log_discovery.pml` starts the three last members in any order, with any stored configuration, an empty disk or an old file. One may have a
+full disk for a while, or stop. It asserts that each running one stores the latest configuration.
 
-| Variant | States | Result |
-| --- | --- | --- |
-| All rules | 4,047 | No violation |
-| Without announcements, without the file in rule 5, or with an exit on any response | 10, 2,957 and 793 | A node never arrives |
+`log_followers.pml` replaces up to three log nodes beside a node that may pause and restart, a command and a standby that the primary's file
+lacks. It asserts that the node finds the log, apart from the case below, and that `status --check` fails otherwise. Its rules for the command
+and the standby are hardly more than their assertions; the cluster tests check those. Both models omit cluster ids and accepted losses.
+
+`make test` checks all three, and that each fails without each of its rules. That takes under a minute and 1.2 GB, nearly all for the membership
+model. These runs no longer use hash compaction: it skipped 5% of that model's states, and 19% of the followers', among them a planted violation.
+The results for five nodes in [log-membership.md](log-membership.md) are therefore not exhaustive.
+Five nodes, and the variant that counts a lost installation (16 million states), need `--all`.
 
 A first version also made a listening node ask its file's log nodes during its recovery. The model passed without that, since
 announcements cover it, so it was deleted.
