@@ -1,5 +1,7 @@
 #include "log_client/cluster_identity.h"
 
+#include <spdlog/spdlog.h>
+
 #include "runtime/log_locations.h"
 
 namespace sidedb {
@@ -95,7 +97,9 @@ Task<> restart_if_history_was_lost(LogNodeChannels& state_channels, Duration tim
     // A process that first reads the log between an accepted loss and the next election has cached nothing that is
     // lost.
     const Term skipped_term = co_await read_skipped_term(state_channels, timeout);
-    holder.first_term.compare_exchange_strong(no_term, std::max(term, skipped_term));
+    if (holder.first_term.compare_exchange_strong(no_term, std::max(term, skipped_term))) {
+      spdlog::info("following the log from term {}", holder.first_term.load());
+    }
   }
   co_await restart_if_cluster_was_replaced(state_channels, holder.first_term, timeout);
   holder.checked_term = term;
