@@ -159,6 +159,27 @@ TEST(LogProofTest, VolumeSnapshotWaitsForThePeersIfNoPrimaryHasKeptRunning) {
   expect_wait_for_late_peers(cluster);
 }
 
+// For log-0, log-1 and the new candidates, this equals a failure of log-2 followed by plain restarts.
+TEST(LogProofTest, PeerThatHasKeptRunningDoesNotProveASnapshot) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
+  cluster.simulation.isolate_machine("log-1");
+  cluster.run_for(100ms);
+  ASSERT_TRUE(cluster.wait_for_commit());
+  for (SimulatedMachine* machine : cluster.list_machines()) {
+    if (machine != &cluster.get_log_node(1)) machine->cut_power();
+  }
+  cluster.get_log_node(0).get_disk().restore_snapshot(old_image);
+  cluster.simulation.get_network().heal();
+  for (SimulatedMachine* machine : cluster.list_machines()) {
+    if (machine != &cluster.get_log_node(2)) machine->start();
+  }
+  EXPECT_FALSE(cluster.wait_for_commit(20s));
+  EXPECT_THAT(get_wait(cluster, 0).awaited_nodes, testing::ElementsAre("log-2"));
+  cluster.heal_and_verify();
+}
+
 TEST(LogProofTest, DeposedPrimaryDoesNotProveASnapshotOfItsTerm) {
   for (const bool restarts_standby : {false, true}) {
     LogCluster cluster(1);
