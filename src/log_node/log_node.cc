@@ -18,7 +18,8 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kFetchBytes = size_t{2} << 20;
+// Of extents, for one FetchEntries. They cover its range unless the log's writes are mostly padding.
+constexpr int kMaximumFetchReads = 8;
 // A live primary announces a commit well within this time.
 constexpr Duration kCommitAnnouncementTimeout = 20ms;
 constexpr Duration kRepairRetryInterval = 1s;
@@ -207,13 +208,27 @@ class LogNode : public Node {
 
   Task<Result<FetchedEntries>> fetch_entries(FetchEntries request) {
     SIDEDB_CO_TRY(acceptor_.check_sender(request.cluster_id));
+    const Semaphore::Permit permit = co_await fetch_mutex_.acquire();
     const LogPositions positions = store_.get_positions();
     FetchedEntries fetched{positions.boundary, positions.committed};
-    if (const std::optional<Lsn> common_lsn = store_.get_history().find_common_lsn(request.term_ends)) {
-      SIDEDB_CO_ASSIGN(fetched.entries, co_await store_.read_entries(*common_lsn, kFetchBytes));
-    } else {
+    if (!request.from_lsn) request.from_lsn = store_.get_history().find_common_lsn(request.term_ends);
+    if (!request.from_lsn) {
       fetched.checkpoint = store_.get_checkpoint();
+      co_return fetched;
     }
+    Lsn lsn = *request.from_lsn;
+    const Lsn end_lsn(lsn.value + FetchEntries::kRangeBytes);
+    for (int read_count = 0; read_count < kMaximumFetchReads && lsn < end_lsn; ++read_count) {
+      const Result<LogEntries> entries = co_await store_.read_entries(lsn, end_lsn.value - lsn.value);
+      // The caller may need the entries before a damaged one, if the other peer has those after it.
+      if (!entries && read_count == 0) co_return entries.get_error();
+      if (!entries || entries->empty()) break;
+      for (const LogEntryPointer& entry : *entries) {
+        if (entry->start_lsn < end_lsn) fetched.entries.push_back(entry);
+      }
+      lsn = entries->back()->get_end().lsn;
+    }
+    fetched.is_range_complete = lsn >= end_lsn;
     co_return fetched;
   }
 
@@ -251,6 +266,9 @@ class LogNode : public Node {
   RecordScanner scanner_;
   CatalogFollower catalog_follower_;
   SubscriptionTable subscriptions_;
+  StandbyReportRelay report_relay_;
+  // Responses leave in the order of their requests, and commits share the disk with one read for peers at a time.
+  Semaphore fetch_mutex_{1};
   FrequentEventHint confirmation_hint_;
   bool has_damaged_metadata_ = false;  // its repair has failed, as on a full disk
   RpcServer protocol_server_;

@@ -6,6 +6,10 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStateTimeout = 1s;
 constexpr Duration kFetchTimeout = 2s;
+// As many bytes as the primary may have pending for one node, so a round trip limits neither more than the other.
+constexpr size_t kMaximumPendingFetches = 8;
+// After it, another peer gets its turn. That spreads the reads, and limits the effect of a slow peer.
+constexpr Duration kFetchTurnDuration = 1s;
 // Paces the copying to the disk. The store's own limit applies if the flush takes longer.
 constexpr Duration kFlushTimeout = 100ms;
 // Within it, every peer learns that this node has a damaged entry, or considers it missing.
@@ -65,7 +69,7 @@ Task<> PeerSynchronizer::poll_peer(size_t peer_index) {
       const bool is_peer = state && state->cluster_id && state->cluster_id == acceptor_.get_cluster_id();
       if (is_peer) acceptor_.learn_configuration(state->quorum_members);
       states_[peer_index] = is_peer ? std::optional(*std::move(state)) : std::nullopt;
-      while (co_await fetch_entries(peer_index)) co_await store_.wait_for_flush(kFlushTimeout);
+      while (co_await fetch_entries(peer_index)) continue;
       co_await adopt_later_incarnation(peer_index);
       restart_if_damaged();
     }
@@ -83,11 +87,32 @@ Task<bool> PeerSynchronizer::fetch_entries(size_t peer_index) {
   const Semaphore::Permit permit = co_await fetch_mutex_.acquire();
   if (!is_peer_ahead()) co_return false;
   const LogPosition start = store_.get_positions().start;
-  const FetchEntries request{store_.get_history().get_term_ends(), acceptor_.get_cluster_id()};
-  auto fetched = co_await fetch_channels_.get_channel(*configuration_.nodes[peer_index]).call(request, kFetchTimeout);
-  // The acceptor compares a peer's checkpoint with the start of the log that the request has described.
-  if (!fetched || (fetched->checkpoint && store_.get_positions().start != start)) co_return false;
-  co_return co_await acceptor_.apply_fetched_entries(*std::move(fetched));
+  const TimePoint turn_end_time = get_monotonic_time() + kFetchTurnDuration;
+  RpcChannel& channel = fetch_channels_.get_channel(*configuration_.nodes[peer_index]);
+  FetchEntries request{store_.get_history().get_term_ends(), acceptor_.get_cluster_id()};
+  std::deque<Future<Result<FetchedEntries>>> responses{start_task(channel.call(request, kFetchTimeout))};
+  Lsn next_lsn;
+  bool has_changed = false;
+  for (size_t window_size = 1; !responses.empty();) {
+    Result<FetchedEntries> fetched = co_await responses.front();
+    responses.pop_front();
+    // The acceptor compares a peer's checkpoint with the start of the log that the request has described.
+    if (!fetched || (fetched->checkpoint && store_.get_positions().start != start)) break;
+    const bool is_range_complete = fetched->is_range_complete;
+    if (!co_await acceptor_.apply_fetched_entries(*std::move(fetched))) break;
+    has_changed = true;
+    // The window grows gradually, because the responses after an incomplete range do not connect to the log.
+    if (is_range_complete && get_monotonic_time() < turn_end_time && !acceptor_.is_streaming()) {
+      window_size = std::min(window_size + 1, kMaximumPendingFetches);
+      next_lsn = std::max(next_lsn, store_.get_positions().end.lsn);
+      for (; responses.size() < window_size; next_lsn.value += FetchEntries::kRangeBytes) {
+        request.from_lsn = next_lsn;
+        responses.push_back(start_task(channel.call(request, kFetchTimeout)));
+      }
+    }
+    co_await store_.wait_for_flush(kFlushTimeout);
+  }
+  co_return has_changed;
 }
 
 // A node that has recovered without a peer, from an old disk, may have chosen a lower incarnation than that peer

@@ -192,16 +192,20 @@ struct FetchedEntries {
   LogPosition committed;
   std::optional<LogCheckpoint> checkpoint;  // instead of entries, if the source has dropped those that are needed
   LogEntries entries;
+  bool is_range_complete = false;  // the entries reach the end of the requested range
 };
 
-// Returns the entries after the last position that the caller's log and the source's log have in common.
+// Returns the entries that overlap the kRangeBytes after from_lsn, or only the first of them if they take many reads.
+// Without from_lsn, the range starts at the last position that the caller's log and the source's log have in common.
 struct FetchEntries {
+  static constexpr uint64_t kRangeBytes = uint64_t{2} << 20;
   static constexpr std::string_view kMethod = "log.fetch_entries";
   static constexpr bool kHasLargeResponse = true;
   static constexpr bool kIsForAnyCluster = true;  // as AnnounceIncarnation
   using Response = FetchedEntries;
   std::vector<LogPosition> term_ends;
   ClusterId cluster_id;
+  std::optional<Lsn> from_lsn;
 };
 
 // Returns the node's committed position once it is at least position.

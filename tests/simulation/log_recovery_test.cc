@@ -22,6 +22,31 @@ TEST_P(LogRecoveryTest, PausedNodeDelaysNoCommitAndCatchesUpFromACheckpoint) {
   EXPECT_TRUE(cluster.wait_for_commit(100ms));
 }
 
+// The log grows by 10 MB/s, which is two extents per round trip.
+TEST(LogCatchUpTest, DistantNodeCatchesUpFromThePeersDisksBesideWrites) {
+  LogCluster cluster(1, {.reader_count = 1, .log_file_bytes = uint64_t{8} << 20});
+  ASSERT_TRUE(cluster.wait_for_commit());
+  cluster.get_log_node(0).kill();
+  cluster.workload = {.is_truncating = false, .maximum_append_interval = 100ms, .large_record_probability = 1};
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.checker.get_acknowledged_lsn().value > 20'000'000; }));
+  cluster.simulation.get_network().delay_host("log-0", 100ms);
+  cluster.get_log_node(0).start();
+  ASSERT_TRUE(cluster.wait_until_active(0, 2s));
+  cluster.heal_and_verify();
+}
+
+// Each record has a block of its own, so a range of LSNs takes more extents than a peer reads for one request.
+TEST(LogCatchUpTest, NodeCatchesUpFromALogOfSmallWrites) {
+  LogCluster cluster(1, {.reader_count = 1});
+  ASSERT_TRUE(cluster.wait_for_commit());
+  cluster.get_log_node(0).kill();
+  cluster.workload.is_truncating = false;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.checker.get_acknowledged_lsn().value > 2'500'000; }, 60s));
+  cluster.get_log_node(0).start();
+  ASSERT_TRUE(cluster.wait_until_active(0, 2s));
+  cluster.heal_and_verify();
+}
+
 TEST_P(LogRecoveryTest, NewPrimaryCommitsWithAVoterThatLags) {
   LogCluster& cluster = start_cluster();
   isolate_log_node(0);
