@@ -31,6 +31,4 @@ This replaces the earlier restarts of isolated primaries and standbys. An isolat
 
 With the primary stalled as above, one client made 125 commits/s, against 133 before the fault, in one run on a busy machine.
 
-## Not covered
-
-A primary that is cut off from page servers and from all standbys, but not from the log. The reports would have to travel through the log nodes.
+A standby that does not reach the primary [reports through the log nodes](bug-isolated-primary.md).

@@ -9,6 +9,7 @@
 #include "log_node/log_continuation.h"
 #include "log_node/log_scrubber.h"
 #include "log_node/peer_synchronizer.h"
+#include "log_node/standby_report_relay.h"
 #include "log_node/subscription_table.h"
 #include "protocol/recovery_messages.h"
 #include "protocol/setting_messages.h"
@@ -99,6 +100,9 @@ class LogNode : public Node {
       return acceptor_.handle_heartbeat(std::move(request), std::move(is_disconnected));
     });
     server.add_handler<ReleaseLease>([this](auto request) { return acceptor_.handle_release(std::move(request)); });
+    server.add_handler<ReportStandbyHealth>(
+        [this](auto report) { return report_relay_.store_report(std::move(report)); });
+    server.add_handler<ListStandbyReports>([this](ListStandbyReports) { return report_relay_.list_reports(); });
   }
 
   void add_read_handlers() {

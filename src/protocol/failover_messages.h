@@ -1,5 +1,5 @@
 // The RPCs by which the primary's role is found, compared and transferred. They go to the RPC address of a primary or
-// standby.
+// standby, except where noted.
 #pragma once
 
 #include <map>
@@ -32,12 +32,18 @@ struct GetCandidateHealth {
   using Response = CandidateHealth;
 };
 
-// Each standby sends it to the primary several times a second.
+// Each standby sends it to the primary several times a second, and to the log nodes while no primary answers.
 struct ReportStandbyHealth {
   static constexpr std::string_view kMethod = "primary.report_standby_health";
   using Response = Ok;
   NodeName standby;
   CandidateHealth health;
+};
+
+// To a log node: the latest report of each standby that has just sent it one.
+struct ListStandbyReports {
+  static constexpr std::string_view kMethod = "log.list_standby_reports";
+  using Response = std::vector<ReportStandbyHealth>;
 };
 
 struct SwitchoverResult {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "log_client/quorum.h"
 #include "pgwire/transaction_gate.h"
 
 namespace sidedb {
@@ -33,6 +34,7 @@ void RoleCoordinator::add_handlers(RpcServer& server) {
 
 Task<std::unique_ptr<LogWriter>> RoleCoordinator::win_election() {
   spawn(report_to_new_candidates());
+  spawn(report_to_log_nodes());
   return LogWriter::win_election(cluster_, config_, &election_request_);
 }
 
@@ -40,6 +42,7 @@ void RoleCoordinator::start_serving(LogWriter& log, std::function<CatalogPointer
   log_ = &log;
   get_catalog_ = std::move(get_catalog);
   policy_.emplace(health_.get_observation_period(), stall_transfer_count_, get_monotonic_time());
+  spawn(read_relayed_reports());
 }
 
 bool RoleCoordinator::is_serving() const {
@@ -59,7 +62,36 @@ Task<> RoleCoordinator::report_health(const NodeConfig& candidate) {
     if (cluster_.get_state(candidate.name) == MemberState::kRemoved) co_return;
     if (cluster_.get_state(config_.name) != MemberState::kActive) continue;
     const ReportStandbyHealth report{config_.name, health_.get_health()};
-    std::ignore = co_await channel.call(report, kPeerRequestTimeout);
+    if (co_await channel.call(report, kPeerRequestTimeout)) accepted_report_time_ = get_monotonic_time();
+  }
+}
+
+Task<> RoleCoordinator::report_to_log_nodes() {
+  LogNodeChannels channels = create_log_node_channels(cluster_, &NodeConfig::get_rpc_address);
+  for (; log_ == nullptr; co_await sleep_for(kHealthReportInterval)) {
+    if (get_monotonic_time() < accepted_report_time_ + 2 * kHealthReportInterval) continue;
+    if (cluster_.get_state(config_.name) != MemberState::kActive) continue;
+    channels.refresh_configuration();
+    // A silent log node must not delay the next report, so no response is awaited.
+    const ConcurrentCalls<Ok> calls(channels, ReportStandbyHealth{config_.name, health_.get_health()},
+                                    kPeerRequestTimeout);
+  }
+}
+
+Task<> RoleCoordinator::read_relayed_reports() {
+  LogNodeChannels channels = create_log_node_channels(cluster_, &NodeConfig::get_rpc_address);
+  for (;; co_await sleep_for(kHealthReportInterval)) {
+    if (health_.get_health().unreachable_page_servers.empty()) continue;
+    channels.refresh_configuration();
+    ConcurrentCalls<ListStandbyReports::Response> calls(channels, ListStandbyReports{}, kPeerRequestTimeout);
+    std::set<NodeName> standbys;
+    while (const auto response = co_await calls.wait_for_response(kHealthReportInterval)) {
+      if (!response->result) continue;
+      for (ReportStandbyHealth& report : *response->result) {
+        if (report.standby == config_.name || !standbys.insert(report.standby).second) continue;
+        std::ignore = co_await accept_report(std::move(report));  // the next report repeats a failed transfer
+      }
+    }
   }
 }
 
@@ -119,7 +151,7 @@ Task<Result<SwitchoverResult>> RoleCoordinator::transfer_role(RoleTransfer trans
       co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is not an active standby", successor->name);
     }
     // The successor cannot win yet. This shows that it still runs.
-    SIDEDB_CO_TRY(co_await channel.call(request, kPeerRequestTimeout));
+    if (transfer.requires_contact) SIDEDB_CO_TRY(co_await channel.call(request, kPeerRequestTimeout));
     const bool is_forced = get_monotonic_time() >= deadline;
     if (co_await gate.drain_and_close(is_forced)) break;
   }

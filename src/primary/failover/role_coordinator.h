@@ -25,6 +25,8 @@ class RoleCoordinator {
  private:
   Task<> report_to_new_candidates();
   Task<> report_health(const NodeConfig& candidate);
+  Task<> report_to_log_nodes();
+  Task<> read_relayed_reports();
   Task<Result<Term>> get_served_term() const;
   Task<Status> accept_report(ReportStandbyHealth report);
   Task<Status> take_over(TakeOver request);
@@ -39,8 +41,9 @@ class RoleCoordinator {
   HealthMonitor health_;
   RpcChannelPool channels_;
   Notifier election_request_;
-  uint32_t stall_transfer_count_ = 0;  // of the last TakeOver
-  LogWriter* log_ = nullptr;           // this and the next two are set by start_serving()
+  TimePoint accepted_report_time_ = get_monotonic_time();  // when a primary last accepted a report of this standby
+  uint32_t stall_transfer_count_ = 0;                      // of the last TakeOver
+  LogWriter* log_ = nullptr;                               // this and the next two are set by start_serving()
   std::function<CatalogPointer()> get_catalog_;
   std::optional<SuccessionPolicy> policy_;
   bool is_transferring_ = false;

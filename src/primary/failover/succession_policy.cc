@@ -68,7 +68,8 @@ std::optional<RoleTransfer> SuccessionPolicy::add_report(ReportStandbyHealth rep
   if (access != ShardAccess::kBetter) return std::nullopt;
   standby.reaches_more_since = is_consecutive ? reaches_more_since.value_or(now) : now;
   if (now - *standby.reaches_more_since < observation_period_) return std::nullopt;
-  return RoleTransfer{report.standby, "it reaches shards that this node does not"};
+  return RoleTransfer{
+      .successor = report.standby, .reason = "it reaches shards that this node does not", .requires_contact = false};
 }
 
 Result<NodeName> SuccessionPolicy::choose_successor(const NodeName& requested_successor, const CandidateHealth& primary,

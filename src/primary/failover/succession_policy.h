@@ -11,6 +11,7 @@ struct RoleTransfer {
   NodeName successor;
   std::string reason;
   uint32_t stall_transfer_count = 0;  // see TakeOver
+  bool requires_contact = true;       // otherwise the role passes even if the primary cannot reach successor
 };
 
 // Not thread-safe.

@@ -136,6 +136,28 @@ TEST_F(FailoverTest, PrimaryWithoutPageServersIsReplacedOnlyByAStandbyThatReache
   EXPECT_TRUE(is_active("standby-1"));
 }
 
+TEST_F(FailoverTest, PrimaryThatReachesOnlyTheLogIsReplacedOnlyByAStandbyThatReachesAPageServer) {
+  start_cluster(1);
+  const auto isolate_primary = [&] {
+    block_page_servers("primary-1");
+    simulation.get_network().block_link("primary-1", "standby-1");
+    simulation.get_network().block_link("standby-1", "primary-1");
+    simulation.get_network().block_link("primary-1", "log_node-1");
+    simulation.get_network().block_link("standby-1", "log_node-2");
+  };
+  isolate_primary();
+  block_page_servers("standby-1");
+  simulation.run_for(30s);
+  ASSERT_EQ(start_counts["primary-1"], 1);
+  simulation.get_network().heal();
+  isolate_primary();
+  simulation.run_for(10s);
+  EXPECT_TRUE(is_active("standby-1"));
+  simulation.run_for(30s);
+  EXPECT_EQ(start_counts["primary-1"], 2);
+  EXPECT_EQ(start_counts["standby-1"], 1);
+}
+
 TEST_F(FailoverTest, PrimaryDoesNotRestartForAStandbyWithoutALogMajority) {
   start_cluster(1);
   simulation.get_network().block_link("standby-1", "log_node-1");
