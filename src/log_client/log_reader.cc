@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kHedgeDelay = 20ms;
 constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryInterval = 20ms;
+// Readers on other nodes need the same slice, but a hedged request would transfer it twice.
+constexpr Duration kSliceHedgeDelay = 200ms;
 // Long enough to assemble the largest record.
 constexpr Duration kBatchTimeout = 30s;
 constexpr int kBatchIntervalsPerProbe = 8;
@@ -115,7 +117,7 @@ class ReplicatedLogReader : public LogReader {
     probe_other_nodes(from_lsn);
     refresh_read_channels();
     const size_t first_index = current_index_;
-    ConcurrentCalls<LogBatch> calls;
+    ConcurrentCalls<LogBatchResponse> calls;
     size_t started_count = 0;
     size_t idle_count = 0;
     std::map<ErrorCode, std::vector<Error>> permanent_errors;
@@ -129,10 +131,15 @@ class ReplicatedLogReader : public LogReader {
         request_batch(calls, response->node_index, from_lsn);
         response = co_await calls.wait_for_response(kHedgeDelay);
       }
-      if (response && response->result && response->result->end_lsn > from_lsn) {
+      if (response && response->result && response->result->batch.end_lsn > from_lsn) {
         current_index_ = response->node_index;
-        position_ = std::max(position_, LogPosition{response->result->end_term, response->result->end_lsn});
-        co_return std::move(response->result);
+        auto& [batch, transaction] = *response->result;
+        if (transaction) {
+          // The next call finds out whether the error is permanent.
+          if (!co_await read_large_transaction(*transaction, batch)) break;
+        }
+        position_ = std::max(position_, LogPosition{batch.end_term, batch.end_lsn});
+        co_return std::move(batch);
       }
       if (response && response->result) ++idle_count;
       for (const ErrorCode code : {ErrorCode::kLogTruncated, ErrorCode::kObjectNotInPrerequisiteState}) {
@@ -157,6 +164,29 @@ class ReplicatedLogReader : public LogReader {
   }
 
  private:
+  // Adds the record of transaction to batch, unless none of its mutations passes the filter.
+  Task<Status> read_large_transaction(LargeTransaction transaction, LogBatch& batch) {
+    ReadTransactionSlice request{transaction, {transaction.start_lsn}, filter_, batch.end_term};
+    if (!batch.catalog_changes.empty() && list_gained_maps) {
+      for (const MapId map : list_gained_maps(batch.end_lsn, batch.catalog_changes)) {
+        const auto ranges = std::ranges::equal_range(request.filter, map, {}, &MapRange::map);
+        request.filter.insert(request.filter.erase(ranges.begin(), ranges.end()), {map});
+      }
+    }
+    std::string mutations;
+    while (!request.filter.empty() && request.cursor.offset < transaction.size_bytes) {
+      SIDEDB_CO_ASSIGN(const TransactionSlice slice,
+                       co_await call_with_hedging(request, kBatchTimeout, kSliceHedgeDelay));
+      if (mutations.empty() && !slice.mutations.empty())
+        mutations.reserve(transaction.size_bytes - request.cursor.offset);
+      mutations += slice.mutations;
+      request.cursor = slice.next_cursor;
+    }
+    if (!mutations.empty())
+      batch.records.push_back({batch.end_lsn, std::move(mutations), transaction.unix_microseconds});
+    co_return Ok{};
+  }
+
   // Any log node may have all page servers as its readers.
   void refresh_batch_interval() {
     const Lsn version = cluster_.members.get_version();
@@ -256,7 +286,8 @@ class ReplicatedLogReader : public LogReader {
 
   // The first response that is successful or that no other node can change, or else the last error.
   template <typename Request>
-  Task<Result<typename Request::Response>> call_with_hedging(Request request, Duration timeout) {
+  Task<Result<typename Request::Response>> call_with_hedging(Request request, Duration timeout,
+                                                             Duration hedge_delay = kHedgeDelay) {
     SIDEDB_CO_TRY(co_await learn_cluster_id(state_channels_, timeout));
     refresh_read_channels();
     const size_t first_index = current_index_;
@@ -266,7 +297,7 @@ class ReplicatedLogReader : public LogReader {
         const size_t index = (first_index + started_count++) % node_count_;
         calls.add_call(index, get_read_channel(index).call(request, timeout));
       }
-      auto response = co_await calls.wait_for_response(started_count < node_count_ ? kHedgeDelay : timeout);
+      auto response = co_await calls.wait_for_response(started_count < node_count_ ? hedge_delay : timeout);
       if (!response) continue;
       if (response->result) current_index_ = response->node_index;
       if (response->result || response->result.has_error(ErrorCode::kObjectNotInPrerequisiteState) ||
@@ -282,7 +313,7 @@ class ReplicatedLogReader : public LogReader {
     for (const size_t index : member_indexes_) start_task(read_channels_[index].call(WaitForCommit{}, kBatchTimeout));
   }
 
-  void request_batch(ConcurrentCalls<LogBatch>& calls, size_t node_index, Lsn from_lsn) {
+  void request_batch(ConcurrentCalls<LogBatchResponse>& calls, size_t node_index, Lsn from_lsn) {
     ReadLogBatch request{
         .reader_id = reader_id_, .filter_version = filter_version_, .from_lsn = from_lsn, .position = position_};
     if (std::exchange(sent_filter_versions_[node_index], filter_version_) != filter_version_) request.filter = filter_;

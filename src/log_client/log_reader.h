@@ -45,6 +45,10 @@ class LogReader {
   // for a while, and kLogTruncated if no log node has from_lsn any more. kObjectNotInPrerequisiteState if the log has
   // lost records that this reader has returned or confirmed. One call at a time.
   virtual Task<Result<LogBatch>> read_batch(Lsn from_lsn) = 0;
+
+  // A transaction of several records is filtered even if it has catalog changes. read_batch() first calls this for the
+  // maps that the changes of the record at lsn add to the reader's ranges, and returns all their mutations too.
+  std::function<std::vector<MapId>(Lsn lsn, std::string_view catalog_changes)> list_gained_maps;
 };
 
 }  // namespace sidedb

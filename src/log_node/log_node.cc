@@ -38,7 +38,7 @@ class LogNode : public Node {
         synchronizer_(cluster, acceptor_, store_),
         scanner_(store_),
         catalog_follower_(directory_, store_, scanner_, acceptor_),
-        subscriptions_(store_, scanner_) {}
+        subscriptions_(store_, scanner_, config.settings) {}
 
   Task<Status> start_services() {
     SIDEDB_CO_TRY(co_await acceptor_.recover_state());
@@ -130,6 +130,8 @@ class LogNode : public Node {
         [this](auto request) { return serve_reader(catalog_follower_.summarize_placement(std::move(request))); });
     server.add_handler<ReadLogBatch>(
         [this](auto request) { return serve_reader(subscriptions_.read_batch(std::move(request))); });
+    server.add_handler<ReadTransactionSlice>(
+        [this](auto request) { return serve_reader(subscriptions_.read_slice(std::move(request))); });
   }
 
   template <typename Response>

@@ -23,31 +23,14 @@ bool passes_filter(const std::vector<MapRange>& filter, const Mutation& mutation
          std::prev(next)->range.is_before_end(mutation.key);
 }
 
-// Reads up to limit mutations. Returns false if there are no more.
-bool select_mutations(const std::vector<MapRange>& filter, MutationReader& reader, size_t limit,
-                      std::string& selected) {
-  for (Mutation mutation; limit > 0 && reader.read_next(mutation); --limit) {
-    if (passes_filter(filter, mutation)) append_mutation(selected, mutation);
-  }
-  return limit == 0;
-}
-
 std::string filter_mutations(const std::vector<MapRange>& filter, std::string_view mutations) {
   std::string selected;
   MutationReader reader(mutations);
-  select_mutations(filter, reader, SIZE_MAX, selected);
+  for (Mutation mutation; reader.read_next(mutation);) {
+    if (passes_filter(filter, mutation)) append_mutation(selected, mutation);
+  }
   // The reader must see malformed bytes, not a record without them.
   return reader.has_failed() ? std::string(mutations) : selected;
-}
-
-Task<std::string> filter_mutations_in_steps(const std::vector<MapRange>& filter, std::string_view mutations) {
-  constexpr size_t kMutationsPerStep = 4096;
-  std::string selected;
-  selected.reserve(mutations.size());
-  MutationReader reader(mutations);
-  while (select_mutations(filter, reader, kMutationsPerStep, selected)) co_await yield_to_loop();
-  if (reader.has_failed()) selected = mutations;
-  co_return selected;
 }
 
 }  // namespace
@@ -99,18 +82,16 @@ void SubscriptionTable::delay_next_batch(uint64_t reader_id) {
   subscription->second.next_batch_time = get_monotonic_time() + compute_batch_interval(row_reader_count_);
 }
 
-Task<Result<LogBatch>> SubscriptionTable::filter_records(const Filter& filter, Lsn from_lsn) {
+Task<Result<LogBatchResponse>> SubscriptionTable::filter_records(const Filter& filter, Lsn from_lsn) {
   LogBatch batch;
-  std::optional<TransactionPart> final_part;
+  std::optional<LargeTransaction> transaction;
   Lsn final_record_start_lsn;
-  int64_t final_record_time = 0;
   const bool selects_all = selects_all_maps(filter);
   const auto add_record = [&](Lsn lsn, const LogRecord& record) {
     batch.catalog_changes = record.catalog_changes;
     if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) {
       if (!part->is_final || part->offset == 0) return true;
-      final_part = part;
-      final_record_time = record.unix_microseconds;
+      transaction = {part->start_lsn, lsn, part->offset, selects_all ? record.unix_microseconds : 0};
       final_record_start_lsn = Lsn(lsn.value - record.size);
       return false;
     }
@@ -124,25 +105,27 @@ Task<Result<LogBatch>> SubscriptionTable::filter_records(const Filter& filter, L
     return record.catalog_changes.empty();
   };
   SIDEDB_CO_ASSIGN(batch.end_lsn, co_await scanner_.scan_records(from_lsn, add_record));
-  if (final_part && final_record_start_lsn > from_lsn) {
+  if (transaction && final_record_start_lsn > from_lsn) {
     // A large transaction gets a batch of its own, so that the records before it are applied without waiting for it.
     batch.end_lsn = final_record_start_lsn;
     batch.catalog_changes.clear();
-  } else if (final_part) {
-    SIDEDB_CO_ASSIGN(const auto mutations, co_await assembler_.assemble_mutations(*final_part, batch.end_lsn));
-    std::string selected;
-    if (batch.catalog_changes.empty() && !selects_all) {
-      selected = co_await filter_mutations_in_steps(filter, *mutations);
-    } else {
-      selected = *mutations;
-    }
-    if (!selected.empty())
-      batch.records.push_back({batch.end_lsn, std::move(selected), selects_all ? final_record_time : 0});
+    transaction.reset();
   }
-  co_return batch;
+  if (transaction) SIDEDB_CO_TRY(store_.find_position(transaction->start_lsn));  // its first part may be truncated
+  co_return LogBatchResponse{std::move(batch), transaction};
 }
 
-Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
+Task<Result<TransactionSlice>> SubscriptionTable::read_slice(ReadTransactionSlice request) {
+  const LogPosition end{request.end_term, request.transaction.end_lsn};
+  co_await store_.get_commit_watermark().wait_until(end.lsn, kPollTimeout);
+  SIDEDB_CO_ASSIGN(const bool has_position, store_.has_committed(end));
+  if (!has_position) co_return make_error(ErrorCode::kUnavailable, "the log node has not committed LSN {}", end.lsn);
+  SIDEDB_CO_ASSIGN(const auto slice, co_await slicer_.read_slice(request.transaction, request.cursor));
+  if (selects_all_maps(request.filter)) co_return *slice;
+  co_return TransactionSlice{filter_mutations(request.filter, slice->mutations), slice->next_cursor};
+}
+
+Task<Result<LogBatchResponse>> SubscriptionTable::read_batch(ReadLogBatch request) {
   SIDEDB_CO_ASSIGN(const Subscription subscription, update_subscription(request));
   if (const TimePoint now = get_monotonic_time(); now < subscription.next_batch_time) {
     co_await sleep_for(subscription.next_batch_time - now);
@@ -150,21 +133,22 @@ Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
   LsnWatermark& commit_watermark = store_.get_commit_watermark();
   co_await commit_watermark.wait_until(std::max(Lsn(request.from_lsn.value + 1), request.position.lsn), kPollTimeout);
   SIDEDB_CO_ASSIGN(const bool has_position, store_.has_committed(request.position));
-  if (!has_position) co_return LogBatch{.end_lsn = request.from_lsn};
+  if (!has_position) co_return LogBatchResponse{{.end_lsn = request.from_lsn}};
 
   const Lsn commit_lsn = commit_watermark.get_lsn();
-  LogBatch batch{.end_lsn = request.from_lsn};
+  LogBatchResponse response{{.end_lsn = request.from_lsn}};
+  LogBatch& batch = response.batch;
   if (!selects_all_maps(*subscription.filter)) {
     SIDEDB_CO_ASSIGN(batch, co_await tail_.read_batch(subscription.filter, request.from_lsn, commit_lsn));
   }
   if (batch.end_lsn == request.from_lsn) {
-    SIDEDB_CO_ASSIGN(batch, co_await filter_records(*subscription.filter, request.from_lsn));
+    SIDEDB_CO_ASSIGN(response, co_await filter_records(*subscription.filter, request.from_lsn));
   }
-  if (batch.end_lsn == request.from_lsn) co_return batch;
+  if (batch.end_lsn == request.from_lsn) co_return response;
   SIDEDB_CO_ASSIGN(const LogPosition end, store_.find_position(batch.end_lsn));
   batch.end_term = end.term;
   if (batch.end_lsn >= commit_lsn) delay_next_batch(request.reader_id);
-  co_return batch;
+  co_return response;
 }
 
 }  // namespace sidedb

@@ -2,16 +2,17 @@
 #pragma once
 
 #include "log_node/routed_tail.h"
-#include "log_node/transaction_assembler.h"
+#include "log_node/transaction_slicer.h"
 
 namespace sidedb {
 
 class SubscriptionTable {
  public:
-  SubscriptionTable(LogStore& store, RecordScanner& scanner)
-      : store_(store), scanner_(scanner), assembler_(scanner), tail_(scanner) {}
+  SubscriptionTable(LogStore& store, RecordScanner& scanner, const Settings& settings)
+      : store_(store), scanner_(scanner), slicer_(scanner, settings), tail_(scanner) {}
 
-  Task<Result<LogBatch>> read_batch(ReadLogBatch request);
+  Task<Result<LogBatchResponse>> read_batch(ReadLogBatch request);
+  Task<Result<TransactionSlice>> read_slice(ReadTransactionSlice request);
 
  private:
   using Filter = std::vector<MapRange>;
@@ -27,12 +28,12 @@ class SubscriptionTable {
   // Requires mutex_.
   void update_routes(TimePoint now);
   // Without end_term.
-  Task<Result<LogBatch>> filter_records(const Filter& filter, Lsn from_lsn);
+  Task<Result<LogBatchResponse>> filter_records(const Filter& filter, Lsn from_lsn);
   void delay_next_batch(uint64_t reader_id);
 
   LogStore& store_;
   RecordScanner& scanner_;
-  TransactionAssembler assembler_;
+  TransactionSlicer slicer_;
   RoutedTail tail_;
   std::mutex mutex_;
   std::map<uint64_t, Subscription> subscriptions_;  // by reader id

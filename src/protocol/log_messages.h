@@ -284,11 +284,49 @@ struct ReadCheckpoint {
   using Response = LogCheckpoint;
 };
 
+// A committed transaction that has several records: see catalog/transaction_part.h.
+struct LargeTransaction {
+  Lsn start_lsn;
+  Lsn end_lsn;              // of its final record
+  uint64_t size_bytes = 0;  // of its mutations
+  int64_t unix_microseconds = 0;
+};
+
+struct LogBatchResponse {
+  LogBatch batch;
+  // If set, batch covers only its final record, and lacks the mutations. ReadTransactionSlice returns them.
+  std::optional<LargeTransaction> large_transaction;
+};
+
+// The start of a mutation of a LargeTransaction. It is valid on every log node.
+struct SliceCursor {
+  Lsn lsn;              // a record boundary at or before the part that contains offset
+  uint64_t offset = 0;  // in the transaction's mutations
+
+  bool operator==(const SliceCursor&) const = default;
+};
+
+struct TransactionSlice {
+  std::string mutations;
+  SliceCursor next_cursor;
+};
+
+// The mutations that pass filter, among the next few megabytes from cursor on.
+struct ReadTransactionSlice {
+  static constexpr std::string_view kMethod = "log.read_transaction_slice";
+  static constexpr bool kHasLargeResponse = true;
+  using Response = TransactionSlice;
+  LargeTransaction transaction;
+  SliceCursor cursor;
+  std::vector<MapRange> filter;
+  Term end_term;  // of the final record; that position is checked as by ConfirmPosition
+};
+
 // A long poll. The node remembers the filter of each reader; kUndefinedObject asks the reader to send it again.
 struct ReadLogBatch {
   static constexpr std::string_view kMethod = "log.read_batch";
   static constexpr bool kHasLargeResponse = true;
-  using Response = LogBatch;
+  using Response = LogBatchResponse;
   uint64_t reader_id = 0;
   uint64_t filter_version = 0;
   std::optional<std::vector<MapRange>> filter;

@@ -26,7 +26,8 @@ struct FilteredRecord {
 struct LogBatch {
   std::vector<FilteredRecord> records;
   // If not empty, the serialized changes of the record at end_lsn. A batch ends at a record with catalog changes, and
-  // that record's mutations are not filtered, because the changes may alter the reader's ranges.
+  // that record's mutations are not filtered, because the changes may alter the reader's ranges. For a large
+  // transaction, see LogReader::list_gained_maps.
   std::string catalog_changes;
   Lsn end_lsn;    // the batch covers the log up to here; it advances even when no record passes the filter
   Term end_term;  // of the record at end_lsn, unless the batch is empty

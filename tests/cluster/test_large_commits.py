@@ -52,6 +52,27 @@ def test_other_transactions_commit_between_the_parts(create_cluster):
     assert count_notes(cluster.connect_primary) == ROW_COUNT
 
 
+def test_rows_reach_the_maps_that_their_transaction_creates(create_cluster):
+    cluster = create_cluster("--page-servers=3", settings=SETTINGS)
+    # Log nodes send slices of 8 KiB. The rows are smaller and larger than a part and than a slice.
+    rows = "SELECT g, rpad(g::text, g * g % 30000) FROM generate_series(1, 200) g"
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE truncated (id int PRIMARY KEY, body text)")
+        connection.execute("CREATE TABLE unchanged (id int PRIMARY KEY, body text)")
+        with connection.transaction():
+            connection.execute("TRUNCATE truncated; CREATE TABLE created (id int PRIMARY KEY, body text)")
+            connection.execute("CREATE INDEX ON created (length(body))")
+            for table in ("truncated", "unchanged", "created"):
+                connection.execute(f"INSERT INTO {table} {rows}")
+        expected_rows = connection.execute(rows).fetchall()
+    cluster.stop()
+    cluster.start()
+    with cluster.connect_primary() as connection:
+        for table in ("truncated", "unchanged", "created"):
+            assert connection.execute(f"TABLE {table} ORDER BY id").fetchall() == expected_rows
+        assert connection.execute("SELECT id FROM created WHERE length(body) = 10000").fetchall() == [(100,), (200,)]
+
+
 def test_parts_without_a_commit_have_no_effect_and_are_truncated(create_cluster):
     cluster = create_cluster(settings=SETTINGS)
     large = open_large_transaction(cluster)

@@ -138,7 +138,6 @@ def test_idle_sessions_keep_no_catalog_copies(start_cluster, connect):
 
 
 @requires_own_allocator
-@expect_exceeded_limit("CatalogFollower keeps each parsed catalog change until the log is truncated")
 def test_temporary_tables_take_no_memory_on_log_nodes(start_cluster, connect):
     cluster = start_cluster(f"log_file_bytes={BUDGET_BYTES}")
     with check_memory_growth(cluster, "log-1"):
@@ -147,7 +146,16 @@ def test_temporary_tables_take_no_memory_on_log_nodes(start_cluster, connect):
 
 
 @requires_own_allocator
-@expect_exceeded_limit("log nodes do not filter a record that has catalog changes")
+def test_large_transaction_takes_no_memory_on_log_nodes(start_cluster, connect):
+    cluster = start_cluster(f"log_file_bytes={BUDGET_BYTES}")
+    connection = connect(cluster)
+    connection.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+    with check_memory_growth(cluster, "log-1"):
+        connection.execute("INSERT INTO documents SELECT n, lpad(n::text, 10000) FROM generate_series(1, 8000) n")
+        wait_for_page_server(cluster, "page-1", "applied_lsn")
+
+
+@requires_own_allocator
 def test_transaction_with_ddl_reaches_only_its_replicas(start_cluster, connect):
     cluster = start_cluster("replica_count=1", page_server_count=2)
     connection = connect(cluster)

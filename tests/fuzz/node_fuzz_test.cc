@@ -40,11 +40,11 @@ std::map<uint32_t, PayloadMutator> index_payload_mutators() {
 const std::map<uint32_t, PayloadMutator> kPayloadMutators = index_payload_mutators<
     AnnounceIncarnation, RequestVote, AppendEntries, SendHeartbeat, FetchEntries, WaitForCommit, ReadCatalog,
     ReadLabels, FindLsnAtTime, ReadMembers, WaitForMembers, SummarizePlacement, PollReplicaChanges,
-    ListIncompleteReplicas, ReadLogBatch, ReadRows, ReadRange, RenewReadLease, GetCatalogAt, GetServerReport, ScanRange,
-    UploadPart, FinishUpload, PrepareLoad, ProbeLoad, GetLoadKeyFilters, FindLoadConflict, ExportReplica, ReleaseExport,
-    ReadFilePart, BeginSharedMerge, WriteMergeOutput, FinishSharedMerge, ProposeChange, RenewLoadLease,
-    SaveLoadCheckpoint, GetLapsedLoad, PrepareShards, MapSplit, ReadDecodedSplit, StoreTablePlan, FetchTablePlan,
-    FetchShuffleBlocks, BuildPartition, FinishBuild, ReleaseLoad>();
+    ListIncompleteReplicas, ReadLogBatch, ReadTransactionSlice, ReadRows, ReadRange, RenewReadLease, GetCatalogAt,
+    GetServerReport, ScanRange, UploadPart, FinishUpload, PrepareLoad, ProbeLoad, GetLoadKeyFilters, FindLoadConflict,
+    ExportReplica, ReleaseExport, ReadFilePart, BeginSharedMerge, WriteMergeOutput, FinishSharedMerge, ProposeChange,
+    RenewLoadLease, SaveLoadCheckpoint, GetLapsedLoad, PrepareShards, MapSplit, ReadDecodedSplit, StoreTablePlan,
+    FetchTablePlan, FetchShuffleBlocks, BuildPartition, FinishBuild, ReleaseLoad>();
 
 struct RecordedWrite {
   Address server;

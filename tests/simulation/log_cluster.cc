@@ -306,7 +306,8 @@ void LogCluster::verify_retained_records(size_t log_node_index) {
     SIDEDB_CO_ASSIGN(const LogCheckpoint checkpoint, co_await channel.call(ReadCheckpoint{}, 1s));
     checker.add_catalog(checkpoint.position.lsn, *checkpoint.catalog, true);
     for (Lsn lsn = checkpoint.position.lsn; lsn < end_lsn;) {
-      SIDEDB_CO_ASSIGN(const LogBatch batch, co_await channel.call(ReadLogBatch{1, 1, make_full_filter(), lsn}, 1s));
+      SIDEDB_CO_ASSIGN(const auto response, co_await channel.call(ReadLogBatch{1, 1, make_full_filter(), lsn}, 1s));
+      const LogBatch& batch = response.batch;
       if (batch.end_lsn == lsn) co_return make_error(ErrorCode::kTimeout, "the committed log ends at LSN {}", lsn);
       checker.add_batch(lsn, batch, std::nullopt);
       lsn = batch.end_lsn;

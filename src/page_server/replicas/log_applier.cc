@@ -21,6 +21,7 @@ Task<> LogApplier::follow_log() {
   spawn(probe_log());
   spawn(detect_catch_up());
   spawn(abandon_removed_replicas(store_, flusher_, *log_reader_));
+  log_reader_->list_gained_maps = std::bind_front(&LogApplier::list_gained_maps, this);
   update_filter();
   for (;;) {
     Result<LogBatch> batch = co_await log_reader_->read_batch(store_.get_applied_lsn());
@@ -106,6 +107,24 @@ void LogApplier::apply_catalog_changes(Lsn record_lsn, std::string serialized_ch
   }
   store_.replace_replicas(std::move(replicas));
   update_filter();
+}
+
+std::vector<MapId> LogApplier::list_gained_maps(Lsn record_lsn, std::string_view serialized_changes) const {
+  std::vector<MapId> maps;
+  if (record_lsn <= store_.get_catalog_position()) return maps;
+  const CatalogPointer old_catalog = store_.get_catalog_history().get_latest_catalog();
+  const auto changes = parse_catalog_changes(serialized_changes);
+  const Result<CatalogPointer> catalog = changes ? old_catalog->apply(*changes, record_lsn) : changes.get_error();
+  if (!catalog) return maps;  // apply_catalog_changes() reports it
+  const NodeName& server = store_.get_config().name;
+  const auto is_local = [&](const Shard& shard) {
+    return shard.has_replica(server) || shard.has_joining_replica(server);
+  };
+  for (const auto& [map, shard_map] : (*catalog)->maps) {
+    if (shard_map.get() != old_catalog->find_map(map) && std::ranges::any_of(shard_map->shards, is_local))
+      maps.push_back(map);
+  }
+  return maps;
 }
 
 Task<Status> LogApplier::skip_truncated_log() {

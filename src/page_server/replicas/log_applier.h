@@ -35,6 +35,8 @@ class LogApplier {
   // Returns the size of the batch's mutations.
   uint64_t apply_batch(LogBatch& batch);
   void apply_catalog_changes(Lsn record_lsn, std::string serialized_changes);
+  // See LogReader::list_gained_maps.
+  std::vector<MapId> list_gained_maps(Lsn record_lsn, std::string_view serialized_changes) const;
   // Continues at the log's checkpoint after the applied position was truncated.
   Task<Status> skip_truncated_log();
   void update_filter();
