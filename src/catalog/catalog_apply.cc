@@ -75,7 +75,8 @@ class ChangeApplier {
   Status apply(const PutTable& change) {
     const Table& definition = change.table;
     const std::vector<MapId> map_ids = definition.list_maps();
-    const uint32_t previous_last_id = definition.is_staging ? catalog_.last_staging_map.value : catalog_.last_object_id;
+    // Transactions commit their ids in any order.
+    const uint32_t previous_last_id = definition.is_staging ? catalog_.last_staging_map.value : 0;
     const std::shared_ptr<const Table> previous = catalog_.find_table(definition.get_object_id());
     std::set<MapId> replaced_tables;
     for (const MapId id : map_ids) {
@@ -143,9 +144,8 @@ class ChangeApplier {
 
   Status apply(const PutSequence& change) {
     const SequenceId id = change.sequence.id;
-    if (!catalog_.sequences.contains(id) &&
-        (id.value <= catalog_.last_object_id || change.part != SequencePart::kAll)) {
-      return make_error(ErrorCode::kPreconditionFailed, "sequence id {} was used before or does not exist", id);
+    if (!catalog_.sequences.contains(id) && change.part != SequencePart::kAll) {
+      return make_error(ErrorCode::kPreconditionFailed, "sequence id {} does not exist", id);
     }
     record_object_id(change.sequence.get_object_id());
     apply_sequence_change(catalog_.sequences[id], change);

@@ -47,6 +47,7 @@ struct SharedState {
   WriteThrottle write_throttle{settings.memory_bytes};
   BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all
   std::atomic<uint64_t> hidden_key_count = 0;
+  std::atomic<uint32_t> last_allocated_object_id = 0;
   std::atomic<uint64_t> catalog_headroom_bytes = 0;  // DDL may add this much before the catalog is measured again
   std::atomic<bool> has_dropped_unapplied_versions = false;  // no load may begin until page servers have caught up
 };

@@ -471,7 +471,8 @@ Status Session::change_catalog(CatalogChange change) {
       put != nullptr && put->part == SequencePart::kAllButPosition) {
     SIDEDB_TRY(shared_.sequences.release_unused_values(put->sequence.id));
   }
-  return catalog_.add_change(std::move(change));
+  const bool is_locked = get_schema_lock_mode() >= SchemaLockMode::kAddition;
+  return catalog_.add_change(std::move(change), is_locked ? SchemaLockUse::kHeld : SchemaLockUse::kNone);
 }
 
 Task<Result<bool>> Session::acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) {

@@ -53,11 +53,12 @@ class Session final : public EngineSession {
   const CatalogPointer& get_cluster_catalog() override { return catalog_.get_catalog(); }
   Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy) override;
   bool may_have_strong_lock(MapId table) override { return shared_.table_locks.may_have_strong_request(table); }
-  Task<Status> lock_schema() override {
-    return lock_table(kSchemaLockTable, TableLockMode::kAccessExclusive, LockWaitPolicy::kWait);
-  }
-  Task<Status> lock_table_and_schema(MapId table, TableLockMode mode) override;
+  Task<Status> lock_schema(SchemaLockMode mode) override;
+  std::optional<SchemaLockMode> get_schema_lock_mode() const override;
+  Task<Status> lock_table_and_schema(MapId table, TableLockMode mode, SchemaLockMode schema_mode) override;
   void unlock_unchanged_schema() override;
+  void unlock_temporary_dependencies() override;
+  uint32_t allocate_object_ids(uint32_t count) override;
   Status change_catalog(CatalogChange change) override;
   Status change_access(const AccessEdit& edit, SchemaLockUse lock_use) override {
     return catalog_.add_access_edit(edit, lock_use);

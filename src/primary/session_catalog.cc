@@ -74,13 +74,15 @@ Result<MapState*> SessionCatalog::find_map(MapId map) {
   return maps_.emplace(map, std::move(state)).first->second.get();
 }
 
-Status SessionCatalog::add_change(CatalogChange change) {
-  get_catalog();
+Status SessionCatalog::add_change(CatalogChange change, SchemaLockUse lock_use) {
+  const bool is_locked = needs_schema_lock() || lock_use == SchemaLockUse::kHeld;
+  const CatalogPointer previous = get_catalog();
+  const auto* put = std::get_if<PutTable>(&change);
+  const std::vector<MapId> maps = put != nullptr ? put->table.list_maps() : std::vector<MapId>();
   SIDEDB_TRY(append_change(std::move(change)));
-  const CatalogPointer catalog = catalog_;
-  for (auto map = catalog->maps.lower_bound(MapId(committed_.catalog->last_object_id + 1));
-       map != catalog->maps.end() && map->first.value <= catalog->last_object_id; ++map) {
-    SIDEDB_TRY(find_map(map->first));
+  if (!is_locked) unlocked_change_count_ = changes_.size();
+  for (const MapId map : maps) {
+    if (previous->find_map(map) == nullptr) SIDEDB_TRY(find_map(map));
   }
   return Ok{};
 }
@@ -213,8 +215,9 @@ void SessionCatalog::undo_changes(const Mark& mark) {
   catalog_ = mark.catalog;
   rebase_changes();
   // An older map keeps its state even if it was dropped before the mark: an earlier savepoint may restore it.
-  absl::erase_if(
-      maps_, [&](const auto& map) { return map.second->is_private() && map.first.value > catalog_->last_object_id; });
+  absl::erase_if(maps_, [&](const auto& map) {
+    return map.second->is_private() && map.first.value > mark.catalog->last_object_id;
+  });
 }
 
 void SessionCatalog::end_transaction() {

@@ -11,8 +11,8 @@
 
 namespace sidedb {
 
-// Belongs to the session's event loop. While needs_schema_lock(), the session holds that lock, so the changes of
-// others are not DDL and its own still apply after them. Roles and grants can change at any time.
+// Belongs to the session's event loop. The session's schema lock excludes the DDL of others after which its
+// own changes would no longer apply. Roles and grants can change at any time.
 class SessionCatalog {
  public:
   // The state at a savepoint.
@@ -33,7 +33,8 @@ class SessionCatalog {
 
   // kProgramLimitExceeded if the changes would make the transaction's log record too large.
   // A PutSequence with SequencePart::kPosition is a RESTART.
-  Status add_change(CatalogChange change);
+  // lock_use says whether a mode of the schema lock for permanent objects is held.
+  Status add_change(CatalogChange change, SchemaLockUse lock_use);
   // As EngineSession::change_access().
   Status add_access_edit(const AccessEdit& edit, SchemaLockUse lock_use);
   // kInsufficientPrivilege if the newest roles and grants no longer permit one of the edits.
@@ -73,7 +74,7 @@ class SessionCatalog {
   CatalogPointer catalog_;
   std::vector<CatalogChange> changes_;
   std::map<size_t, AccessEdit> access_edits_;  // by the index of their result in changes_
-  size_t unlocked_change_count_ = 0;           // these first changes do not need the schema lock
+  size_t unlocked_change_count_ = 0;           // these first changes need no such mode
   std::set<size_t> denied_edit_indexes_;       // their elements of changes_ are empty
   uint64_t change_bytes_ = 0;
   size_t marked_change_count_ = 0;  // a savepoint may need these first changes as they are

@@ -9,10 +9,30 @@ namespace {
 constexpr Duration kFirstSchemaLockTimeout = 20ms;
 // How long the session of a role that cannot log in may make others wait for the schema lock.
 constexpr Duration kDisabledRoleLockTimeout = 1s;
+// Above every valid id, and below those of staging maps.
+constexpr uint32_t kExhaustedObjectId = uint32_t{1} << 29;
+
+// By SchemaLockMode, the mode of kSchemaLockTable that has its conflicts.
+constexpr std::array kSchemaTableModes = {TableLockMode::kAccessShare, TableLockMode::kRowExclusive,
+                                          TableLockMode::kShareUpdateExclusive, TableLockMode::kShareRowExclusive,
+                                          TableLockMode::kAccessExclusive};
+
+TableLockMode get_table_mode(SchemaLockMode mode) { return kSchemaTableModes[static_cast<size_t>(mode)]; }
 
 }  // namespace
 
-Task<Status> Session::lock_table_and_schema(MapId table, TableLockMode mode) {
+Task<Status> Session::lock_schema(SchemaLockMode mode) {
+  return lock_table(kSchemaLockTable, get_table_mode(mode), LockWaitPolicy::kWait);
+}
+
+std::optional<SchemaLockMode> Session::get_schema_lock_mode() const {
+  for (size_t i = kSchemaTableModes.size(); i-- > 0;) {
+    if (locks_.has_transaction_lock(kSchemaLockTable, kSchemaTableModes[i])) return static_cast<SchemaLockMode>(i);
+  }
+  return std::nullopt;
+}
+
+Task<Status> Session::lock_table_and_schema(MapId table, TableLockMode mode, SchemaLockMode schema_mode) {
   const auto release_new_locks = [this, mark = locks_.get_mark()] {
     locks_.release_transaction_locks(mark);
     shared_.wait_graph.remove_edges_to(owner_.get_transaction());
@@ -20,14 +40,14 @@ Task<Status> Session::lock_table_and_schema(MapId table, TableLockMode mode) {
   for (Duration timeout = kFirstSchemaLockTimeout;; timeout *= 2) {
     SIDEDB_CO_TRY(co_await lock_table(table, mode, LockWaitPolicy::kWait));
     const Result<bool> schema_lock =
-        co_await locks_.acquire_lock(kSchemaLockTable, TableLockMode::kAccessExclusive, LockScope::kTransaction,
+        co_await locks_.acquire_lock(kSchemaLockTable, get_table_mode(schema_mode), LockScope::kTransaction,
                                      LockWaitPolicy::kWait, get_monotonic_time() + timeout);
     if (schema_lock) co_return Ok{};
     if (!schema_lock.has_error(ErrorCode::kLockNotAvailable)) co_return schema_lock.get_error();
     SIDEDB_CO_TRY(owner_.check_interrupt());
     release_new_locks();
 
-    SIDEDB_CO_TRY(co_await lock_schema());
+    SIDEDB_CO_TRY(co_await lock_schema(schema_mode));
     const Status table_lock = co_await lock_table(table, mode, LockWaitPolicy::kFail);
     if (table_lock) co_return Ok{};
     release_new_locks();
@@ -35,7 +55,25 @@ Task<Status> Session::lock_table_and_schema(MapId table, TableLockMode mode) {
 }
 
 void Session::unlock_unchanged_schema() {
-  if (!catalog_.needs_schema_lock()) locks_.release_transaction_lock(kSchemaLockTable, TableLockMode::kAccessExclusive);
+  if (catalog_.needs_schema_lock()) return;
+  for (const TableLockMode mode : kSchemaTableModes) {
+    if (!is_weak_mode(mode) || !catalog_.has_changes()) locks_.release_transaction_lock(kSchemaLockTable, mode);
+  }
+}
+
+void Session::unlock_temporary_dependencies() {
+  const TableLockMode kept_mode = get_table_mode(SchemaLockMode::kTemporaryObjects);
+  if (!locks_.has_transaction_lock(kSchemaLockTable, kept_mode))
+    owner_.add_weak_lock_if({kSchemaLockTable, kept_mode}, [] { return true; });
+  locks_.release_transaction_lock(kSchemaLockTable, get_table_mode(SchemaLockMode::kTemporaryDependencies));
+}
+
+uint32_t Session::allocate_object_ids(uint32_t count) {
+  const uint32_t catalog_id = catalog_.get_catalog()->last_object_id;
+  for (uint32_t allocated_id = shared_.last_allocated_object_id;;) {
+    const uint32_t last_id = std::max(catalog_id, std::min(allocated_id, kExhaustedObjectId));
+    if (shared_.last_allocated_object_id.compare_exchange_weak(allocated_id, last_id + count)) return last_id + 1;
+  }
 }
 
 Task<Status> Session::lock_catalog_commit() {

@@ -104,6 +104,8 @@ class CatalogAccess {
   virtual void set_database(ObjectId /*database*/) {}
   // As get_catalog(), with the objects of all databases.
   virtual const CatalogPointer& get_cluster_catalog() { return get_catalog(); }
+  // The first of count consecutive ids for new objects. Other transactions may commit greater ones first.
+  virtual uint32_t allocate_object_ids(uint32_t /*count*/) { return get_catalog()->last_object_id + 1; }
   // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
   virtual Status change_catalog(CatalogChange change) = 0;
   // The same for existing roles and grants. Revocations commit without the schema lock, so until the commit, edit runs
@@ -190,15 +192,20 @@ class LockAccess {
   virtual Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy = LockWaitPolicy::kWait) = 0;
   // False if no transaction holds or awaits a lock under which it could change the table.
   virtual bool may_have_strong_lock(MapId /*table*/) { return false; }
-  // Excludes other transactions' DDL until this one ends. Take it before choosing ids from Catalog::last_object_id.
-  virtual Task<Status> lock_schema() = 0;
+  // Excludes conflicting DDL until the transaction ends. Under kExclusive, all ids above Catalog::last_object_id are
+  // unused.
+  virtual Task<Status> lock_schema(SchemaLockMode mode = SchemaLockMode::kExclusive) = 0;
+  // The strongest one that the transaction holds.
+  virtual std::optional<SchemaLockMode> get_schema_lock_mode() const { return SchemaLockMode::kExclusive; }
   // Takes both locks. A long wait for one of them does not hold the other.
-  virtual Task<Status> lock_table_and_schema(MapId table, TableLockMode mode) {
+  virtual Task<Status> lock_table_and_schema(MapId table, TableLockMode mode, SchemaLockMode schema_mode) {
     SIDEDB_CO_TRY(co_await lock_table(table, mode));
-    co_return co_await lock_schema();
+    co_return co_await lock_schema(schema_mode);
   }
   // Undoes the current statement's lock_schema(), unless one of the transaction's changes needs it.
   virtual void unlock_unchanged_schema() {}
+  // Lowers kTemporaryDependencies, which the current statement has acquired, to kTemporaryObjects.
+  virtual void unlock_temporary_dependencies() {}
   // Thread-safe. kAdminShutdown if login_role can no longer log in, and this session keeps others from lock_schema().
   virtual Status check_may_keep_schema_lock(RoleId /*login_role*/) const { return Ok{}; }
 

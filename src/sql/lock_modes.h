@@ -30,6 +30,15 @@ enum class TableLockMode : uint8_t {
   kExclusive = kAccessExclusive,
 };
 
+// What a transaction's DDL may change. The three modes for permanent objects exclude each other.
+enum class SchemaLockMode : uint8_t {
+  kTemporaryObjects,       // those of its session; conflicts only with kExclusive
+  kTemporaryDependencies,  // the same if they may depend on permanent objects; also conflicts with kChange
+  kAddition,               // permanent objects, in a way that leaves their dependents as they are
+  kChange,                 // permanent objects and their dependents
+  kExclusive,              // also the owners and the independent temporary objects of other sessions
+};
+
 // A bigint, or a pair of integers, which never equals a bigint.
 struct AdvisoryKey {
   int64_t value = 0;

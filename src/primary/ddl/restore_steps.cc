@@ -110,7 +110,7 @@ Task<Result<ProposalResult>> append_restore_step(SharedState& shared, LoopState&
   session.begin_transaction();
   if (std::holds_alternative<FinishFullRestore>(request.step) ||
       std::holds_alternative<FinishTableRestore>(request.step))
-    SIDEDB_CO_TRY(co_await session.lock_schema());
+    SIDEDB_CO_TRY(co_await session.lock_schema(SchemaLockMode::kExclusive));
   if (const auto* step = std::get_if<AdvanceSequences>(&request.step)) {
     for (const auto& [id, last_value] : step->last_values)
       SIDEDB_CO_TRY(co_await session.lock_table(get_lock_id(id), TableLockMode::kRowExclusive, LockWaitPolicy::kWait));

@@ -20,7 +20,9 @@ constexpr RetryPolicy kDropRetryPolicy{500ms, 2s};
 // need.
 Task<Status> remove_pending_index(Session& session, MapId table, MapId index) {
   session.begin_transaction();
-  SIDEDB_CO_TRY(co_await session.lock_schema());
+  const std::shared_ptr<const Table> unlocked = session.get_catalog()->find_table(table);
+  const bool is_temporary = unlocked && is_temporary_schema(unlocked->schema_name);
+  SIDEDB_CO_TRY(co_await session.lock_schema(is_temporary ? SchemaLockMode::kExclusive : SchemaLockMode::kAddition));
   if (const std::shared_ptr<const Table> current = session.get_catalog()->find_table(table)) {
     Table definition = *current;
     if (std::erase_if(definition.pending_indexes, [&](const Index& pending) { return pending.id == index; }) > 0) {

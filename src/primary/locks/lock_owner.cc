@@ -25,6 +25,11 @@ LockOwner::WeakLockList LockOwner::take_weak_locks(size_t kept_count) {
   return taken_locks;
 }
 
+void LockOwner::remove_weak_lock(WeakTableLock weak_lock) {
+  const std::scoped_lock lock(mutex_);
+  weak_locks_.erase(std::find(weak_locks_.rbegin(), weak_locks_.rend(), weak_lock).base() - 1);
+}
+
 TransactionId LockOwner::find_weak_lock_holder(absl::FunctionRef<bool(const WeakTableLock&)> is_conflicting) const {
   const std::scoped_lock lock(mutex_);
   return absl::c_any_of(weak_locks_, is_conflicting) ? get_transaction() : TransactionId();

@@ -20,6 +20,8 @@ inline uint32_t get_session_number(TransactionId transaction) { return transacti
 struct WeakTableLock {
   MapId table;
   TableLockMode mode = TableLockMode::kAccessShare;
+
+  bool operator==(const WeakTableLock&) const = default;
 };
 
 // Thread-safe, except where a method is marked as being for the session's own loop.
@@ -60,6 +62,8 @@ class LockOwner {
   const WeakLockList& get_weak_locks() const { return weak_locks_; }
   // Own loop. Removes and returns all but the first kept_count.
   WeakLockList take_weak_locks(size_t kept_count);
+  // Own loop. Removes the last entry that equals weak_lock, which is held.
+  void remove_weak_lock(WeakTableLock weak_lock);
   // The id of the current transaction if is_conflicting() holds for one of its weak locks, else zero.
   TransactionId find_weak_lock_holder(absl::FunctionRef<bool(const WeakTableLock&)> is_conflicting) const;
 

@@ -57,13 +57,22 @@ void SessionLocks::release_transaction_locks(const Mark& mark) {
   release_unused_memory();
 }
 
-void SessionLocks::release_transaction_lock(const LockTarget& target, TableLockMode mode) {
-  const auto released = transaction_locks_.extract({target, mode});
-  if (!released) return;
-  for (auto& [lock, index] : transaction_locks_) {
-    if (index > released.mapped()) --index;
+bool SessionLocks::has_transaction_lock(MapId table, TableLockMode mode) const {
+  return is_weak_mode(mode) ? std::ranges::count(owner_.get_weak_locks(), WeakTableLock{table, mode}) > 0
+                            : transaction_locks_.contains({table, mode});
+}
+
+void SessionLocks::release_transaction_lock(MapId table, TableLockMode mode) {
+  if (!has_transaction_lock(table, mode)) return;
+  if (is_weak_mode(mode)) {
+    table_locks_.release_weak_lock(owner_, {table, mode});
+  } else {
+    const auto released = transaction_locks_.extract({table, mode});
+    for (auto& [lock, index] : transaction_locks_) {
+      if (index > released.mapped()) --index;
+    }
+    table_locks_.release_strong_lock(owner_, table, mode);
   }
-  table_locks_.release_strong_lock(owner_, target, mode);
   wait_graph_.remove_edges_to(owner_.get_transaction());
 }
 

@@ -31,8 +31,9 @@ class SessionLocks {
   Mark get_mark() const { return {owner_.get_weak_locks().size(), transaction_locks_.size()}; }
   // Releases the locks of transaction scope that were acquired after mark.
   void release_transaction_locks(const Mark& mark);
-  // Releases one strong lock of that scope, if it is held. No Mark since its acquisition is in use.
-  void release_transaction_lock(const LockTarget& target, TableLockMode mode);
+  bool has_transaction_lock(MapId table, TableLockMode mode) const;
+  // Releases one lock of that scope, if it is held. No Mark since its acquisition is in use.
+  void release_transaction_lock(MapId table, TableLockMode mode);
   // Undoes one acquisition in session scope. Returns false if there was none.
   bool release_session_lock(const LockTarget& target, TableLockMode mode);
   void release_session_locks();

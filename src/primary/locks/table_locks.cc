@@ -32,12 +32,12 @@ bool TableLocks::try_acquire_weak(LockOwner& owner, MapId table, TableLockMode m
 
 Task<Status> TableLocks::acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline) {
   Queue::iterator request;
-  Duration check_interval;
+  Duration check_interval = Duration::max();
   {
     const std::scoped_lock lock(mutex_);
     request = add_request(owner, target, mode);
     request->wait_start_time = get_monotonic_time();
-    check_interval = kCheckIntervalPerRequest * std::ssize(queues_.at(target));
+    if (deadline == TimePoint::max()) check_interval = kCheckIntervalPerRequest * std::ssize(queues_.at(target));
   }
   const absl::Cleanup leave_queue = [&] {
     const std::scoped_lock lock(mutex_);
@@ -92,16 +92,23 @@ Task<Status> TableLocks::wait_for_holders(LockOwner& owner, MapId table, TableLo
   });
 }
 
-bool TableLocks::blocks_old_request(const LockOwner& owner, const LockTarget& target, Duration minimum_age) {
+bool TableLocks::blocks_old_request(const LockOwner& owner, MapId table, Duration minimum_age) {
   const TimePoint latest_start_time = get_monotonic_time() - minimum_age;
-  const auto is_held = [&](const Request& request) { return request.is_granted && request.owner == &owner; };
-  const auto is_old = [&](const Request& request) {
-    return !request.is_granted && request.wait_start_time <= latest_start_time;
-  };
   const std::scoped_lock lock(mutex_);
-  const auto queue = queues_.find(target);
-  return queue != queues_.end() && std::ranges::any_of(queue->second, is_held) &&
-         std::ranges::any_of(queue->second, is_old);
+  const auto queue = queues_.find(table);
+  if (queue == queues_.end()) return false;
+  uint8_t awaited_modes = 0;
+  for (const Request& request : queue->second) {
+    if (!request.is_granted && request.owner != &owner && request.wait_start_time <= latest_start_time)
+      awaited_modes |= get_mode_bit(request.mode);
+  }
+  const auto is_blocking_request = [&](const Request& request) {
+    return request.is_granted && request.owner == &owner && has_conflict(request.mode, awaited_modes);
+  };
+  const auto is_blocking_weak_lock = [&](const WeakTableLock& held) {
+    return held.table == table && has_conflict(held.mode, awaited_modes);
+  };
+  return std::ranges::any_of(queue->second, is_blocking_request) || owner.find_weak_lock_holder(is_blocking_weak_lock);
 }
 
 std::vector<LockRequestState> TableLocks::list_queued_requests() {
@@ -120,6 +127,12 @@ void TableLocks::release_weak_locks(LockOwner& owner, size_t kept_count) {
     const std::scoped_lock lock(mutex_);
     notify_waiters(released.table);
   }
+}
+
+void TableLocks::release_weak_lock(LockOwner& owner, WeakTableLock released) {
+  owner.remove_weak_lock(released);
+  const std::scoped_lock lock(mutex_);
+  notify_waiters(released.table);
 }
 
 void TableLocks::release_strong_lock(const LockOwner& owner, const LockTarget& target, TableLockMode mode) {
@@ -166,7 +179,11 @@ bool TableLocks::is_grantable(const Queue& queue, const Request& request) {
 
 Blockers TableLocks::try_grant_request(const LockTarget& target, Request& request) {
   Blockers blockers;
-  bool is_ahead = true;
+  // DDL on temporary objects does not wait for DDL that itself waits for a third transaction's. Nor does it wait for
+  // any waiter after its transaction's first such statement, which bounds the number of transactions that a waiter lets
+  // pass.
+  const bool passes_blocked_waiters = is_weak_mode(request.mode) && target == LockTarget(kSchemaLockTable);
+  bool is_ahead = !passes_blocked_waiters || request.held_modes == 0;
   // By mode, the last conflicting waiter ahead, which waits for all that earlier ones of its mode do.
   std::array<const LockOwner*, kConflictingModes.size()> last_waiters{};
   for (const Request& other : queues_.at(target)) {
@@ -174,7 +191,8 @@ Blockers TableLocks::try_grant_request(const LockTarget& target, Request& reques
     if (&other == &request || (!other.is_granted && has_conflict(other.mode, request.held_modes))) is_ahead = false;
     if (other.owner == request.owner || !(other.is_granted || is_ahead) ||
         !has_conflict(request.mode, get_mode_bit(other.mode)) ||
-        (other.has_low_priority && !is_grantable(queues_.at(target), other))) {
+        ((other.has_low_priority || (passes_blocked_waiters && !other.is_granted)) &&
+         !is_grantable(queues_.at(target), other))) {
       continue;
     }
     if (other.is_granted && other.mode == TableLockMode::kAccessExclusive) return {other.owner->get_transaction()};

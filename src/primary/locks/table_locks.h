@@ -12,7 +12,7 @@
 
 namespace sidedb {
 
-// The pseudo-table whose exclusive lock serializes DDL.
+// The pseudo-table whose locks implement SchemaLockMode.
 constexpr MapId kSchemaLockTable(0);
 // The pseudo-table whose exclusive lock serializes the commits that change the catalog. Its holder waits for no client.
 constexpr MapId kCatalogCommitLockTable = MapId::get_maximum();
@@ -36,7 +36,7 @@ class TableLocks {
 
   // Returns false if acquire() or try_acquire() is needed.
   bool try_acquire_weak(LockOwner& owner, MapId table, TableLockMode mode);
-  // Fails as WaitGraph::wait_for_lock() does.
+  // Fails as WaitGraph::wait_for_lock() does. A wait with a deadline ends by itself, so it is part of no deadlock.
   Task<Status> acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline = TimePoint::max());
   // Returns false where acquire() would wait.
   bool try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode);
@@ -48,14 +48,15 @@ class TableLocks {
   // Fails as acquire() does.
   Task<Status> wait_for_holders(LockOwner& owner, MapId table, TableLockMode mode);
   bool may_have_strong_request(MapId table) { return get_strong_count(table) != 0; }
-  // Whether owner holds a strong lock on target, for which another has waited for minimum_age. Callable on any thread.
-  bool blocks_old_request(const LockOwner& owner, const LockTarget& target, Duration minimum_age);
+  // Whether owner holds a lock on table, for which another has waited for minimum_age. Callable on any thread.
+  bool blocks_old_request(const LockOwner& owner, MapId table, Duration minimum_age);
 
   // The waiting requests and the granted strong ones. Callable on any thread.
   std::vector<LockRequestState> list_queued_requests();
   // Releases owner's weak locks, except for the first kept_count.
   void release_weak_locks(LockOwner& owner, size_t kept_count = 0);
-  // Undoes one acquisition.
+  // These two undo one acquisition.
+  void release_weak_lock(LockOwner& owner, WeakTableLock released);
   void release_strong_lock(const LockOwner& owner, const LockTarget& target, TableLockMode mode);
 
  private:

@@ -30,7 +30,7 @@ Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blocke
     if (has_edges) remove_edges(waiter);
   };
   Duration interval = kFirstCheckDelay;
-  TimePoint next_check = get_monotonic_time() + interval;
+  TimePoint next_check = minimum_interval == Duration::max() ? deadline : get_monotonic_time() + interval;
   for (;;) {
     const uint64_t release_count = release_count_.load();
     const Blockers blockers = try_acquire();
@@ -55,7 +55,7 @@ Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blocke
 
 void WaitGraph::remove_edges_to(TransactionId blocker) {
   const std::scoped_lock lock(mutex_);
-  ++release_count_;
+  get_last_release(blocker) = ++release_count_;
   for (auto& [waiter, blockers] : edges_) {
     blockers.erase(std::remove(blockers.begin(), blockers.end(), blocker), blockers.end());
   }
@@ -77,9 +77,10 @@ std::map<TransactionId, Blockers> WaitGraph::copy_edges() const {
   return edges_;
 }
 
-bool WaitGraph::set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count, bool is_row_lock) {
+bool WaitGraph::set_edges(TransactionId waiter, Blockers blockers, uint64_t release_count, bool is_row_lock) {
   const std::scoped_lock lock(mutex_);
-  if (release_count != release_count_) return true;
+  const auto is_outdated = [&](TransactionId blocker) { return get_last_release(blocker) > release_count; };
+  blockers.erase(std::remove_if(blockers.begin(), blockers.end(), is_outdated), blockers.end());
   if (is_row_lock) row_lock_waiters_.insert(waiter);
   if (std::exchange(edges_[waiter], blockers) == blockers) return true;  // only a new edge closes a cycle
   if (!find_reachable({waiter}).contains(waiter)) return true;

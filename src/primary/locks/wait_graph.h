@@ -20,7 +20,7 @@ class WaitGraph {
   Error add_blockers(Error error, const Blockers& blockers) const;
   // Waits until try_acquire() returns no blockers; it is called again after owner.notify(). Fails with owner's
   // interrupt, with kDeadlockDetected if this wait closes a cycle, or with kLockNotAvailable at deadline. The checks
-  // for a cycle are at least minimum_interval apart.
+  // for a cycle are at least minimum_interval apart, and Duration::max() leaves the wait out of the graph.
   Task<Status> wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire,
                              TimePoint deadline = TimePoint::max(), Duration minimum_interval = {},
                              bool is_row_lock = false);
@@ -35,17 +35,21 @@ class WaitGraph {
   std::map<TransactionId, Blockers> copy_edges() const;
 
  private:
-  // Replaces waiter's edges. If they would close a cycle, it removes them instead and returns false. It does nothing
-  // if release_count_ is no longer release_count, its value from before blockers were listed.
-  bool set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count, bool is_row_lock);
+  // Replaces waiter's edges. If they would close a cycle, it removes them instead and returns false. It omits the
+  // blockers that have released a lock since release_count, the value of release_count_ before they were listed.
+  bool set_edges(TransactionId waiter, Blockers blockers, uint64_t release_count, bool is_row_lock);
   void remove_edges(TransactionId waiter);
+  uint64_t& get_last_release(TransactionId blocker) {
+    return last_releases_[get_session_number(blocker) % last_releases_.size()];
+  }
   std::set<TransactionId> find_reachable(std::vector<TransactionId> pending) const;
 
   const LockOwnerRegistry& owners_;
   mutable std::mutex mutex_;
   std::map<TransactionId, Blockers> edges_;
-  std::set<TransactionId> row_lock_waiters_;  // among the keys of edges_
-  std::atomic<uint64_t> release_count_ = 0;   // the calls of remove_edges_to()
+  std::set<TransactionId> row_lock_waiters_;    // among the keys of edges_
+  std::atomic<uint64_t> release_count_ = 0;     // the calls of remove_edges_to()
+  std::array<uint64_t, 1024> last_releases_{};  // release_count_ after the last of them, by a hash of the session
 };
 
 }  // namespace sidedb

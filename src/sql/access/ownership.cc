@@ -110,7 +110,7 @@ std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, c
                                                        RoleId creator) {
   const auto define_access = [&](ObjectId id, ObjectKind kind,
                                  std::string_view schema_name) -> std::optional<ChangeAccess> {
-    if (id.value <= catalog.last_object_id) return std::nullopt;
+    if (find_relation(catalog, id)) return std::nullopt;
     ObjectAccess object = define_new_object_access(
         *catalog.access, {creator, kind, catalog.find_schema(schema_name)->id, catalog.database});
     const bool needs_entry = std::holds_alternative<PutView>(change);
@@ -183,7 +183,7 @@ Task<Status> change_schema_owner(DdlContext& context, const PgQuery__AlterOwnerS
 }
 
 Task<Status> reassign_owned(DdlContext& context, const PgQuery__ReassignOwnedStmt& statement) {
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kExclusive));
   SIDEDB_CO_ASSIGN(const std::vector<RoleId> roles, resolve_old_owners(context, SIDEDB_NODE_LIST(statement, roles)));
   SIDEDB_CO_ASSIGN(const RoleId owner, resolve_role(context, *statement.newrole));
   SIDEDB_CO_TRY(check_may_act_as(context, owner));

@@ -241,7 +241,7 @@ Result<std::vector<RoleId>> resolve_roles(const DdlContext& context, ParseNodeLi
 Task<Status> create_role(DdlContext& context, const PgQuery__CreateRoleStmt& statement) {
   SIDEDB_CO_TRY(check_is_superuser(context, "create role"));
   SIDEDB_CO_ASSIGN(const RoleOptions options, read_options(context, SIDEDB_NODE_LIST(statement, options)));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kAddition));
   const AccessPointer access = context.get_catalog()->access;
   SIDEDB_CO_TRY(check_name_is_unused(*access, statement.role));
   if (access->roles.size() >= kMaximumRoleCount) {
@@ -279,7 +279,7 @@ Task<Status> alter_role(DdlContext& context, const PgQuery__AlterRoleStmt& state
 }
 
 Task<Status> rename_role(DdlContext& context, const PgQuery__RenameStmt& statement) {
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kAddition));
   const AccessPointer access = context.get_catalog()->access;
   SIDEDB_CO_ASSIGN(const RoleId id, resolve_role(*access, statement.subname));
   if (is_in_session(context, id)) co_return Error{ErrorCode::kFeatureNotSupported, "current user cannot be renamed"};
@@ -292,7 +292,7 @@ Task<Status> rename_role(DdlContext& context, const PgQuery__RenameStmt& stateme
 
 Task<Status> drop_roles(DdlContext& context, const PgQuery__DropRoleStmt& statement) {
   SIDEDB_CO_TRY(check_is_superuser(context, "drop role"));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kExclusive));
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, roles)) {
     if (node->role_spec->roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING) {
       co_return Error{ErrorCode::kInvalidParameterValue, "cannot use special role specifier in DROP ROLE"};

@@ -185,7 +185,7 @@ Task<Status> add_constraint(DdlContext& context, ObjectId table, const Constrain
 Status add_check_definition(DdlContext& context, ObjectId table, CheckConstraint check) {
   SIDEDB_ASSIGN(const auto old_definition, context.get_table(table));
   SIDEDB_TRY(check_constraint_name_unused(*old_definition, check.name));
-  check.id = ObjectId(context.get_next_id());
+  check.id = ObjectId(context.allocate_ids());
   return context.edit_table(table, [&](Table& definition) {
     definition.checks.insert(std::ranges::lower_bound(definition.checks, check.name, {}, &CheckConstraint::name),
                              check);

@@ -7,7 +7,7 @@
 namespace sidedb {
 
 Task<Status> create_extension(DdlContext& context, const PgQuery__CreateExtensionStmt& statement) {
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kAddition));
   const std::string name = statement.extname;
   if (name == kPlPgSqlName || find_extension(*context.get_catalog(), name)) {
     co_return context.fail_unless_skipped(

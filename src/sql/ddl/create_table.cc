@@ -37,7 +37,7 @@ class TableCreator {
  public:
   TableCreator(DdlContext& context, const QualifiedName& name)
       : context_(context),
-        table_{.id = MapId(context.get_next_id()), .name = name.name, .schema_name = name.schema_name},
+        table_{.id = MapId(context.allocate_ids()), .name = name.name, .schema_name = name.schema_name},
         id_(table_.get_object_id()) {}
 
   Status set_options(const PgQuery__CreateStmt& statement) {
@@ -195,7 +195,7 @@ class TableCreator {
 Task<Status> create_table(DdlContext& context, const PgQuery__CreateStmt& statement) {
   SIDEDB_CO_TRY(
       check_supported_fields(statement.base, {"relation", "table_elts", "options", "if_not_exists", "oncommit"}));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema_for(*statement.relation));
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*statement.relation, statement.if_not_exists != 0));
   if (!name) co_return Ok{};
   TableCreator creator(context, *name);

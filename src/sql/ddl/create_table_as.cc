@@ -14,7 +14,7 @@ Result<Table> build_definition(const DdlContext& context, const QualifiedName& n
                                ParseNodeList column_names) {
   if (column_names.size() > query.columns.size())
     return Error{ErrorCode::kSyntaxError, "too many column names were specified"};
-  Table table{.id = MapId(context.get_next_id()), .name = name.name, .schema_name = name.schema_name};
+  Table table{.id = MapId(context.allocate_ids()), .name = name.name, .schema_name = name.schema_name};
   for (size_t i = 0; i < query.columns.size(); ++i) {
     Column column{.name = query.columns[i].name, .type = query.columns[i].type};
     if (i < column_names.size()) column.name = get_string(*column_names[i]);
@@ -36,11 +36,11 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
     co_return make_unsupported_error(*statement.query);
   SIDEDB_CO_TRY(check_supported_fields(target.base, {"rel", "col_names", "options", "skip_data", "on_commit"}));
   SIDEDB_CO_TRY(context.get_session().check_writable(kCommand));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema_for(*target.rel));
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*target.rel, statement.if_not_exists != 0));
   if (!name) co_return ExecutionResult{kCommand};
 
-  SIDEDB_CO_ASSIGN(const auto query, plan_source_query(context, *statement.query, variables));
+  SIDEDB_CO_ASSIGN(const auto query, co_await plan_source_query(context, *statement.query, variables));
   if (variables != nullptr && variables->has_bound_variables()) statement_text = {};  // scan workers could not bind it
   SIDEDB_CO_ASSIGN(Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
   SIDEDB_CO_TRY(set_persistence(context, table, *target.rel, target.on_commit));

@@ -134,7 +134,8 @@ Status define_view(const DdlContext& context, std::string_view statement_text, c
 
 Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement, std::string_view statement_text) {
   SIDEDB_CO_TRY(check_supported_fields(statement.base, {"view", "aliases", "query", "replace"}));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema_for(
+      *statement.view, statement.replace != 0 ? SchemaLockMode::kChange : SchemaLockMode::kAddition));
   SIDEDB_CO_ASSIGN(const QualifiedName name, context.qualify_new_name(*statement.view));
   const CatalogRelation existing = find_relation(*context.get_catalog(), name);
   if (existing.view && statement.replace != 0) SIDEDB_CO_TRY(co_await context.lock_view(*existing.view));
@@ -143,7 +144,7 @@ Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement
                                          : context.check_relation_name_unused(name));
     SIDEDB_CO_TRY(check_relation_owner(context.get_session(), existing));
   }
-  View view{existing ? existing.view->id : ObjectId(context.get_next_id()), name.schema_name, name.name};
+  View view{existing ? existing.view->id : ObjectId(context.allocate_ids()), name.schema_name, name.name};
   SIDEDB_CO_TRY(define_view(context, statement_text, *statement.query, SIDEDB_NODE_LIST(statement, aliases), view));
   if (existing) {
     SIDEDB_CO_TRY(keep_old_columns(*existing.view, view));

@@ -80,7 +80,7 @@ Task<Status> create_database(DdlContext& context, const PgQuery__CreatedbStmt& s
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, options))
     SIDEDB_CO_TRY(check_database_option(*context.get_catalog(), *node->def_elem));
   const std::string name = statement.dbname;
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kAddition));
   const AccessPointer access = context.get_catalog()->access;
   if (resolve_database(*access, name))
     co_return make_error(ErrorCode::kDuplicateDatabase, "database \"{}\" already exists", name);
@@ -88,7 +88,7 @@ Task<Status> create_database(DdlContext& context, const PgQuery__CreatedbStmt& s
                              kMaximumDatabaseCount))
     co_return make_error(ErrorCode::kProgramLimitExceeded, "a cluster has at most {} databases", kMaximumDatabaseCount);
   // The database has the id of its first schema.
-  const ObjectId id(context.get_next_id());
+  const ObjectId id(context.allocate_ids());
   SIDEDB_CO_TRY(context.change_catalog(ChangeAccess{.databases = {{name, {id}}}}));
   SIDEDB_CO_TRY(context.change_catalog(PutSchema{{id, std::string(kDefaultSchemaName), "standard public schema", id}}));
   SIDEDB_CO_TRY(context.change_catalog(ChangeAccess{.objects = {{id, get_initial_access()->objects.at(ObjectId())}}}));
@@ -104,7 +104,7 @@ Task<Status> drop_database(DdlContext& context, const PgQuery__DropdbStmt& state
   if (is_default_database_name(name)) co_return make_unsupported_error("dropping the default database");
   if (resolve_database(*context.get_catalog()->access, name))
     SIDEDB_CO_TRY(co_await wait_until_database_is_unused(context, name, statement.n_options > 0));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kExclusive));
   const CatalogPointer cluster = session.engine.get_cluster_catalog();
   const Result<ObjectId> id = resolve_database(*cluster->access, name);
   if (!id) co_return context.fail_unless_skipped(id.get_error(), statement.missing_ok != 0);

@@ -107,15 +107,27 @@ Status DdlContext::fail_unless_skipped(const Error& error, bool is_skipped) cons
   return Ok{};
 }
 
-Task<Status> DdlContext::lock_schema() {
+Task<Status> DdlContext::lock_schema(SchemaLockMode mode) {
   const LockTimeoutScope timeout(session_);
-  SIDEDB_CO_TRY(co_await session_.engine.lock_schema());
+  SIDEDB_CO_TRY(co_await session_.engine.lock_schema(mode));
   session_.begin_statement();
   co_return Ok{};
 }
 
+Task<Status> DdlContext::lock_schema_for(const PgQuery__RangeVar& name, SchemaLockMode permanent_mode) {
+  const std::string_view schema_name = *name.relpersistence == 't' ? "pg_temp" : name.schemaname;
+  return lock_schema(choose_lock_mode(schema_name, permanent_mode));
+}
+
+SchemaLockMode DdlContext::choose_lock_mode(std::string_view schema_name, SchemaLockMode permanent_mode) const {
+  if (schema_name != "pg_temp" && !is_temporary_schema(schema_name)) return permanent_mode;
+  const bool is_own =
+      schema_name == "pg_temp" || schema_name == session_.connection.get_settings().get_temporary_schema();
+  return is_own ? SchemaLockMode::kTemporaryDependencies : SchemaLockMode::kExclusive;
+}
+
 Task<Status> DdlContext::begin_access_change(SchemaLockUse lock_use) {
-  if (lock_use == SchemaLockUse::kHeld) co_return co_await lock_schema();
+  if (lock_use == SchemaLockUse::kHeld) co_return co_await lock_schema(SchemaLockMode::kAddition);
   session_.begin_statement();
   co_return Ok{};
 }
@@ -157,15 +169,25 @@ Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, Tabl
     if (relation.sequence != nullptr) return sidedb::get_lock_id(relation.sequence->id);
     return relation.table ? relation.table->id : relation.view ? relation.view->get_lock_id() : MapId();
   };
+  const auto choose_schema_mode = [&](const CatalogRelation& relation) {
+    if (!relation) return SchemaLockMode::kAddition;
+    const bool keeps_dependents = mode < TableLockMode::kAccessExclusive || privileges == kTruncatePrivilege;
+    return choose_lock_mode(relation.get_qualified_name().schema_name,
+                            keeps_dependents ? SchemaLockMode::kAddition : SchemaLockMode::kChange);
+  };
   while (true) {
     // This first check keeps other users from queuing for the lock, which would block the table's transactions.
     SIDEDB_CO_ASSIGN(CatalogRelation relation, find_permitted_relation());
     const MapId locked_map = get_lock_id(relation);
-    if (locked_map) {
+    const SchemaLockMode schema_mode = choose_schema_mode(relation);
+    if (schema_mode == SchemaLockMode::kTemporaryDependencies) {
+      SIDEDB_CO_TRY(co_await lock_schema(schema_mode));
+      SIDEDB_CO_TRY(co_await lock_map(locked_map, mode));
+    } else if (locked_map) {
       const LockTimeoutScope timeout(session_);
-      SIDEDB_CO_TRY(co_await session_.engine.lock_table_and_schema(locked_map, mode));
+      SIDEDB_CO_TRY(co_await session_.engine.lock_table_and_schema(locked_map, mode, schema_mode));
     }
-    SIDEDB_CO_TRY(co_await lock_schema());
+    SIDEDB_CO_TRY(co_await lock_schema(schema_mode));
     SIDEDB_CO_ASSIGN(relation, find_permitted_relation());
     if (!get_lock_id(relation) || get_lock_id(relation) == locked_map) co_return relation;
   }
@@ -236,6 +258,8 @@ Status DdlContext::change_catalog(CatalogChange change) const {
   }
   if (!session_.connection.get_settings().get_temporary_schema().empty())
     SIDEDB_TRY(check_temporary_dependencies(*get_catalog(), change));
+  if (session_.engine.get_schema_lock_mode() < SchemaLockMode::kAddition)
+    SIDEDB_TRY(check_is_temporary_change(*get_catalog(), change));
   std::optional<ChangeAccess> access =
       define_new_relation_access(*get_catalog(), change, get_authorization(session_).get_current_roles().role);
   SIDEDB_TRY(session_.engine.change_catalog(std::move(change)));

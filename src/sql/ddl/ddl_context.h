@@ -31,7 +31,12 @@ class DdlContext {
   // Returns error, or if is_skipped (IF EXISTS or IF NOT EXISTS) sends it as a notice.
   Status fail_unless_skipped(const Error& error, bool is_skipped) const;
 
-  Task<Status> lock_schema();
+  Task<Status> lock_schema(SchemaLockMode mode = SchemaLockMode::kChange);
+  // For a new relation, in permanent_mode unless it is temporary.
+  Task<Status> lock_schema_for(const PgQuery__RangeVar& name,
+                               SchemaLockMode permanent_mode = SchemaLockMode::kAddition);
+  // The mode for a change of an object in schema_name, which is permanent_mode unless that schema is temporary.
+  SchemaLockMode choose_lock_mode(std::string_view schema_name, SchemaLockMode permanent_mode) const;
   // Precedes change_access() with the same lock_use.
   Task<Status> begin_access_change(SchemaLockUse lock_use);
   // Locks the relation's table or view, if it has one, and the schema. Returns the relation under those locks, or
@@ -57,8 +62,8 @@ class DdlContext {
 
   // ---- These need the locks. ----
 
-  // Unused until the next change of the catalog.
-  uint32_t get_next_id() const { return get_catalog()->last_object_id + 1; }
+  // The first of count consecutive ids for new objects.
+  uint32_t allocate_ids(uint32_t count = 1) const { return session_.engine.allocate_object_ids(count); }
   // kUndefinedTable if an earlier step of the statement has dropped it.
   Result<std::shared_ptr<const Table>> get_table(ObjectId table) const;
   Result<Table> copy_table(ObjectId table) const;

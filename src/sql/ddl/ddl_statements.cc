@@ -5,6 +5,7 @@
 #include "sql/ddl/database_statements.h"
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/routine_statements.h"
+#include "sql/ddl/temporary_objects.h"
 #include "sql/ddl/user_object_statements.h"
 #include "sql/routines/routine_execution.h"
 #include "sql/system/user_object_names.h"
@@ -178,6 +179,34 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node, std::st
   }
 }
 
+// At the end of a DDL statement, releases the modes of the schema lock that its changes do not need. Any role can run a
+// statement that changes nothing or creates a temporary table, which must not block the others.
+class SchemaLockScope {
+ public:
+  explicit SchemaLockScope(SessionState& session) : session_(session) {}
+  SchemaLockScope(const SchemaLockScope&) = delete;
+  SchemaLockScope& operator=(const SchemaLockScope&) = delete;
+
+  ~SchemaLockScope() {
+    if (is_nested_) return;
+    session_.is_running_ddl = false;
+    EngineSession& engine = session_.engine;
+    engine.unlock_unchanged_schema();
+    const std::string& schema_name = session_.connection.get_settings().get_temporary_schema();
+    if (initial_mode_ < SchemaLockMode::kTemporaryDependencies &&
+        engine.get_schema_lock_mode() == SchemaLockMode::kTemporaryDependencies &&
+        !has_permanent_dependencies(*initial_catalog_, schema_name) &&
+        !has_permanent_dependencies(*engine.get_catalog(), schema_name))
+      engine.unlock_temporary_dependencies();
+  }
+
+ private:
+  SessionState& session_;
+  const bool is_nested_ = std::exchange(session_.is_running_ddl, true);  // the outer statement needs its locks
+  const std::optional<SchemaLockMode> initial_mode_ = session_.engine.get_schema_lock_mode();
+  const CatalogPointer initial_catalog_ = session_.engine.get_catalog();
+};
+
 }  // namespace
 
 Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block,
@@ -190,8 +219,7 @@ Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const
   const RunningStatement running(session, nullptr, nullptr);
   DdlContext context(session, is_in_block);
   const absl::Cleanup show_own_changes = [&] { session.transaction.snapshot_catalog = nullptr; };
-  // Any role can run a statement that changes nothing, which must not block the others.
-  const absl::Cleanup unlock_schema = [&] { session.engine.unlock_unchanged_schema(); };
+  const SchemaLockScope lock_scope(session);
   if (statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {  // with INTO
     PgQuery__SelectStmt select = *statement.select_stmt;
     ParseNode query = statement;

@@ -189,7 +189,7 @@ Task<Status> rename_label(DdlContext& context, UserObject type, const PgQuery__A
 }  // namespace
 
 Task<Status> create_enum(DdlContext& context, const PgQuery__CreateEnumStmt& statement) {
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kAddition));
   SIDEDB_CO_ASSIGN(QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(statement, type_name)));
   SIDEDB_CO_ASSIGN(name, context.qualify_new_name(std::move(name)));
   EnumType type;

@@ -46,7 +46,7 @@ Result<ForeignKey> build_foreign_key(const DdlContext& context, const Table& chi
                                      const ConstraintDeclaration& declaration) {
   const PgQuery__Constraint& node = *declaration.node;
   if (node.n_fk_del_set_cols > 0) return make_unsupported_error("a column list in ON DELETE SET NULL or SET DEFAULT");
-  ForeignKey foreign_key{.id = ObjectId(context.get_next_id()),
+  ForeignKey foreign_key{.id = ObjectId(context.allocate_ids()),
                          .name = std::string(declaration.name),
                          .referenced_table = parent.get_object_id(),
                          .on_update = static_cast<ReferentialAction>(*node.fk_upd_action),

@@ -28,15 +28,15 @@ Result<std::string_view> remove_data_clause(std::string_view statement_text) {
 // workers get it with the transaction's other definitions.
 Task<Result<uint64_t>> store_view_result(DdlContext& context, Table table) {
   View source = *make_defining_view(table);
-  source.id = ObjectId(context.get_next_id());
+  source.id = ObjectId(context.allocate_ids());
   source.name = context.generate_name(table, "", "source", DdlContext::NameKind::kRelation);
   SIDEDB_CO_TRY(context.change_catalog(PutView{source}));
   const std::string text =
       fmt::format("TABLE {}.{}", quote_identifier(source.schema_name), quote_identifier(source.name));
   SIDEDB_CO_ASSIGN(const auto tree, ParseTree::parse(text));
-  SIDEDB_CO_ASSIGN(const auto query, plan_source_query(context, tree->get_statement(0)));
+  SIDEDB_CO_ASSIGN(const auto query, co_await plan_source_query(context, tree->get_statement(0)));
   table.object_id = table.get_object_id();
-  table.id = MapId(context.get_next_id());
+  table.id = MapId(context.allocate_ids());
   SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await store_query_result(context, std::move(table), *query, text));
   SIDEDB_CO_TRY(context.change_catalog(DropView{source.id}));
   co_return row_count;
@@ -78,11 +78,11 @@ Task<Result<ExecutionResult>> create_materialized_view(DdlContext& context, cons
   SIDEDB_CO_TRY(check_supported_fields(target.base, {"rel", "col_names", "options", "skip_data"}));
   if (*target.rel->relpersistence != 'p') co_return make_unsupported_error("an UNLOGGED materialized view");
   SIDEDB_CO_TRY(context.get_session().check_writable(kCommand));
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kAddition));
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*target.rel, statement.if_not_exists != 0));
   if (!name) co_return ExecutionResult{kCommand};
 
-  View view{ObjectId(context.get_next_id()), name->schema_name, name->name};
+  View view{ObjectId(context.allocate_ids()), name->schema_name, name->name};
   SIDEDB_CO_ASSIGN(statement_text, remove_data_clause(statement_text));
   SIDEDB_CO_TRY(define_view(context, statement_text, *statement.query, SIDEDB_NODE_LIST(target, col_names), view));
   Table table{.id = MapId(view.id.value), .name = view.name, .schema_name = view.schema_name};

@@ -31,10 +31,6 @@ class ResultTableBuilder {
   }
 
   Task<Result<uint64_t>> build_table() {
-    {
-      const LockTimeoutScope timeout(session_);
-      SIDEDB_CO_TRY(co_await lock_relations(session_.engine, query_));
-    }
     get_system_catalog(execution_);  // now, so that the query does not find the new table in the system catalogs
     for (const ExpressionPointer& expression : query_.constant_checks)
       SIDEDB_CO_TRY(check_constant_subexpressions(*expression, execution_));
@@ -133,16 +129,25 @@ class ResultTableBuilder {
 
 }  // namespace
 
-Result<std::shared_ptr<const Plan>> plan_source_query(const DdlContext& context, const ParseNode& query,
-                                                      VariableResolver* variables) {
+Task<Result<std::shared_ptr<const Plan>>> plan_source_query(const DdlContext& context, const ParseNode& query,
+                                                            VariableResolver* variables) {
+  SessionState& session = context.get_session();
   BindOptions options = context.get_bind_options();
   options.variables = variables;
-  const TransactionProperties& transaction = context.get_session().transaction;
-  if (has_transaction_snapshot(transaction.isolation_level))
-    options.newest_usable_index = MapId(*transaction.snapshot_object_id);
-  SIDEDB_ASSIGN(auto plan, plan_statement(query, *context.get_catalog(), options));
-  SIDEDB_TRY(get_authorization(context.get_session()).check_requirements(plan->privilege_requirements));
-  return plan;
+  if (has_transaction_snapshot(session.transaction.isolation_level))
+    options.newest_usable_index = MapId(*session.transaction.snapshot_object_id);
+  const LockTimeoutScope timeout(session);
+  while (true) {
+    SIDEDB_CO_ASSIGN(auto plan, plan_statement(query, *context.get_catalog(), options));
+    SIDEDB_CO_TRY(get_authorization(session).check_requirements(plan->privilege_requirements));
+    SIDEDB_CO_TRY(co_await lock_relations(session.engine, *plan));
+    // The schema lock of a temporary table admits DDL on the query's tables.
+    if (!plan->is_valid_for(*context.get_catalog())) continue;
+    session.begin_statement();
+    const MapId newest_index = get_newest_usable_index(session, *plan);
+    if (plan->newest_scanned_index <= newest_index) co_return plan;
+    options.newest_usable_index = newest_index;
+  }
 }
 
 Task<Result<uint64_t>> store_query_result(DdlContext& context, Table table, const Plan& query,

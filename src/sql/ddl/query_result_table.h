@@ -7,9 +7,9 @@ namespace sidedb {
 
 class VariableResolver;
 
-// Also checks the privileges. The schema is locked.
-Result<std::shared_ptr<const Plan>> plan_source_query(const DdlContext& context, const ParseNode& query,
-                                                      VariableResolver* variables = nullptr);
+// Also checks the privileges, locks the tables and takes the snapshot. The schema is locked.
+Task<Result<std::shared_ptr<const Plan>>> plan_source_query(const DdlContext& context, const ParseNode& query,
+                                                            VariableResolver* variables = nullptr);
 
 // Adds table to the catalog, or replaces it, with the rows of query, and returns their number. table has an unused map
 // id, and neither a key nor a constraint. Scan workers and loaders do the work if the query or its result exceeds the

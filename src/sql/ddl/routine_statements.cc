@@ -199,7 +199,8 @@ Status check_replacement(const UserRoutine& previous, const UserRoutine& routine
 Task<Status> create_routine(DdlContext& context, const PgQuery__CreateFunctionStmt& statement) {
   if (statement.sql_body != nullptr)
     co_return make_unsupported_error("BEGIN ATOMIC or RETURN, unlike a body in quotes,");
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(
+      co_await context.lock_schema(statement.replace != 0 ? SchemaLockMode::kChange : SchemaLockMode::kAddition));
   SIDEDB_CO_ASSIGN(QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(statement, funcname)));
   SIDEDB_CO_ASSIGN(name, context.qualify_new_name(std::move(name)));
   UserRoutine routine{.is_procedure = statement.is_procedure != 0};
@@ -210,7 +211,7 @@ Task<Status> create_routine(DdlContext& context, const PgQuery__CreateFunctionSt
     SIDEDB_CO_ASSIGN(routine.parameters.emplace_back(), read_routine_parameter(context, *node->function_parameter));
   }
   SIDEDB_CO_TRY(check_routine_parameters(routine));
-  UserObject object{ObjectId(context.get_next_id()), name.schema_name, name.name};
+  UserObject object{ObjectId(context.allocate_ids()), name.schema_name, name.name};
   const UserRoutine* previous = nullptr;
   const CatalogPointer catalog = context.get_catalog();
   for (const UserObjectPointer& existing : list_user_routines(*catalog, name, {})) {

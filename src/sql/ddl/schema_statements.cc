@@ -74,7 +74,7 @@ Task<Status> set_sequence_name(DdlContext& context, Sequence sequence, const Qua
 
 Task<Status> create_schema(DdlContext& context, const PgQuery__CreateSchemaStmt& statement) {
   if (statement.n_schema_elts > 0) co_return make_unsupported_error("CREATE SCHEMA with the definitions of objects");
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kAddition));
   const AccessPointer access = context.get_catalog()->access;
   RoleId owner = get_authorization(context.get_session()).get_current_roles().role;
   if (statement.authrole != nullptr) {
@@ -86,14 +86,17 @@ Task<Status> create_schema(DdlContext& context, const PgQuery__CreateSchemaStmt&
     co_return context.fail_unless_skipped(
         status.get_error(), statement.if_not_exists != 0 && status.has_error(ErrorCode::kDuplicateSchema));
   }
-  const ObjectId id(context.get_next_id());
+  const ObjectId id(context.allocate_ids());
   SIDEDB_CO_TRY(context.change_catalog(PutSchema{{id, std::move(name)}}));
   const DefaultPrivilegeKey key{owner, ObjectKind::kSchema, std::nullopt, context.get_catalog()->database};
   co_return context.change_catalog(ChangeAccess{.objects = {{id, define_new_object_access(*access, key)}}});
 }
 
 Task<Status> drop_schemas(DdlContext& context, const PgQuery__DropStmt& statement) {
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  const auto is_temporary = [](const ParseNode* name) { return is_temporary_schema(get_string(*name)); };
+  const bool drops_temporary_schema = std::ranges::any_of(SIDEDB_NODE_LIST(statement, objects), is_temporary);
+  SIDEDB_CO_TRY(
+      co_await context.lock_schema(drops_temporary_schema ? SchemaLockMode::kExclusive : SchemaLockMode::kChange));
   ObjectDropper dropper(context, statement.behavior);
   const CatalogPointer catalog = context.get_catalog();
   std::set<ObjectId> relations;

@@ -106,7 +106,7 @@ Status set_sequence_type(Sequence& sequence, TypeId type) {
 }
 
 Result<SequenceId> add_sequence(DdlContext& context, Sequence sequence) {
-  const SequenceId id = sequence.id = SequenceId(context.get_next_id());
+  const SequenceId id = sequence.id = SequenceId(context.allocate_ids());
   context.get_session().current_sequence_values.erase(id);  // the id may be that of a sequence that was rolled back
   SIDEDB_TRY(context.change_catalog(PutSequence{std::move(sequence)}));
   return id;

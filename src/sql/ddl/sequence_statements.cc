@@ -37,7 +37,7 @@ Status apply_owner_option(const DdlContext& context, const SequenceOptions& opti
 }  // namespace
 
 Task<Status> create_sequence(DdlContext& context, const PgQuery__CreateSeqStmt& statement) {
-  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(co_await context.lock_schema_for(*statement.sequence));
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*statement.sequence, statement.if_not_exists != 0));
   if (!name) co_return Ok{};
   SIDEDB_CO_ASSIGN(const auto options, SequenceOptions::read(SIDEDB_NODE_LIST(statement, options), {"owned_by"}));

@@ -108,7 +108,8 @@ class OnlineIndexBuild {
   Task<Status> begin_locked_transaction() {
     restart_transaction();
     const LockTimeoutScope timeout(session_);
-    SIDEDB_CO_TRY(co_await session_.engine.lock_table_and_schema(table_->id, TableLockMode::kShareUpdateExclusive));
+    SIDEDB_CO_TRY(co_await session_.engine.lock_table_and_schema(table_->id, TableLockMode::kShareUpdateExclusive,
+                                                                 SchemaLockMode::kAddition));
     co_return refresh_definition();
   }
 
@@ -139,7 +140,7 @@ class OnlineIndexBuild {
   Status make_index_usable() {
     SIDEDB_TRY(context_.check_relation_name_unused({table_->schema_name, index_.name}));
     get_service(context_).keep_until_transaction_ends(staging_table_);
-    index_.object_id = ObjectId(context_.get_next_id());
+    index_.object_id = ObjectId(context_.allocate_ids());
     return context_.edit_table(table_->get_object_id(), [&](Table& table) {
       std::erase_if(table.pending_indexes, [&](const Index& pending) { return pending.id == index_.id; });
       table.indexes.push_back(index_);

@@ -133,11 +133,12 @@ Task<Status> build_index(DdlContext& context, ObjectId table, Index index) {
   update_environment(*context.get_catalog(), *definition, index);
   SIDEDB_CO_ASSIGN(const bool is_staged, co_await choose_staging(context, *definition, true));
   const MapId replaced_map = index.id;
-  index.object_id = replaced_map ? index.get_object_id() : ObjectId(context.get_next_id());
+  const uint32_t new_id = context.allocate_ids();
+  index.object_id = replaced_map ? index.get_object_id() : ObjectId(new_id);
   // The new map has entries for the newest rows only, so plans that read the transaction's snapshot must not use it.
   if (std::optional<uint32_t>& newest_usable_id = context.get_session().transaction.snapshot_object_id)
     newest_usable_id = std::min(*newest_usable_id, index.object_id.value - 1);
-  index.id = MapId(context.get_next_id());
+  index.id = MapId(new_id);
   if (is_staged) {
     SIDEDB_CO_ASSIGN(index.id, co_await stage_index(context, definition, index));
   }
@@ -175,7 +176,7 @@ Task<Status> rewrite_table(DdlContext& context, Table definition, ColumnConversi
 }
 
 Status replace_maps(DdlContext& context, Table definition) {
-  uint32_t next_id = context.get_next_id();
+  uint32_t next_id = context.allocate_ids(1 + definition.indexes.size());
   definition.object_id = definition.get_object_id();
   definition.id = MapId(next_id++);
   for (Index& index : definition.indexes) {

@@ -6,12 +6,17 @@
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/database_statements.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/table_building.h"
 #include "sql/ddl/user_object_usage.h"
 
 namespace sidedb {
 namespace {
+
+bool has_object(const Catalog& catalog, ObjectId id) {
+  return id && (catalog.user_objects.contains(id) || find_relation(catalog, id));
+}
 
 bool is_temporary_object(const Catalog& catalog, ObjectId id) {
   if (const UserObjectPointer object = find_user_object(catalog, compute_oid(id)))
@@ -20,16 +25,24 @@ bool is_temporary_object(const Catalog& catalog, ObjectId id) {
   return relation && is_temporary_schema(relation.get_qualified_name().schema_name);
 }
 
+bool is_temporary_oid(const Catalog& catalog, uint32_t oid) {
+  return is_temporary_object(catalog, ObjectId((oid - kFirstUserOid) / kOidsPerObject));
+}
+
+Error make_permanent_dependent_error() {
+  Error error = make_unsupported_error("a permanent object that depends on a temporary one");
+  error.hint = "Create it as TEMPORARY, or in schema pg_temp.";
+  return error;
+}
+
 Status check_used_objects(const Catalog& catalog, ObjectId id, std::string_view schema_name,
                           const std::set<uint32_t>& used_oids) {
   const bool is_temporary = is_temporary_schema(schema_name);
-  if (id.value <= catalog.last_object_id && is_temporary != is_temporary_object(catalog, id))
+  if (has_object(catalog, id) && is_temporary != is_temporary_object(catalog, id))
     return Error{ErrorCode::kFeatureNotSupported, "cannot move objects into or out of temporary schemas"};
   for (const uint32_t oid : used_oids) {
-    if (is_temporary || !is_temporary_object(catalog, ObjectId((oid - kFirstUserOid) / kOidsPerObject))) continue;
-    Error error = make_unsupported_error("a permanent object that depends on a temporary one");
-    error.hint = "Create it as TEMPORARY, or in schema pg_temp.";
-    return error;
+    if (is_temporary || !is_temporary_oid(catalog, oid)) continue;
+    return make_permanent_dependent_error();
   }
   return Ok{};
 }
@@ -108,7 +121,10 @@ Task<Status> run_commit_actions(SessionState& session) {
       SIDEDB_CO_ASSIGN(const RowBatch batch, co_await session.engine.read_latest_range(table->id, {}, 1, lsn));
       if (batch.rows.empty() && !batch.remaining) continue;
     }
-    SIDEDB_CO_TRY(co_await context.lock_schema());
+    // So that a commit with independent objects waits for no other session's DDL.
+    const bool is_dependent = has_permanent_dependencies(*context.get_catalog(), table->schema_name);
+    SIDEDB_CO_TRY(co_await context.lock_schema(is_dependent ? SchemaLockMode::kTemporaryDependencies
+                                                            : SchemaLockMode::kTemporaryObjects));
     SIDEDB_CO_TRY(co_await context.lock_table(id));
     if (!drops_table) {
       SIDEDB_CO_TRY(replace_maps(context, *table));
@@ -132,7 +148,7 @@ Result<std::string> prepare_temporary_schema(const DdlContext& context) {
     settings.set_temporary_schema(fmt::format("{}{}", kTemporarySchemaPrefix, get_environment().draw_random()));
   const std::string& name = settings.get_temporary_schema();
   if (context.get_catalog()->find_schema(name) != nullptr) return name;
-  const ObjectId id(context.get_next_id());
+  const ObjectId id(context.allocate_ids());
   SIDEDB_TRY(context.change_catalog(PutSchema{{id, name}}));
   // The session may change its role. The schema's objects have their own owners.
   SIDEDB_TRY(context.change_catalog(
@@ -163,13 +179,36 @@ Status check_temporary_dependencies(const Catalog& catalog, const CatalogChange&
   return Ok{};
 }
 
+Status check_is_temporary_change(const Catalog& catalog, const CatalogChange& change) {
+  ObjectId id;
+  if (const auto* put = std::get_if<PutTable>(&change)) id = put->table.get_object_id();
+  if (const auto* drop = std::get_if<DropTable>(&change)) id = catalog.find_table(drop->table)->get_object_id();
+  if (const auto* drop = std::get_if<DropView>(&change)) id = drop->view;
+  if (const auto* drop = std::get_if<DropUserObject>(&change)) id = drop->object;
+  if (!has_object(catalog, id) || is_temporary_object(catalog, id)) return Ok{};
+  return make_permanent_dependent_error();
+}
+
+bool has_permanent_dependencies(const Catalog& catalog, std::string_view schema_name) {
+  if (schema_name.empty()) return false;
+  std::set<uint32_t> oids;
+  for (const auto& [id, table] : catalog.tables) {
+    if (table->schema_name == schema_name) oids.merge(list_dependencies(catalog, *table));
+  }
+  // The text of a view or a function may have literals that name any object.
+  const auto is_in_schema = [&](const auto& entry) { return entry.second->schema_name == schema_name; };
+  return std::ranges::any_of(catalog.views, is_in_schema) || std::ranges::any_of(catalog.user_objects, is_in_schema) ||
+         !std::ranges::all_of(oids,
+                              [&](uint32_t oid) { return oid < kFirstUserOid || is_temporary_oid(catalog, oid); });
+}
+
 bool has_temporary_objects(const Catalog& catalog, std::string_view schema_name) {
   return !schema_name.empty() && !list_schema_drops(catalog, schema_name).empty();
 }
 
 Task<Status> drop_temporary_objects(EngineSession& engine, std::string schema_name) {
   if (schema_name.empty() || engine.get_catalog()->find_schema(schema_name) == nullptr) co_return Ok{};
-  SIDEDB_CO_TRY(co_await engine.lock_schema());
+  SIDEDB_CO_TRY(co_await engine.lock_schema(SchemaLockMode::kTemporaryDependencies));
   co_return co_await drop_whole_schema(engine, engine.get_catalog(), {.name = std::move(schema_name)});
 }
 

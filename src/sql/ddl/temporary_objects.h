@@ -13,6 +13,10 @@ Status set_persistence(const DdlContext& context, Table& table, const PgQuery__R
                        PgQuery__OnCommitAction action);
 // Fails if change makes a permanent object depend on a temporary one, or moves an object between the two kinds.
 Status check_temporary_dependencies(const Catalog& catalog, const CatalogChange& change);
+// Fails if change would cascade to a permanent object, which the schema lock for temporary ones does not cover.
+Status check_is_temporary_change(const Catalog& catalog, const CatalogChange& change);
+// False if no change of a permanent object can affect one in the temporary schema.
+bool has_permanent_dependencies(const Catalog& catalog, std::string_view schema_name);
 
 bool has_temporary_objects(const Catalog& catalog, std::string_view schema_name);
 // Drops the schema, if it exists, in the open transaction.

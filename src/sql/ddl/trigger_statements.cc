@@ -118,7 +118,7 @@ Task<Status> create_trigger(DdlContext& context, const PgQuery__CreateTrigStmt& 
                                           *statement.relation, TableLockMode::kShareRowExclusive, kTriggerPrivilege));
   SIDEDB_CO_ASSIGN(Table table, context.copy_table(id));
   Trigger trigger{
-      .id = ObjectId(context.get_next_id()),
+      .id = ObjectId(context.allocate_ids()),
       .name = statement.trigname,
       .flags = static_cast<uint8_t>(statement.timing | statement.events | (statement.row != 0 ? kForEachRow : 0))};
   if ((trigger.flags & kOnTruncate) != 0 && statement.row != 0)

@@ -135,7 +135,8 @@ Result<UserObjectPointer> resolve_owned_object(const DdlContext& context, PgQuer
 Result<ObjectId> add_user_object(const DdlContext& context, UserObject object) {
   SIDEDB_TRY(check_object_name_unused(context, object));
   const CatalogPointer catalog = context.get_catalog();
-  const ObjectId id = object.id = ObjectId(context.get_next_id());
+  if (!object.id) object.id = ObjectId(context.allocate_ids());
+  const ObjectId id = object.id;
   const ObjectAccess access =
       define_new_object_access(*catalog->access, {get_authorization(context.get_session()).get_current_roles().role,
                                                   describe_object(object).kind,
@@ -193,6 +194,11 @@ Task<Status> set_user_object_comment(DdlContext& context, const PgQuery__Comment
 
 Task<Status> drop_user_objects(DdlContext& context, const PgQuery__DropStmt& statement) {
   SIDEDB_CO_TRY(co_await context.lock_schema());
+  for (const ParseNode* name : SIDEDB_NODE_LIST(statement, objects)) {
+    if (const Result<UserObjectPointer> object = resolve_owned_object(context, statement.remove_type, *name))
+      SIDEDB_CO_TRY(
+          co_await context.lock_schema(context.choose_lock_mode((*object)->schema_name, SchemaLockMode::kChange)));
+  }
   std::set<ObjectId> ids;
   for (const ParseNode* name : SIDEDB_NODE_LIST(statement, objects)) {
     const Result<UserObjectPointer> object = resolve_owned_object(context, statement.remove_type, *name);

@@ -51,6 +51,7 @@ struct SessionState {
   absl::flat_hash_map<ObjectId, std::shared_ptr<const CompiledRoutine>> compiled_routines;  // a cache
   // The temporary tables that each commit drops (true) or truncates.
   std::map<ObjectId, bool> commit_actions;
+  bool is_running_ddl = false;
 
   // Call it after a rollback, because the ids of its sequences will be those of others.
   void forget_rolled_back_sequences();

@@ -62,7 +62,7 @@ class CatalogEngine final : public EngineSession {
     co_return batch.rows.empty() ? RowPointer() : batch.rows[0].row;
   }
 
-  Task<Status> lock_schema() override { return refuse_call<Ok>(); }
+  Task<Status> lock_schema(SchemaLockMode /*mode*/) override { return refuse_call<Ok>(); }
   Status change_catalog(CatalogChange) override { return make_refusal(); }
   Task<Result<RowPointer>> read_latest_row(MapId, std::string_view) override { return refuse_call<RowPointer>(); }
   Task<Result<RowBatch>> read_latest_range(MapId, KeyRange, size_t, Lsn&) override { return refuse_call<RowBatch>(); }

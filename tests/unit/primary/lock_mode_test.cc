@@ -1,4 +1,5 @@
 // Shared row locks, and locks that end before their transaction does.
+#include "primary/locks/wait_graph.h"
 #include "unit/primary/engine_fixture.h"
 
 namespace sidedb {
@@ -23,6 +24,25 @@ TEST(LockModeTest, TwoSharersThatRaiseTheirModesDeadlock) {
     EXPECT_TRUE(co_await stays_pending(upgrade)) << "the failed request must keep the earlier mode";
     second->rollback();
     EXPECT_EQ(co_await upgrade, "1");
+  });
+}
+
+TEST(LockModeTest, ReleasesOfAThirdTransactionHideNoDeadlock) {
+  simulate_engine([](EngineFixture& /*fixture*/) -> Task<> {
+    LockOwnerRegistry owners;
+    WaitGraph graph(owners);
+    const std::array transactions = {owners.create_owner(), owners.create_owner(), owners.create_owner()};
+    const auto wait_for_other = [&](size_t index) -> Task<Status> {
+      const auto list_blockers = [&] {
+        graph.remove_edges_to(transactions[2]->get_transaction());  // as a rollback to a savepoint on another thread
+        return Blockers{transactions[1 - index]->get_transaction()};
+      };
+      co_return co_await graph.wait_for_lock(*transactions[index], list_blockers, get_monotonic_time() + 10s);
+    };
+    const Future<Status> first = start_task(wait_for_other(0));
+    EXPECT_TRUE(co_await stays_pending(first));
+    EXPECT_TRUE((co_await wait_for_other(1)).has_error(ErrorCode::kDeadlockDetected));
+    EXPECT_TRUE((co_await first).has_error(ErrorCode::kLockNotAvailable));
   });
 }
 

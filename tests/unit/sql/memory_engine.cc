@@ -33,7 +33,7 @@ class MemoryEngine final : public EngineSession {
   Task<Status> lock_table(MapId /*table*/, TableLockMode /*mode*/, LockWaitPolicy /*policy*/) override {
     co_return Ok{};
   }
-  Task<Status> lock_schema() override { co_return Ok{}; }
+  Task<Status> lock_schema(SchemaLockMode /*mode*/) override { co_return Ok{}; }
 
   Status change_catalog(CatalogChange change) override {
     if (auto* put = std::get_if<PutTable>(&change)) put->initial_replicas = {"page-1"};
