@@ -17,8 +17,10 @@ constexpr size_t kMaximumPlanVariants = 4;
 // Sessions and caches do not count variants, so a larger one serves only one execution.
 constexpr uint64_t kMaximumVariantStatementBytes = uint64_t{1} << 20;
 
+// plan is valid for catalog, so the statistics of estimator describe its definitions of the tables.
 Result<std::shared_ptr<const Plan>> plan_variant(const SqlStatement& statement, const Plan& plan,
-                                                 SearchEstimator& estimator, const ExecutionContext& context) {
+                                                 const Catalog& catalog, SearchEstimator& estimator,
+                                                 const ExecutionContext& context) {
   SessionState& session = *context.session;
   std::shared_ptr<const ParseTree> tree = statement.tree;
   if (!statement.literal_values.empty() && !plan.has_extracted_literals) {
@@ -32,7 +34,7 @@ Result<std::shared_ptr<const Plan>> plan_variant(const SqlStatement& statement, 
     options.parameter_types = plan.parameter_types;
     options.parameter_values = context.parameters;
   }
-  return plan_statement(tree->get_statement(0), *session.engine.get_catalog(), options);
+  return plan_statement(tree->get_statement(0), catalog, options);
 }
 
 }  // namespace
@@ -48,10 +50,12 @@ Task<Result<std::shared_ptr<const Plan>>> choose_plan_variant(const SqlStatement
   }
   SearchEstimator estimator(std::move(statistics), context);
   const size_t table_count = estimator.count_tables_with_statistics();
-  if (!plan->is_valid_for(*session.engine.get_catalog())) co_return plan;
+  // No lock of a reader keeps an index from being created meanwhile.
+  const CatalogPointer catalog = session.engine.get_catalog();
+  if (!plan->is_valid_for(*catalog)) co_return plan;
   if (plan->depends_on_parameter_values) {
     const Computation computation(session.control);
-    co_return plan_variant(statement, *plan, estimator, context);
+    co_return plan_variant(statement, *plan, *catalog, estimator, context);
   }
   if (table_count == 0) co_return plan;
   const Plan::Variants variants = plan->variants;  // another session may change them during the computation
@@ -62,7 +66,8 @@ Task<Result<std::shared_ptr<const Plan>>> choose_plan_variant(const SqlStatement
       if (candidate->table_count == table_count && estimator.confirm_estimates(candidate->estimates))
         co_return candidate->plan;
     }
-    SIDEDB_CO_ASSIGN(std::shared_ptr<const Plan> variant_plan, plan_variant(statement, *plan, estimator, context));
+    SIDEDB_CO_ASSIGN(std::shared_ptr<const Plan> variant_plan,
+                     plan_variant(statement, *plan, *catalog, estimator, context));
     variant = std::make_shared<const PlanVariant>(std::move(variant_plan), estimator.take_estimates(), table_count);
   }
   if (statement.uncounted_bytes <= kMaximumVariantStatementBytes) {
