@@ -11,7 +11,8 @@ import psycopg
 import pytest
 from support.backups import run_restored_cluster
 from support.cluster import run_cluster, wait_until
-from support.loading import run_load
+from support.known_bugs import check_result, mark_known_bug
+from support.loading import read_since_option, run_load, write_csv
 from support.sql_results import run_simple_query
 
 ROW_COUNT = 3000
@@ -292,3 +293,18 @@ def test_a_backup_has_the_corrected_rows(cluster, other, tmp_path):
     cluster.run_command("backup stop")
     with cluster.connect_scan() as scan, run_restored_cluster(tmp_path / "target", url) as target:
         check_all_read_paths(target, read_bookings(scan))
+
+
+@mark_known_bug("the correction of a row that a large write leaves out counts as a write of that row")
+def test_keep_newer_overwrites_a_row_that_a_large_write_left_out(cluster, other, tmp_path):
+    with ThreadPoolExecutor() as pool, cluster.connect_primary() as large, cluster.connect_primary() as holder:
+        holder.execute("BEGIN; SELECT FROM bookings WHERE id = 2499 FOR UPDATE")
+        update = pool.submit(large.execute, UPDATE)
+        wait_until(lambda: '"sealed"' in cluster.run_command("loads list", "--json").stdout, "the load is sealed")
+        other.execute("UPDATE bookings SET status = 'closed' WHERE id = 2004")
+        since_option = read_since_option(cluster)
+        holder.execute("COMMIT")
+        assert update.result().rowcount == 2498
+    path = write_csv(tmp_path / "extract.csv", [(2004, "loaded")], ("id", "note"))
+    run_load(cluster, "--table=bookings", "--mode=update", "--on-conflict=keep-newer", since_option, path)
+    check_result(other.execute("SELECT note FROM bookings WHERE id = 2004").fetchone(), ("loaded",))
