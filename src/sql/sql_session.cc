@@ -12,6 +12,7 @@
 #include "sql/session/notification_statements.h"
 #include "sql/session/plan_execution.h"
 #include "sql/session/statement_effects.h"
+#include "sql/session/uncommitted_ddl.h"
 
 namespace sidedb {
 namespace {
@@ -64,7 +65,14 @@ class SqlSession final : public BaseSession, public RestorableSession {
       StatementPointer statement = find_cached_statement({sql, parameter_types});
       if (!statement && parameter_types.empty()) statement = prepare_with_extracted_literals(sql);
       if (!statement) {
-        SIDEDB_CO_ASSIGN(statement, create_statement({sql, parameter_types}));
+        Result<StatementPointer> created = create_statement({sql, parameter_types});
+        if (!created && get_transaction_status() != TransactionStatus::kFailed &&
+            may_result_from_ddl(created.get_error())) {
+          begin_implicit_transaction();
+          SIDEDB_CO_TRY(co_await lock_named_relations(state_, sql));
+          created = create_statement({sql, parameter_types});
+        }
+        SIDEDB_CO_ASSIGN(statement, std::move(created));
         if (depends_on_session(*statement)) SIDEDB_CO_TRY(co_await describe_statement(*statement));
       }
       SIDEDB_CO_TRY(check_statement_allowed(*statement));

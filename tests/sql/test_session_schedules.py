@@ -263,13 +263,17 @@ def test_nested_view_is_locked_before_the_tables_of_the_next_view(sessions, exec
 
 
 @pytest.mark.parametrize(
-    "connect",
-    [
-        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it binds first")),
-        "postgres",
-    ],
-    indirect=True,
+    "statement",
+    ["UPDATE cells SET note = ''", "INSERT INTO cells VALUES (3, 30, ''), (4, 40, '')", "SELECT note FROM cells"],
 )
+def test_statement_succeeds_after_the_migration_that_it_needs(sessions, executor, statement):
+    migrator, writer, _ = sessions
+    migrator.execute("BEGIN; ALTER TABLE cells ADD note text")
+    pending = start_waiting_statement(executor, writer, statement)
+    migrator.execute("COMMIT")
+    assert pending.result().rowcount == 2
+
+
 def test_statement_with_a_new_column_waits_for_its_migration(sessions):
     migrator, writer, _ = sessions
     migrator.execute("BEGIN; ALTER TABLE cells ADD note text")
