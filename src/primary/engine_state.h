@@ -40,7 +40,10 @@ struct SharedState {
   RowRelocations relocations;
   LoadCorrectors load_correctors;
   MemoryQuota transaction_memory{settings.memory_bytes};  // the writes and row locks of large open transactions
-  Semaphore part_permits{1};                              // for CommitPartWriter
+  // Counts the open loads of statements, by role. Twice its capacity leaves room for other loads in the catalog.
+  static constexpr uint64_t kMaximumStatementLoads = 48;
+  MemoryQuota statement_loads{kMaximumStatementLoads};
+  Semaphore part_permits{1};  // for CommitPartWriter
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
   NotificationHub notifications;

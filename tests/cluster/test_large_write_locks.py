@@ -136,3 +136,18 @@ def test_uncommitted_large_insert_blocks_no_other(administrator, pool, sessions)
     assert insert.result(HANG_TIMEOUT).sqlstate is None
     idle.execute("COMMIT")
     assert administrator.execute("SELECT count(*) FROM history").fetchone() == (108_000,)
+
+
+def test_uncommitted_large_writes_of_one_role_leave_room_for_others(cluster, administrator, sessions):
+    administrator.execute("CREATE ROLE hoarder; GRANT ALL ON accounts, history TO hoarder")
+    statement = "INSERT INTO history SELECT id FROM accounts WHERE id <= 501"
+    with contextlib.ExitStack() as stack:
+
+        def begin_large_write(_):
+            session = stack.enter_context(contextlib.closing(cluster.connect_primary()))
+            return run_simple_query(session, f"SET SESSION AUTHORIZATION hoarder; BEGIN; {statement}").sqlstate
+
+        with ThreadPoolExecutor(4) as executor:
+            sqlstates = list(executor.map(begin_large_write, range(49)))
+        assert [sqlstate for sqlstate in sqlstates if sqlstate] == ["53000"]
+        assert administrator.execute(LARGE_UPDATE).rowcount == 3000

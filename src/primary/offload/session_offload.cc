@@ -115,7 +115,15 @@ Status SessionOffload::begin_row_rechecks(const Plan& plan, const TableReference
 Task<Result<uint64_t>> SessionOffload::prepare_load(PrepareQueryLoad request) {
   request.is_corrected = corrector_ != nullptr;
   request.term = session_.shared_.term;
-  load_.emplace("", request.table.id);
+  auto slot = session_.shared_.statement_loads.try_reserve_bytes(request.query.session.session_role.value, 1);
+  if (!slot) {
+    discard_prepared_load();
+    co_return Error{ErrorCode::kInsufficientResources,
+                    fmt::format("{} or more large writes are uncommitted, and the session's role has used its share",
+                                SharedState::kMaximumStatementLoads),
+                    "", "Retry the statement after some of their transactions have ended."};
+  }
+  load_.emplace("", request.table.id, std::move(slot));
   Result<uint64_t> row_count = co_await call_any_worker(request, load_->connection);
   if (row_count && corrector_) {
     const Status status = co_await await_interruptibly(

@@ -38,6 +38,7 @@ class SessionOffload final : public OffloadService {
   struct QueryLoad {
     std::string label;
     MapId table;
+    MemoryQuota::Reservation slot;  // of SharedState::statement_loads
     WorkerConnection connection;
     PublishTimeouts timeouts;
     Status wait_status = Ok{};  // an error ends the wait for the worker
