@@ -1,7 +1,6 @@
 """Statements that succeed below the row budget, and that the manual does not exclude above it."""
 
 import pytest
-from psycopg import errors
 from support.backups import SMALL_CLUSTER
 from support.cluster import run_cluster
 
@@ -36,9 +35,6 @@ def assert_row_count_under_both_budgets(connection, statement, expected_row_coun
             assert connection.execute(statement).rowcount == expected_row_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=errors.InsufficientPrivilege, reason="the load's query casts to the type by name"
-)
 @pytest.mark.parametrize(
     "statement",
     ["UPDATE orders SET status = 'paid'", "INSERT INTO orders (id, status) SELECT -id, status FROM orders"],
@@ -48,19 +44,33 @@ def test_enum_column_needs_no_usage_of_the_schema_of_its_type(primary, statement
     assert_row_count_under_both_budgets(primary, statement, ROW_COUNT)
 
 
-@pytest.mark.xfail(strict=True, raises=errors.ProgramLimitExceeded, reason="the assigned columns are not considered")
+def test_enum_values_of_a_large_update_keep_their_order(primary):
+    primary.execute(f"""ALTER TABLE orders ADD history hidden.status[]; CREATE INDEX ON orders (status);
+        SET sidedb.statement_row_budget = {ROW_BUDGET}""")
+    primary.execute("UPDATE orders SET status = %s, history = ARRAY[status, NULL] WHERE id > 1", ["paid"])
+    query = "SELECT status::text, history::text, count(*) FROM orders WHERE status > 'new' GROUP BY 1, 2"
+    assert primary.execute(query).fetchall() == [("paid", "{new,NULL}", ROW_COUNT - 1)]
+
+
 def test_update_of_a_column_that_no_cascading_key_references(primary):
     primary.execute("CREATE TABLE items (code text REFERENCES orders (code) ON UPDATE CASCADE)")
     assert_row_count_under_both_budgets(primary, "UPDATE orders SET total = total + 1", ROW_COUNT)
 
 
-@pytest.mark.xfail(strict=True, raises=errors.ProgramLimitExceeded, reason="the source query has the keyword DEFAULT")
 def test_values_with_a_default_and_a_large_subquery(primary):
     primary.execute("CREATE TABLE reports (id serial, total bigint)")
     statement = "INSERT INTO reports VALUES (DEFAULT, (SELECT sum(total) FROM orders))"
     assert_row_count_under_both_budgets(primary, statement, 1)
+    primary.execute("INSERT INTO reports (total, id) VALUES ((SELECT count(*) FROM orders), DEFAULT)")
+    assert primary.execute("SELECT id > 2, total FROM reports").fetchall() == [(True, ROW_COUNT)]
 
 
-@pytest.mark.xfail(strict=True, raises=errors.ProgramLimitExceeded, reason="SELECT INTO counts as a nested statement")
 def test_select_into_is_offloaded_like_create_table_as(primary):
     assert_row_count_under_both_budgets(primary, "SELECT * INTO copied FROM orders", ROW_COUNT)
+
+
+@pytest.mark.parametrize("budget_multiple", [40, 75, 110])
+def test_insert_of_a_series_of_any_size(primary, budget_multiple):
+    row_count = budget_multiple * ROW_BUDGET
+    statement = f"INSERT INTO orders (id) SELECT -n FROM generate_series(1, {row_count}) n"
+    assert_row_count_under_both_budgets(primary, statement, row_count)

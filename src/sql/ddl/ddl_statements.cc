@@ -227,7 +227,7 @@ Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const
     const PgQuery__CreateTableAsStmt creation{.query = &query,
                                               .into = std::exchange(select.into_clause, nullptr),
                                               .objtype = PG_QUERY__OBJECT_TYPE__OBJECT_TABLE};
-    co_return co_await create_table_as(context, creation, "", variables);
+    co_return co_await create_table_as(context, creation, tree.get_statement_text(0), variables);
   }
   if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
     co_return co_await create_table_as(context, *statement.create_table_as_stmt, tree.get_statement_text(0), variables);

@@ -1,5 +1,6 @@
 #include "sql/offload/large_write.h"
 
+#include "sql/binder/bind_context.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/expression/evaluator.h"
@@ -15,8 +16,9 @@ namespace {
 // The input of a load, as the select list of parse_source_query().
 struct LoadColumns {
   // The cast has no modifier, because an explicit one would truncate a string. The loader applies the column's.
+  // An enum is passed as text, because naming its type would need USAGE on the type's schema.
   void add_column(const Column& column, std::string_view value) {
-    const TypeId type = column.type.id;
+    const TypeId type = is_enum_type(get_scalar_type(column.type.id)) ? TypeId::kText : column.type.id;
     const bool is_char = type == TypeId::kChar || get_element_type(type) == TypeId::kChar;
     const std::string char_type_name = is_array_type(type) ? "bpchar[]" : "bpchar";
     select_list.push_back(fmt::format("CAST({} AS {})", value, is_char ? char_type_name : format_type_name(type)));
@@ -61,6 +63,22 @@ Result<std::string> format_inserted_value(const Expression& value, size_t source
   return constant.is_null() ? "NULL" : quote_literal(format_value(value.type.id, constant));
 }
 
+// The indexes of the columns for which statement has a value other than DEFAULT, in its order.
+std::vector<size_t> list_supplied_columns(const PgQuery__InsertStmt& statement, const TableReference& target) {
+  const Table& table = *target.table;
+  const PgQuery__SelectStmt* source = statement.select_stmt != nullptr ? statement.select_stmt->select_stmt : nullptr;
+  const ParseNodeList values = source != nullptr && source->n_values_lists == 1
+                                   ? SIDEDB_NODE_LIST(*source->values_lists[0]->list, items)
+                                   : ParseNodeList();
+  std::vector<size_t> indexes;
+  for (size_t i = 0; i < target.assigned_columns.size(); ++i) {
+    if (i < values.size() && values[i]->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) continue;
+    indexes.push_back(
+        statement.n_cols == 0 ? i : table.get_column_index(table.find_column(statement.cols[i]->res_target->name)->id));
+  }
+  return indexes;
+}
+
 Result<LoadColumns> list_inserted_columns(const PgQuery__InsertStmt& statement, const ExpressionList& values,
                                           const TableReference& target, ExecutionContext& context) {
   if (values.empty()) return make_offload_refusal("it has several rows of VALUES");
@@ -68,12 +86,9 @@ Result<LoadColumns> list_inserted_columns(const PgQuery__InsertStmt& statement, 
     return make_offload_refusal("a large INSERT can have neither ON CONFLICT nor OVERRIDING USER VALUE");
   LoadColumns columns;
   const Table& table = *target.table;
-  for (size_t i = 0; i < target.assigned_columns.size(); ++i) {
-    const Column& column =
-        statement.n_cols == 0 ? table.columns[i] : *table.find_column(statement.cols[i]->res_target->name);
-    SIDEDB_ASSIGN(const std::string value,
-                  format_inserted_value(*values[table.get_column_index(column.id)], i, context));
-    columns.add_column(column, value);
+  for (const size_t index : list_supplied_columns(statement, target)) {
+    SIDEDB_ASSIGN(const std::string value, format_inserted_value(*values[index], columns.names.size(), context));
+    columns.add_column(table.columns[index], value);
   }
   // A load would report this as a defect of its input's header.
   for (const Column& column : table.columns) {
@@ -149,12 +164,12 @@ Status check_has_no_referential_action(const Catalog& catalog, const Table& tabl
   for (const ObjectId child : table.referencing_tables) {
     for (const ForeignKey& key : catalog.find_table(child)->foreign_keys) {
       const ReferentialAction action = columns.mode == LoadMode::kDelete ? key.on_delete : key.on_update;
-      const bool keeps_values = columns.mode == LoadMode::kUpdate && !key.referenced_index;
-      if (key.referenced_table != table.get_object_id() || keeps_values || action == ReferentialAction::kNoAction ||
+      if (key.referenced_table != table.get_object_id() || action == ReferentialAction::kNoAction ||
           !table.enforces_foreign_key(key))
         continue;
-      if (action != ReferentialAction::kRestrict ||
-          std::ranges::any_of(key.referenced_columns, [&](ColumnId id) { return columns.is_assigned(table, id); }))
+      const auto is_assigned = [&](ColumnId id) { return columns.is_assigned(table, id); };
+      if (columns.mode == LoadMode::kDelete ? action != ReferentialAction::kRestrict
+                                            : std::ranges::any_of(key.referenced_columns, is_assigned))
         return make_offload_refusal(fmt::format("a large write cannot run the action of foreign key \"{}\"", key.name));
     }
   }
@@ -199,17 +214,18 @@ PublishTimeouts compute_publish_timeouts(const SessionState& session, Duration e
 }
 
 // After a load, which has drawn values that the session does not know. currval() must not return an older one.
-void forget_sequence_values(SessionState& session, const Plan& plan) {
+void forget_sequence_values(SessionState& session, const ParseNode& statement, const Plan& plan) {
   const auto forget_value = [&](SequenceId sequence) {
     session.current_sequence_values.erase(sequence);
     session.last_used_sequence = sequence;
   };
   for (const auto& [sequence, name] : plan.sequences) forget_value(sequence);
-  if (plan.writing_command != "INSERT") return;
+  if (statement.node_case != PG_QUERY__NODE__NODE_INSERT_STMT) return;
   const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
+  const std::vector<size_t> supplied = list_supplied_columns(*statement.insert_stmt, target);
   for (size_t i = 0; i < target.table->columns.size(); ++i) {
     const ColumnDefault& value = target.table->columns[i].default_value;
-    if (value.kind == DefaultKind::kSequence && !target.assigned_columns.contains(i)) forget_value(value.sequence);
+    if (value.kind == DefaultKind::kSequence && std::ranges::count(supplied, i) == 0) forget_value(value.sequence);
   }
 }
 
@@ -234,7 +250,7 @@ Task<Result<ExecutionResult>> run_as_load(const ParseNode& statement, const Plan
   SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await prepare_load(statement, plan, context));
   OffloadService& service = *context.get_engine().get_offload_service();
   service.set_publish_timeouts(compute_publish_timeouts(*context.session, get_monotonic_time() - start_time));
-  forget_sequence_values(*context.session, plan);
+  forget_sequence_values(*context.session, statement, plan);
   co_return ExecutionResult{plan.command_tag, row_count, /*is_suspended=*/false, service.get_excluded_row_count()};
 }
 

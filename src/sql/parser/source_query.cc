@@ -18,11 +18,23 @@ Result<TreePointer> move_query(ParseNode& query) {
   return tree;
 }
 
+void remove_default_values(PgQuery__List& row) {
+  for (ParseNode* const item : std::span(row.items, std::exchange(row.n_items, 0))) {
+    if (item->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) {
+      pg_query__node__free_unpacked(item, nullptr);
+    } else {
+      row.items[row.n_items++] = item;
+    }
+  }
+}
+
 Result<TreePointer> move_insert_source(PgQuery__InsertStmt& statement, std::span<const std::string> select_list) {
   if (statement.select_stmt == nullptr) return make_unsupported_error("DEFAULT VALUES as a query");
   // INSERT casts each value to its column, whereas a query would first give the values of all rows one type.
   if (statement.select_stmt->select_stmt->n_values_lists > 1)
     return Error{ErrorCode::kFeatureNotSupported, "it has several rows of VALUES"};
+  if (const PgQuery__SelectStmt& source = *statement.select_stmt->select_stmt; source.n_values_lists == 1)
+    remove_default_values(*source.values_lists[0]->list);
   std::string column_names;
   for (size_t i = 0; i < select_list.size(); ++i) column_names += fmt::format("{}c{}", i == 0 ? "(" : ", ", i);
   if (!select_list.empty()) column_names += ")";
@@ -74,6 +86,8 @@ Result<TreePointer> parse_source_query(std::string_view statement_text, std::spa
   const ParseNode& statement = tree->get_statement(0);
   switch (statement.node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
+      if (PgQuery__IntoClause* const into = std::exchange(statement.select_stmt->into_clause, nullptr))
+        protobuf_c_message_free_unpacked(&into->base, nullptr);
       return tree;
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
       return move_query(*statement.create_table_as_stmt->query);

@@ -7,9 +7,9 @@ namespace sidedb {
 
 // Returns a tree with one SELECT, whose text and locations are meaningless.
 //
-//   SELECT            The statement itself
+//   SELECT            The statement itself, without INTO
 //   CREATE TABLE AS   Its query
-//   INSERT            select_list over its query, whose columns are named c0, c1, ... and are as many
+//   INSERT            select_list over its query, whose columns are named c0, c1, ... and are as many. DEFAULT is none
 //   UPDATE, DELETE    select_list over the target and the other relations, with the statement's WHERE
 //   MERGE             select_list over the matching rows of the target and the source
 //
