@@ -6,6 +6,9 @@ namespace {
 constexpr uint64_t kSlicesPerLogFile = 32;
 constexpr uint64_t kMaximumSliceBytes = uint64_t{2} << 20;
 constexpr uint64_t kCachedSliceCount = 12;
+constexpr size_t kMaximumIndexedPartCount = 100'000;
+// A part that is closer may be in the extent that has just been read.
+constexpr uint64_t kMinimumSkippedBytes = uint64_t{512} << 10;
 
 size_t measure_whole_mutations(std::string_view bytes) {
   MutationReader reader(bytes);
@@ -40,11 +43,19 @@ Task<Result<TransactionSlice>> TransactionSlicer::build_slice(LargeTransaction t
   std::vector<SliceCursor> part_starts;
   size_t whole_size = 0;
   const auto get_end_offset = [&] { return cursor.offset + bytes.size(); };
+  const auto find_next_part = [&] {
+    const auto found = part_lsns_.find({transaction.start_lsn, get_end_offset()});
+    return found == part_lsns_.end() ? Lsn() : found->second;
+  };
   const auto append_part = [&](Lsn lsn, const LogRecord& record) {
     const std::optional<TransactionPart> part = parse_transaction_part(record, lsn);
-    if (part && part->start_lsn == transaction.start_lsn && !part->is_final && part->offset <= get_end_offset() &&
+    if (!part || part->is_final) return lsn < transaction.end_lsn;
+    const Lsn record_start_lsn(lsn.value - record.size);
+    part_lsns_.try_emplace({part->start_lsn, part->offset}, record_start_lsn);
+    if (part_lsns_.size() > kMaximumIndexedPartCount) part_lsns_.erase(part_lsns_.begin());
+    if (part->start_lsn == transaction.start_lsn && part->offset <= get_end_offset() &&
         get_end_offset() <= part->offset + part->bytes.size()) {
-      part_starts.push_back({Lsn(lsn.value - record.size), part->offset});
+      part_starts.push_back({record_start_lsn, part->offset});
       bytes += part->bytes.substr(get_end_offset() - part->offset);
       // The reader must see malformed bytes at the end, not a transaction without them.
       if (get_end_offset() >= transaction.size_bytes) {
@@ -53,15 +64,16 @@ Task<Result<TransactionSlice>> TransactionSlicer::build_slice(LargeTransaction t
         whole_size = measure_whole_mutations(bytes);
       }
     }
-    return whole_size == 0 && lsn < transaction.end_lsn;
+    return whole_size == 0 && find_next_part().value < lsn.value + kMinimumSkippedBytes;
   };
   for (Lsn lsn = cursor.lsn;; co_await yield_to_loop()) {
     SIDEDB_CO_ASSIGN(const Lsn next_lsn, co_await scanner_.scan_records(lsn, append_part));
     if (whole_size > 0) break;
-    if (std::exchange(lsn, next_lsn) == next_lsn || lsn >= transaction.end_lsn) {
+    if (next_lsn == lsn || next_lsn >= transaction.end_lsn) {
       co_return make_error(ErrorCode::kDataCorrupted, "the transaction at LSN {} has {} bytes, but its parts have {}",
                            transaction.end_lsn, transaction.size_bytes, get_end_offset());
     }
+    lsn = std::max(next_lsn, find_next_part());
   }
   bytes.resize(whole_size);
   bytes.shrink_to_fit();

@@ -31,6 +31,9 @@ class TransactionSlicer {
   Semaphore read_mutex_{1};
   std::deque<CachedSlice> cached_slices_;  // oldest first
   uint64_t cached_bytes_ = 0;
+  // Where the record of each part that a scan has passed starts, by its transaction's start_lsn and its offset. The
+  // parts of concurrent transactions alternate, so each would otherwise cost a read of them all.
+  std::map<std::pair<Lsn, uint64_t>, Lsn> part_lsns_;
 };
 
 }  // namespace sidedb

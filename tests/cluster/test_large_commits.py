@@ -1,8 +1,11 @@
 """A large transaction is written to the log in parts, between which others commit, and stays atomic."""
 
+import contextlib
 import os
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -71,6 +74,27 @@ def test_rows_reach_the_maps_that_their_transaction_creates(create_cluster):
         for table in ("truncated", "unchanged", "created"):
             assert connection.execute(f"TABLE {table} ORDER BY id").fetchall() == expected_rows
         assert connection.execute("SELECT id FROM created WHERE length(body) = 10000").fetchall() == [(100,), (200,)]
+
+
+def test_concurrent_transactions_are_not_each_read_with_all_the_others(create_cluster):
+    transaction_count, transaction_bytes = 80, 1_000_000
+    options = ("--log-nodes=1", "--page-servers=1", "--standbys=0", "--loaders=0", "--scan-workers=0")
+    # The primary writes parts of 255 KiB, and the log node has only the last fifth of them in memory.
+    cluster = create_cluster(*options, settings=["log_node.log_file_bytes=16777216"])
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(cluster.connect_primary()) for _ in range(transaction_count)]
+        connections[0].execute("CREATE TABLE notes (body text)")
+        for connection in connections:
+            connection.execute("BEGIN")
+            connection.execute(
+                f"INSERT INTO notes SELECT lpad('', 2000) FROM generate_series(1, {transaction_bytes // 2000})"
+            )
+        with ThreadPoolExecutor(transaction_count) as executor:
+            list(executor.map(lambda connection: connection.execute("COMMIT"), connections))
+        commit_lsn = get_lsn(connections[0])
+    wait_until(lambda: cluster.get_node("page-1")["metrics"]["applied_lsn"] >= commit_lsn, "page-1 has the rows")
+    statistics = Path(f"/proc/{cluster.get_node('log-1')['pid']}/io").read_text()
+    assert int(re.search(r"rchar: (\d+)", statistics)[1]) < transaction_count / 4 * commit_lsn
 
 
 def test_parts_without_a_commit_have_no_effect_and_are_truncated(create_cluster):
