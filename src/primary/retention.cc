@@ -177,6 +177,8 @@ Task<> Retention::watch_page_servers() {
     }
     const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, dead_servers, commit_lsn, shared_);
     shared_.log.set_truncation_lsn_with_delay(std::min(truncation_lsn, unarchived_lsn));
+    shared_.sequencer.set_unflushed_log_bytes(
+        count_log_bytes(*catalog, std::max(truncation_lsn, shared_.log.get_initial_truncation_lsn()), commit_lsn));
     if (exceeds_retention_limit(truncation_lsn, commit_lsn, shared_)) {
       co_await evict_lagging_servers(*catalog);
     }

@@ -63,8 +63,12 @@ class Sequencer {
 
   // See LogWriter::get_capacity_lsn(). append_record() does not check it.
   bool has_log_space(uint64_t record_bytes) const {
+    if (record_bytes > kSmallRecordBytes) record_bytes += small_record_reserve_bytes_.load(std::memory_order_relaxed);
     return get_visible_lsn().value + record_bytes < log_.get_capacity_lsn().value;
   }
+  // Of the space that the log has for lagging page servers, only small records may take the last quarter. So a heavy
+  // writer fails long before the others. size_bytes is the log that they have not flushed.
+  void set_unflushed_log_bytes(uint64_t size_bytes) { small_record_reserve_bytes_ = size_bytes / 3; }
   // kDiskFull unless has_log_space().
   Status check_log_space(uint64_t record_bytes) const;
   // For a record that frees space on page servers, without which the log may never be truncated. Returns true for a few
@@ -103,6 +107,8 @@ class Sequencer {
   uint64_t get_last_publish_record_bytes() const { return last_publish_record_bytes_.load(); }
 
  private:
+  static constexpr uint64_t kSmallRecordBytes = uint64_t{16} << 10;
+
   // These need append_mutex_.
   // Returns the current time, and completes unreported_advances_ up to it.
   int64_t collect_commit_advances();
@@ -128,6 +134,7 @@ class Sequencer {
   std::deque<WriteSetPointer> commits_;
   CommitBytes appended_bytes_;
   uint64_t used_reserve_bytes_ = 0;
+  std::atomic<uint64_t> small_record_reserve_bytes_ = 0;
   int64_t latest_unix_microseconds_ = 0;              // the greatest reading since the clock was last set back
   DurablePosition reported_advance_;                  // of the commit watermark, in the last record
   std::vector<DurablePosition> unreported_advances_;  // the later ones

@@ -15,6 +15,7 @@ from faults.scenario import destroy_node, wait_for_recovery
 
 DISK_BYTES = 100 << 20
 ROW_BYTES = 100_000
+SMALL_ROW_BYTES = 15_000
 LOG_NODES = ("log-1", "log-2", "log-3")
 
 
@@ -43,6 +44,16 @@ def try_insert(cluster, row_count):
         return try_statement(connection, "COMMIT")
 
 
+def fill_log_with_small_commits(cluster):
+    """Returns the number of rows that it has added to documents."""
+    row_count = 0
+    with cluster.connect_primary() as connection:
+        while try_statement(connection, f"INSERT INTO documents VALUES (repeat('x', {SMALL_ROW_BYTES}))"):
+            row_count += 1
+            assert row_count < DISK_BYTES // SMALL_ROW_BYTES, "the log that page-1 needs was truncated"
+    return row_count
+
+
 def mount_log_disks(directory):
     for name in LOG_NODES:
         run_program(
@@ -68,6 +79,7 @@ def fill_and_release_log(directory):
         while try_insert(cluster, 2):
             row_count += 2
         assert row_count * ROW_BYTES > DISK_BYTES / 5
+        row_count += fill_log_with_small_commits(cluster)
         # Each of these syncs takes a block of the disk, and together they would exceed the reserve.
         for statement in ("INSERT INTO counters VALUES (1)", "SELECT setval('numbers', 1)"):
             with cluster.connect_primary() as connection:
@@ -106,6 +118,7 @@ def replace_server_beside_full_log(directory):
             while try_insert(cluster, 2):
                 row_count += 2
                 assert row_count < maximum_row_count, "the log that page-1 needs was truncated"
+            row_count += fill_log_with_small_commits(cluster)
             replace_server()
             wait_until(lambda: try_insert(cluster, 100), "the log is truncated")
             row_count += 100

@@ -55,6 +55,28 @@ TEST(RetentionTest, OneOfTwoReplicasIsReportedAsLaggingAndKeepsTheLog) {
       {.log_retention_limit_bytes = 100'000});
 }
 
+TEST(RetentionTest, HeavyWriterLeavesSmallCommitsAQuarterOfTheLogThatAStoppedServerFills) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        FakeCluster& cluster = fixture.get_cluster();
+        co_await write_kilobytes(fixture, 1);
+        cluster.stop_page_server("page-1");
+        cluster.capacity_lsn = Lsn(cluster.get_end_lsn().value + 1'000'000);
+        Status status = Ok{};
+        while (status) {
+          const SessionPointer writer = fixture.begin_session();
+          co_await write_text(*writer, "heavy", std::string(20'000, 'x'));
+          status = co_await writer->commit();
+          co_await sleep_for(200ms);
+        }
+        EXPECT_EQ(get_error_code(status), ErrorCode::kDiskFull);
+        const uint64_t free_bytes = cluster.capacity_lsn.load().value - cluster.get_end_lsn().value;
+        EXPECT_NEAR(free_bytes, 250'000, 20'000);
+        co_await write_kilobytes(fixture, 200);
+      },
+      {.replica_count = 2});
+}
+
 TEST(RetentionTest, RelocationsAreKeptForOpenStatementsUpToTheMemoryLimit) {
   simulate_engine(
       [](EngineFixture& fixture) -> Task<> {
