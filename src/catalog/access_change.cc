@@ -46,7 +46,7 @@ void remove_role(ObjectAccess& object, RoleId role) {
 
 void remove_dropped_entries(AccessControl& access, const absl::flat_hash_set<ObjectId>& existing_ids,
                             size_t maximum_dropped_count) {
-  std::erase_if(access.objects, [&](const auto& entry) {
+  access.objects.erase_if([&](const auto& entry) {
     return !existing_ids.contains(entry.first) && !access.revocation_lsns.contains(entry.first);
   });
   std::vector<std::pair<Lsn, ObjectId>> revocations;
@@ -70,7 +70,7 @@ void remove_database_entries(AccessControl& access, ObjectId database) {
 }
 
 void add_definer_entries(Catalog& catalog, AccessControl& access) {
-  for (const auto& [id, view] : catalog.views) access.objects.try_emplace(id);
+  for (const auto& [id, view] : catalog.views) std::ignore = access.objects[id];
   const auto is_routine = [](const auto& object) { return object->get_routine() != nullptr; };
   for (const ObjectId id : catalog.user_objects.list_keys_if(is_routine)) {
     const RoleId owner = access.objects[id].owner;
@@ -85,7 +85,8 @@ void add_definer_entries(Catalog& catalog, AccessControl& access) {
 // catalog.access has the rules before the upgrade.
 void copy_default_database_rules(const Catalog& catalog, AccessControl& access, Database& database) {
   database.connection_limit = get_login_options(access, kPublicRole).connection_limit;
-  access.objects[get_database_object(database.id)] = get_object_access(access, get_database_object(ObjectId()));
+  access.objects[get_database_object(database.id)] =
+      get_object_access(*catalog.access, get_database_object(ObjectId()));
   for (auto& [role, options] : access.login_options)
     set_database_settings(options, database.id, options.database_settings);
   for (const auto& [key, grants] : catalog.access->default_privileges) {
@@ -142,7 +143,8 @@ void replace_access_entries(AccessControl& access, const ChangeAccess& change) {
     if (role) continue;
     access.roles.erase(id);
     access.login_options.erase(id);
-    for (auto& [member_id, member] : access.roles) member.memberships.erase(id);
+    const auto is_member = [&](const DatabaseRole& member) { return member.memberships.contains(id); };
+    for (const RoleId member : access.roles.list_keys_if(is_member)) access.roles[member].memberships.erase(id);
   }
   for (const auto& [name, database] : change.databases) {
     access.databases[name] = database;
@@ -171,8 +173,8 @@ AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& ch
   remove_dropped_entries(*access, ids, maximum_dropped_count);
   for (const RoleId role : change.revoked_roles) {
     access->role_revocation_lsns[role] = catalog.lsn;
-    for (auto& [id, object] : access->objects) {
-      if (!ids.contains(id)) remove_role(object, role);
+    for (const auto objects = access->objects; const ObjectId id : std::views::keys(objects)) {
+      if (!ids.contains(id)) remove_role(access->objects[id], role);
     }
   }
   std::erase_if(access->role_revocation_lsns, [&](const auto& entry) { return !access->roles.contains(entry.first); });
@@ -197,11 +199,11 @@ AccessPointer restore_dropped_access(const AccessPointer& newest, const AccessCo
       std::ranges::includes(std::views::keys(newest->objects), std::views::keys(earlier.objects)))
     return newest;
   auto access = std::make_shared<AccessControl>(*newest);
-  for (const auto& entry : earlier.objects) {
-    const auto [restored, is_new] = access->objects.insert(entry);
-    if (!is_new) continue;
+  for (const auto& [id, object] : earlier.objects) {
+    if (access->objects.contains(id)) continue;
+    ObjectAccess& restored = access->objects[id] = object;
     for (const auto& [role, lsn] : newest->role_revocation_lsns) {
-      if (lsn > earlier_lsn) remove_role(restored->second, role);
+      if (lsn > earlier_lsn) remove_role(restored, role);
     }
   }
   return access;

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/shared_map.h"
 #include "common/ids.h"
 
 namespace sidedb {
@@ -98,13 +99,13 @@ struct Database {
 };
 
 struct AccessControl {
-  std::map<RoleId, DatabaseRole> roles;
+  SharedMap<RoleId, DatabaseRole> roles;
   RoleId last_role = kLastBuiltInRole;
   // See has_definer_entries for an object without an entry, and apply_access_change() for dropped objects.
-  std::map<ObjectId, ObjectAccess> objects;
+  SharedMap<ObjectId, ObjectAccess> objects;
   std::map<DefaultPrivilegeKey, Grants> default_privileges;  // in addition to the owner's
   // For entries of objects: the last record that revoked a privilege or changed the owner.
-  std::map<ObjectId, Lsn> revocation_lsns;
+  SharedMap<ObjectId, Lsn> revocation_lsns;
   // No removed entry of objects had such a record after this one. Earlier releases stored neither field, so it is
   // unknown until the next term starts.
   Lsn forgotten_revocation_lsn = Lsn::get_maximum();

@@ -10,7 +10,7 @@
 #include "catalog/extract.h"
 #include "catalog/published_loads.h"
 #include "catalog/shard_map.h"
-#include "catalog/shared_map.h"
+#include "catalog/shared_list.h"
 #include "common/lsn_set.h"
 #include "common/result.h"
 #include "common/version.h"
@@ -56,8 +56,8 @@ struct Catalog {
   std::map<Lsn, int64_t> recorded_times;
   // Tombstones of table rows above it are kept, because a keep-newer load may still be compared with them.
   Lsn tombstone_horizon;
-  std::vector<Schema> schemas{{.name = std::string(kDefaultSchemaName), .comment = "standard public schema"}};
-  std::map<ObjectId, std::shared_ptr<const View>> views;
+  SharedList<Schema> schemas{{.name = std::string(kDefaultSchemaName), .comment = "standard public schema"}};
+  SharedMap<ObjectId, std::shared_ptr<const View>> views;
   // Staging tables are created while transactions hold uncommitted object ids, so their maps have a counter of their
   // own.
   MapId last_staging_map{uint32_t{1} << 30};

@@ -59,7 +59,7 @@ class ChangeApplier {
   }
 
   Status drop_temporary_schemas() {
-    if (std::erase_if(catalog_.schemas, [](const Schema& schema) { return is_temporary_schema(schema.name); }) == 0)
+    if (catalog_.schemas.erase_if([](const Schema& schema) { return is_temporary_schema(schema.name); }) == 0)
       return Ok{};
     const auto is_temporary = [](const auto& object) { return is_temporary_schema(object->schema_name); };
     for (const MapId table : catalog_.tables.list_keys_if(is_temporary)) SIDEDB_TRY(apply(DropTable{table}));
@@ -67,7 +67,7 @@ class ChangeApplier {
     for (const SequenceId id :
          catalog_.sequences.list_keys_if([&](const Sequence& sequence) { return is_temporary(&sequence); }))
       catalog_.sequences.erase(id);
-    std::erase_if(catalog_.views, [&](const auto& entry) { return is_temporary(entry.second); });
+    catalog_.views.erase_if([&](const auto& entry) { return is_temporary(entry.second); });
     ++catalog_.schema_version;
     return Ok{};
   }
@@ -154,7 +154,7 @@ class ChangeApplier {
   }
 
   Status apply(const PutSchema& change) {
-    std::erase_if(catalog_.schemas, [&](const Schema& schema) {
+    catalog_.schemas.erase_if([&](const Schema& schema) {
       return schema.name == change.schema.name && schema.database == change.schema.database;
     });
     catalog_.schemas.push_back(change.schema);
@@ -164,9 +164,8 @@ class ChangeApplier {
   }
 
   Status apply(const DropSchema& change) {
-    std::erase_if(catalog_.schemas, [&](const Schema& schema) {
-      return schema.name == change.name && schema.database == change.database;
-    });
+    catalog_.schemas.erase_if(
+        [&](const Schema& schema) { return schema.name == change.name && schema.database == change.database; });
     ++catalog_.schema_version;
     return Ok{};
   }

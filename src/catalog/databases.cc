@@ -1,6 +1,26 @@
 #include "catalog/databases.h"
 
+#include <absl/base/no_destructor.h>
+
+#include "common/weak_cache.h"
+
 namespace sidedb {
+namespace {
+
+void remove_other_databases(Catalog& selection, ObjectId database) {
+  selection.database = database;
+  const auto is_foreign = [&](const auto& object) { return object->database != database; };
+  const auto erase_entries = [](auto& map, const auto& predicate) {
+    for (const auto id : map.list_keys_if(predicate)) map.erase(id);
+  };
+  erase_entries(selection.tables, [&](const auto& table) { return !table->is_staging && is_foreign(table); });
+  erase_entries(selection.sequences, [&](const Sequence& sequence) { return is_foreign(&sequence); });
+  erase_entries(selection.user_objects, is_foreign);
+  selection.views.erase_if([&](const auto& entry) { return is_foreign(entry.second); });
+  selection.schemas.erase_if([&](const Schema& schema) { return is_foreign(&schema); });
+}
+
+}  // namespace
 
 bool is_default_database_name(std::string_view name) {
   return name == kAdministratorName || name == "postgres" || name == "template0" || name == "template1";
@@ -51,18 +71,13 @@ void set_database_settings(LoginOptions& options, ObjectId database, SettingValu
 
 CatalogPointer select_database(const CatalogPointer& catalog, ObjectId database) {
   if (!database && catalog->access->databases.empty()) return catalog;
-  const auto selection = std::make_shared<Catalog>(*catalog);
-  selection->database = database;
-  const auto is_foreign = [&](const auto& object) { return object->database != database; };
-  const auto erase_entries = [](auto& map, const auto& predicate) {
-    for (const auto id : map.list_keys_if(predicate)) map.erase(id);
-  };
-  erase_entries(selection->tables, [&](const auto& table) { return !table->is_staging && is_foreign(table); });
-  erase_entries(selection->sequences, [&](const Sequence& sequence) { return is_foreign(&sequence); });
-  erase_entries(selection->user_objects, is_foreign);
-  std::erase_if(selection->views, [&](const auto& entry) { return is_foreign(entry.second); });
-  std::erase_if(selection->schemas, [&](const Schema& schema) { return is_foreign(&schema); });
-  return selection;
+  static absl::NoDestructor<WeakCache<std::pair<const Catalog*, ObjectId>, const Catalog>> selections;
+  return selections->find_or_create_value({catalog.get(), database}, [&] {
+    // A selection keeps its source, so that no other catalog gets the address in its key.
+    const auto owner = std::make_shared<std::pair<CatalogPointer, Catalog>>(catalog, *catalog);
+    remove_other_databases(owner->second, database);
+    return CatalogPointer(owner, &owner->second);
+  });
 }
 
 void assign_database(CatalogChange& change, ObjectId database) {

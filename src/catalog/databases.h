@@ -27,7 +27,7 @@ int32_t get_database_connection_limit(const AccessControl& access, ObjectId data
 SettingValues get_database_settings(const LoginOptions& options, ObjectId database);
 void set_database_settings(LoginOptions& options, ObjectId database, SettingValues values);
 
-// catalog without the schemas and objects of other databases.
+// catalog without the schemas and objects of other databases. Concurrent callers share the result.
 CatalogPointer select_database(const CatalogPointer& catalog, ObjectId database);
 // Gives database to the schema or object of change, unless it has one.
 void assign_database(CatalogChange& change, ObjectId database);
@@ -44,6 +44,9 @@ class DatabaseSelector {
       return catalog;  // NOLINT(bugprone-return-const-ref-from-parameter)
     if (catalog != source_) selection_ = select_database(source_ = catalog, database_);
     return selection_;
+  }
+  void release_selection_unless_of(const CatalogPointer& catalog) {
+    if (catalog != source_) source_ = selection_ = nullptr;
   }
 
  private:

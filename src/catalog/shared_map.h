@@ -45,6 +45,11 @@ class SharedMap {
     size_t index_ = 0;
   };
 
+  SharedMap() = default;
+  SharedMap(std::initializer_list<Entry> entries) {
+    for (const auto& [key, value] : entries) (*this)[key] = value;
+  }
+
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   Iterator begin() const { return {chunks_.data(), 0}; }
@@ -99,6 +104,15 @@ class SharedMap {
     if (chunk.empty()) chunks_.erase(chunks_.begin() + chunk_index);
     --size_;
     return 1;
+  }
+  // predicate takes an entry.
+  size_t erase_if(auto predicate) {
+    std::vector<Key> keys;
+    for (const Entry& entry : *this) {
+      if (predicate(entry)) keys.push_back(entry.first);
+    }
+    for (const Key& key : keys) erase(key);
+    return keys.size();
   }
   void clear() { *this = {}; }
 

@@ -6,6 +6,8 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kClientCheckInterval = 200ms;
+// A client that reads this much in each interval will soon have freed the memory of its output.
+constexpr uint64_t kMinimumReadBytesPerCheck = uint64_t{2} << 20;
 
 constexpr char kAuthentication = 'R';
 constexpr char kBackendKeyData = 'K';
@@ -123,6 +125,7 @@ void Connection::send_notice(Severity severity, const Error& notice) {
   const std::string minimum_level = settings_.get_setting("client_min_messages")->value;
   if (minimum_level == "error" || (minimum_level == "warning" && severity == Severity::kNotice)) return;
   append_error_message(channel_.get_output(), severity, notice);
+  channel_.charge_output();
 }
 
 void Connection::check_client() {
@@ -133,6 +136,7 @@ void Connection::check_client() {
   if (std::exchange(checked_progress_count_, progress_count) != progress_count || !processor_->is_waiting_for_input()) {
     last_progress_time_ = get_monotonic_time();
   }
+  if (processor_->is_waiting_for_input()) handler_->release_outdated_state();
   if (processor_->get_monitor().is_running()) channel_.start_background_read();
   if (const Status status = check_timeouts(); !status) terminate(status.get_error());
   if (const Status status = handler_->check_may_continue(); !status) terminate(status.get_error());
@@ -143,10 +147,13 @@ void Connection::enforce_memory_revocation() {
   MemoryAccount& memory = control_.get_memory();
   const bool is_revoked = memory.confirm_revocation();
   const bool was_revoked = std::exchange(was_revoked_, is_revoked);
+  const uint64_t output_bytes = channel_.get_written_large_output_bytes();
+  const bool is_reading =
+      output_bytes - std::exchange(checked_output_bytes_, output_bytes) >= kMinimumReadBytesPerCheck;
   if (!is_revoked) return;
   processor_->get_monitor().interrupt_statement(memory.make_revocation_error());
   // A session that waits for its client cannot release anything by failing a statement.
-  if (was_revoked && channel_.is_waiting_for_client()) terminate(memory.make_revocation_error());
+  if (was_revoked && !is_reading && channel_.is_waiting_for_client()) terminate(memory.make_revocation_error());
 }
 
 Status Connection::check_timeouts() const {

@@ -104,17 +104,22 @@ Result<std::span<char>> MessageChannel::prepare_input_space(size_t minimum_size)
   return std::span(input_buffer_).subspan(unread_size);
 }
 
+void MessageChannel::charge_output() {
+  if (output_.capacity() > kRetainedBufferBytes) std::ignore = output_memory_.set_bytes(memory_, output_.capacity());
+}
+
 Task<Status> MessageChannel::write_output() {
   if (is_closed_) co_return make_closed_error();
   is_writing_ = true;
   // If this revokes the account, the connection ends unless the client reads the output soon.
-  if (output_.capacity() > kRetainedBufferBytes) std::ignore = output_memory_.set_bytes(memory_, output_.capacity());
+  charge_output();
   if (is_writing_in_background()) co_await *background_write_;
   if (probe_write_) co_await *probe_write_;
   Status status = co_await stream_->write(std::string_view(output_).substr(0, kRetainedBufferBytes));
   for (size_t offset = kRetainedBufferBytes; status && offset < output_.size(); offset += kRetainedBufferBytes) {
     co_await yield_to_foreground();  // writes to a fast client never suspend
     status = co_await stream_->write(std::string_view(output_).substr(offset, kRetainedBufferBytes));
+    written_large_output_bytes_ += kRetainedBufferBytes;
   }
   is_writing_ = false;
   if (!status) close();

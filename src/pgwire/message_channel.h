@@ -29,7 +29,11 @@ class MessageChannel {
   // Holds only whole messages whenever the connection is suspended.
   std::string& get_output() { return output_; }
   bool is_output_full() const { return output_.size() >= kOutputBufferBytes; }
+  // Counts a large output as session memory until it is written.
+  void charge_output();
   Task<Status> write_output();
+  // Of the outputs that count as session memory.
+  uint64_t get_written_large_output_bytes() const { return written_large_output_bytes_; }
   // Whether the output is small enough for write_output_in_background().
   bool can_write_in_background() const { return background_output_.size() + output_.size() < kOutputBufferBytes; }
   // Writes the output once wait has succeeded, or else closes the channel. wait replaces an earlier one that has not
@@ -86,6 +90,7 @@ class MessageChannel {
   std::optional<Future<>> fatal_error_write_;
   uint64_t probed_offset_ = 0;  // read_offset_ at the last start_probe() during a COPY
   TimePoint next_copy_probe_time_;
+  uint64_t written_large_output_bytes_ = 0;
   size_t refused_message_bytes_ = 0;
   TimePoint discard_deadline_;  // for the next part of the refused message
   bool is_reading_ = false;

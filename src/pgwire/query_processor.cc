@@ -18,6 +18,10 @@ constexpr char kReadyForQuery = 'Z';
 
 constexpr size_t kMaximumPrefetchCount = 64;
 constexpr size_t kTypicalPipelineLength = 8;
+// Thousands of listeners can have the same notifications, so each buffers only a part of them.
+constexpr uint64_t kNotificationChunkBytes = uint64_t{64} << 10;
+// Covers a full backlog. The limit keeps a continuous stream from delaying ReadyForQuery forever.
+constexpr size_t kMaximumChunksBeforeReady = 1024;
 
 // Ends at a character boundary.
 std::string_view truncate_shown_text(std::string_view text) {
@@ -122,14 +126,22 @@ Task<> QueryProcessor::serve_messages() {
 }
 
 Task<Status> QueryProcessor::deliver_notifications() {
-  // Thousands of idle listeners can have the same notifications, so each buffers only a part of them.
-  constexpr uint64_t kNotificationChunkBytes = uint64_t{64} << 10;
   while (true) {
     const bool has_input = co_await channel_.wait_for_input();
     if (has_input) co_return Ok{};
     handler_.append_notifications(channel_.get_output(), kNotificationChunkBytes);
     SIDEDB_CO_TRY(co_await flush_output());
   }
+}
+
+Task<Status> QueryProcessor::write_notification_backlog() {
+  if (handler_.get_transaction_status() != TransactionStatus::kIdle) co_return Ok{};
+  for (size_t i = 0; i < kMaximumChunksBeforeReady; ++i) {
+    if (!handler_.append_notifications(channel_.get_output(), kNotificationChunkBytes)) break;
+    if (channel_.is_output_full()) SIDEDB_CO_TRY(co_await flush_partial_replies());
+    co_await yield_to_foreground();
+  }
+  co_return Ok{};
 }
 
 void QueryProcessor::close_channel(const Status& status) {
@@ -212,6 +224,8 @@ Task<Status> QueryProcessor::process_buffered_messages() {
       report_error(status.get_error());
       if (is_interrupted_message()) SIDEDB_CO_TRY(co_await apply_requested_block_state());
     }
+    if (ends_request(type) && handler_.is_listening()) [[unlikely]]
+      SIDEDB_CO_TRY(co_await write_notification_backlog());
     if (ends_request(type)) append_ready_for_query();
     // The permit stays until the replies have been sent.
     if (ends_request(type) && try_flush_in_background()) continue;
@@ -568,10 +582,7 @@ void QueryProcessor::append_ready_for_query() {
   // A lost block counts as failed only once the client has had an error.
   const TransactionStatus status =
       block_loss_ == BlockLoss::kUnreported ? TransactionStatus::kInTransaction : handler_.get_transaction_status();
-  if (status == TransactionStatus::kIdle) {
-    portals_.close_transaction_portals();
-    handler_.append_notifications(channel_.get_output(), UINT64_MAX);
-  }
+  if (status == TransactionStatus::kIdle) portals_.close_transaction_portals();
   for (const SessionSettings::Setting& setting : settings_.take_unreported_settings()) {
     MessageBuilder(channel_.get_output(), kParameterStatus).add_string(setting.name).add_string(setting.value);
     if (setting.name == "application_name") record_application_name();

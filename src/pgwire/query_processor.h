@@ -69,6 +69,7 @@ class QueryProcessor {
   bool try_flush_in_background();
   // Returns once input has arrived.
   Task<Status> deliver_notifications();
+  Task<Status> write_notification_backlog();
 
   // An error of these is reported to the client.
   Task<Status> process_query(std::string_view body);

@@ -165,8 +165,10 @@ class SessionHandler {
   virtual std::optional<int64_t> get_transaction_start() const { return std::nullopt; }
   virtual bool is_listening() const { return false; }
   // Appends a NotificationResponse for each that has arrived, up to about limit_bytes. It is called only between
-  // transactions.
-  virtual void append_notifications(std::string& /*output*/, uint64_t /*limit_bytes*/) {}
+  // transactions. Returns whether others remain.
+  virtual bool append_notifications(std::string& /*output*/, uint64_t /*limit_bytes*/) { return false; }
+  // Called periodically while the session waits for a request.
+  virtual void release_outdated_state() {}
   // Called periodically, also while a call is pending. An error terminates the connection.
   virtual Status check_may_continue() const { return Ok{}; }
 

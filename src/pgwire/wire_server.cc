@@ -39,7 +39,7 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
     start.database = identity.database;
     start.default_settings = std::move(identity.default_settings);
   }
-  SIDEDB_CO_ASSIGN(const Login login, co_await authenticate_client(client, request, options_, resumed_role));
+  SIDEDB_CO_ASSIGN(Login login, co_await authenticate_client(client, request, options_, resumed_role));
   // An endpoint without a catalog has one database.
   SIDEDB_CO_ASSIGN(const ObjectId database_id,
                    options_.read_access ? resolve_database(*login.access, request.database) : ObjectId());
@@ -62,6 +62,7 @@ Task<Status> WireServer::serve_session(ClientStartup& client, StartupRequest req
     const Status status = co_await check_connection_limits(options_.cluster, *registry_, login, database);
     if (!status) registry_->remove_connection(std::exchange(key, status.get_error())->process_id);
   }
+  login.access = nullptr;  // it would keep this version of the catalog's grants until the session ends
   // hand_off_connections() may have run during the login.
   Result<CancelKey> admission = gate_.is_closed() ? make_hand_off_error() : key;
   co_await connection->serve_client(std::move(admission), std::move(start));

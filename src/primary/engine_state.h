@@ -46,7 +46,7 @@ struct SharedState {
   Semaphore part_permits{1};  // for CommitPartWriter
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
-  NotificationHub notifications;
+  NotificationHub notifications{settings.memory_bytes};
   WriteThrottle write_throttle{settings.memory_bytes};
   BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all
   std::atomic<uint64_t> hidden_key_count = 0;

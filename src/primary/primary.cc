@@ -72,7 +72,7 @@ class Primary final : public PrimaryNode {
     for (uint64_t i = 0; i < std::max<uint64_t>(config_.settings.thread_count, 1); ++i) {
       sql_loops.push_back(&get_environment().create_event_loop(fmt::format("sql-{}", i), Priority::kInteractive));
       sql_loops.back()->enable_time_slices();
-      statement_caches_.try_emplace(sql_loops.back(), config_.settings.thread_count);
+      statement_caches_.try_emplace(sql_loops.back(), config_.settings.thread_count, config_.settings.memory_bytes);
     }
     get_environment().dedicate_cores(sql_loops);
 

@@ -542,8 +542,8 @@ std::string Session::generate_hidden_key() {
   return key;
 }
 
-NotificationAccess* Session::open_notifications() {
-  if (!notifications_) notifications_ = std::make_unique<SessionNotifications>(shared_.notifications, *this);
+NotificationAccess* Session::open_notifications(MemoryAccount& memory) {
+  if (!notifications_) notifications_ = std::make_unique<SessionNotifications>(shared_.notifications, *this, memory);
   return notifications_.get();
 }
 

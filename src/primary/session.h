@@ -51,6 +51,7 @@ class Session final : public EngineSession {
   const CatalogPointer& get_catalog() override { return database_.select_objects(catalog_.get_catalog()); }
   void set_database(ObjectId database) override { database_.set_database(database); }
   const CatalogPointer& get_cluster_catalog() override { return catalog_.get_catalog(); }
+  void release_outdated_catalog() override { database_.release_selection_unless_of(catalog_.get_catalog()); }
   Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy) override;
   bool may_have_strong_lock(MapId table) override { return shared_.table_locks.may_have_strong_request(table); }
   Task<Status> lock_schema(SchemaLockMode mode) override;
@@ -70,7 +71,8 @@ class Session final : public EngineSession {
   Task<Result<MapSizes>> read_map_sizes() override;
   BulkDdlService* get_bulk_ddl_service() override;
   OffloadService* get_offload_service() override;
-  NotificationAccess* open_notifications() override;
+  NotificationAccess* open_notifications(MemoryAccount& memory) override;
+  void close_notifications() override { notifications_ = nullptr; }
   NotificationAccess* find_notifications() override { return notifications_.get(); }
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;

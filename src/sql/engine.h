@@ -19,6 +19,7 @@
 namespace sidedb {
 
 class BulkDdlService;
+class MemoryAccount;
 class NotificationAccess;
 class OffloadService;
 struct TableStatistics;
@@ -106,6 +107,8 @@ class CatalogAccess {
   virtual const CatalogPointer& get_cluster_catalog() { return get_catalog(); }
   // The first of count consecutive ids for new objects. Other transactions may commit greater ones first.
   virtual uint32_t allocate_object_ids(uint32_t /*count*/) { return get_catalog()->last_object_id + 1; }
+  // Call it only between statements.
+  virtual void release_outdated_catalog() {}
   // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
   virtual Status change_catalog(CatalogChange change) = 0;
   // The same for existing roles and grants. Revocations commit without the schema lock, so until the commit, edit runs
@@ -302,9 +305,11 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   virtual OffloadService* get_offload_service() { return nullptr; }
 
   // Null if the engine has no notifications.
-  virtual NotificationAccess* open_notifications() { return nullptr; }
+  virtual NotificationAccess* open_notifications(MemoryAccount& /*memory*/) { return nullptr; }
   // Also null before the first open_notifications().
   virtual NotificationAccess* find_notifications() { return nullptr; }
+  // Precedes the destruction of the MemoryAccount and of the connection that NotificationAccess::listen() wakes.
+  virtual void close_notifications() {}
 
   // ---- Not transactional ----
 

@@ -28,8 +28,8 @@ class NotificationAccess {
   virtual std::vector<std::string> list_channels() const = 0;
   virtual bool is_listening() const = 0;
   // Passes those that have arrived to consume, in order. Show them only after EngineSession::wait_until_durable().
-  // It stops after about limit_bytes, and then wakes the session again.
-  virtual void take_notifications(uint64_t limit_bytes, const std::function<void(const Notification&)>& consume) = 0;
+  // It stops after about limit_bytes, and then wakes the session again and returns true.
+  virtual bool take_notifications(uint64_t limit_bytes, const std::function<void(const Notification&)>& consume) = 0;
   // Fails once notifications have been dropped because the session did not take them. The connection must then end.
   virtual Status check_backlog() const = 0;
 

@@ -50,9 +50,11 @@ class SqlSession final : public BaseSession, public RestorableSession {
         database_(
             find_database_id(*engine_->get_cluster_catalog()->access, connection.get_startup_request().database)) {
     engine_->set_database(database_);
+    state_.statement_cache = &statement_cache;
   }
 
   ~SqlSession() override {
+    engine_->close_notifications();
     if (temporary_schema_.empty() || engine_->get_catalog()->find_schema(temporary_schema_) == nullptr) return;
     if (get_transaction_start()) engine_->rollback();
     spawn(drop_objects_of_ended_session(std::move(engine_), std::move(temporary_schema_)));
@@ -102,12 +104,16 @@ class SqlSession final : public BaseSession, public RestorableSession {
     return access != nullptr && access->is_listening();
   }
 
-  void append_notifications(std::string& output, uint64_t limit_bytes) override {
+  bool append_notifications(std::string& output, uint64_t limit_bytes) override {
     NotificationAccess* access = engine_->find_notifications();
-    if (access == nullptr) return;
-    access->take_notifications(limit_bytes, [&](const Notification& notification) {
+    return access != nullptr && access->take_notifications(limit_bytes, [&](const Notification& notification) {
       append_notification_message(output, notification.process_id, notification.channel, notification.payload);
     });
+  }
+
+  void release_outdated_state() override {
+    engine_->release_outdated_catalog();
+    get_connection().get_settings().update_access(engine_->get_cluster_catalog()->access);
   }
 
   Status check_may_continue() const override {
@@ -151,12 +157,12 @@ class SqlSession final : public BaseSession, public RestorableSession {
   }
 
   Task<Status> wait_before_write() override {
-    end_command();
+    end_request();
     return engine_->wait_until_durable();
   }
 
   std::optional<Task<Status>> make_background_write_wait() override {
-    end_command();
+    end_request();
     return engine_->make_durability_wait();
   }
 
@@ -180,6 +186,11 @@ class SqlSession final : public BaseSession, public RestorableSession {
   }
 
  private:
+  void end_request() {
+    end_command();
+    if (!state_.called_routines.empty()) state_.called_routines.clear();
+  }
+
   bool lacks_transaction_snapshot() const {
     return get_transaction_status() == TransactionStatus::kInTransaction &&
            has_transaction_snapshot(state_.transaction.isolation_level) && !state_.transaction.snapshot_object_id;

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from psycopg import errors
 from support.cluster import wait_until
 from support.sanitizers import requires_own_allocator
 
@@ -83,14 +82,32 @@ def create_and_drop_wide_tables(connection, table_count):
 
 
 @requires_own_allocator
-@expect_exceeded_limit("pending notifications and handled errors have no MemoryCharge")
 @pytest.mark.parametrize(
     ("session_count", "statement"),
     [
         (10, "BEGIN; SELECT count(pg_notify('events', lpad(n::text, 7000))) FROM generate_series(1, 4000) n"),
         (1, "SELECT recurse_in_handler(50)"),
+        (1, "DO $$ BEGIN FOR i IN 1..200 LOOP RAISE NOTICE 'x' USING COLUMN = repeat('x', 1000000); END LOOP; END $$"),
+        (1, "SELECT recurse_with_variable(100)"),
+        (1, "SELECT recurse_in_array_loop(100)"),
+        (1, "SELECT recurse_in_dynamic_statement(100)"),
+        (1, "DO $$ BEGIN EXECUTE 'DO $a$ BEGIN ' || repeat('PERFORM 1;', 80000) || 'END $a$'; END $$"),
+        (
+            12,
+            "DO $$ BEGIN FOR i IN 1..40000 LOOP "
+            "EXECUTE 'LISTEN ' || rpad('c' || i || '_' || pg_backend_pid(), 60, 'x'); END LOOP; END $$",
+        ),
     ],
-    ids=["notifications", "handled_errors"],
+    ids=[
+        "notifications",
+        "handled_errors",
+        "notice_fields",
+        "variables",
+        "array_loops",
+        "arguments",
+        "parse_trees",
+        "channels",
+    ],
 )
 def test_messages_count_against_the_memory_budget(start_cluster, connect, session_count, statement):
     cluster = start_cluster(f"primary.memory_bytes={BUDGET_BYTES}")
@@ -100,15 +117,29 @@ def test_messages_count_against_the_memory_budget(start_cluster, connect, sessio
            EXCEPTION WHEN raise_exception THEN
                IF depth = 0 THEN RETURN 0; END IF;
                RETURN recurse_in_handler(depth - 1);
+           END $$;
+           CREATE FUNCTION recurse_with_variable(depth int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE body text; BEGIN
+               body := repeat('x', 2000000);
+               RETURN CASE depth WHEN 0 THEN 0 ELSE recurse_with_variable(depth - 1) END;
+           END $$;
+           CREATE FUNCTION recurse_in_array_loop(depth int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE item text; BEGIN
+               FOREACH item IN ARRAY ARRAY['first', repeat('x', 2000000)] LOOP
+                   RETURN CASE depth WHEN 0 THEN 0 ELSE recurse_in_array_loop(depth - 1) END;
+               END LOOP;
+           END $$;
+           CREATE FUNCTION recurse_in_dynamic_statement(depth int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+               EXECUTE 'SELECT recurse_in_dynamic_statement($1 - 1) WHERE $1 > 0' USING depth, repeat('x', 2000000);
+               RETURN 0;
            END $$"""
     )
-    with check_memory_growth(cluster, "primary-1"), contextlib.suppress(errors.OutOfMemory):
+    # A session is closed instead if its client is too slow to read the notices.
+    with check_memory_growth(cluster, "primary-1"), contextlib.suppress(psycopg.OperationalError):
         for _ in range(session_count):
             connect(cluster).execute(statement)
+    assert connect(cluster).execute("SELECT 1").fetchone() == (1,)
 
 
 @requires_own_allocator
-@expect_exceeded_limit("each session keeps its own compiled functions, without a MemoryCharge")
 def test_compiled_functions_count_against_the_memory_budget(start_cluster, connect):
     cluster = start_cluster(f"primary.memory_bytes={BUDGET_BYTES}")
     body = "SELECT price INTO result FROM rates WHERE id = 1; IF result > 1 THEN RETURN 0; END IF; " * 400
@@ -117,14 +148,14 @@ def test_compiled_functions_count_against_the_memory_budget(start_cluster, conne
             CREATE FUNCTION get_price() RETURNS int LANGUAGE plpgsql
                 AS $$ DECLARE result int; BEGIN {body} RETURN result; END $$"""
     )
-    with check_memory_growth(cluster, "primary-1"), contextlib.suppress(errors.OutOfMemory):
+    with check_memory_growth(cluster, "primary-1"):
         for _ in range(60):
-            connect(cluster).execute("SELECT get_price()")
+            assert connect(cluster).execute("SELECT get_price()").fetchone() == (1,)
 
 
 @requires_own_allocator
-@expect_exceeded_limit("an idle session keeps the catalog version of its last statement")
-def test_idle_sessions_keep_no_catalog_copies(start_cluster, connect):
+@pytest.mark.parametrize("final_statement", ["SELECT 1", "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"])
+def test_idle_sessions_keep_no_catalog_copies(start_cluster, connect, final_statement):
     cluster = start_cluster(f"primary.memory_bytes={BUDGET_BYTES}")
     administrator = connect(cluster)
     role_names = [f"reader_{index}" for index in range(100)]
@@ -134,7 +165,38 @@ def test_idle_sessions_keep_no_catalog_copies(start_cluster, connect):
     administrator.execute("CREATE ROLE application")
     with check_memory_growth(cluster, "primary-1"):
         for _ in range(100):
-            connect(cluster).execute("SET ROLE application; CREATE TEMP TABLE selection (id int)")
+            session = connect(cluster)
+            session.execute("SET ROLE application; CREATE TEMP TABLE selection (id int)")
+            session.execute(final_statement)
+
+
+@requires_own_allocator
+def test_idle_sessions_release_replaced_definitions(start_cluster, connect):
+    cluster = start_cluster()
+    administrator = connect(cluster)
+    administrator.execute(";".join(f"CREATE VIEW view_{index} AS SELECT 1 AS id" for index in range(60)))
+    replace_comments = """DO $$ BEGIN FOR i IN 0..59 LOOP
+        EXECUTE format('COMMENT ON VIEW view_%s IS %L', i, repeat('x', 65000)); END LOOP; END $$"""
+
+    def add_idle_sessions(session_count):
+        for _ in range(session_count):
+            administrator.execute(replace_comments)
+            connect(cluster).execute("SELECT 1")
+            administrator.execute("SELECT pg_sleep(0.2)")  # the interval at which the primary checks each session
+
+    add_idle_sessions(8)  # fills the primary's log cache
+    with check_memory_growth(cluster, "primary-1"):
+        add_idle_sessions(30)
+
+
+def test_burst_of_catalog_queries_succeeds(start_cluster, connect):
+    cluster = start_cluster(f"primary.memory_bytes={4 * BUDGET_BYTES}")
+    connect(cluster).execute("CREATE TABLE bookings (id serial PRIMARY KEY, port text, price numeric)")
+    sessions = [connect(cluster) for _ in range(300)]
+    for session in sessions:
+        session.pgconn.send_query(b"SELECT column_name FROM information_schema.columns WHERE table_name = 'bookings'")
+    results = [session.pgconn.get_result() for session in sessions]
+    assert {(result.error_message, result.ntuples) for result in results} == {(b"", 3)}
 
 
 @requires_own_allocator
@@ -226,3 +288,57 @@ def test_listener_receives_a_large_transaction_beside_many_listeners(start_clust
         for _ in listeners[0].notifies(timeout=120, stop_after=notification_count):
             received_count += 1
     check_limit("the count of lost notifications", notification_count - received_count, 0)
+
+
+def send_large_commit(sender, channel):
+    sender.execute(f"SELECT count(pg_notify('{channel}', lpad(n::text, 7000))) FROM generate_series(1, 3000) n")
+
+
+def test_backlogs_of_stalled_listeners_share_one_limit(start_cluster, connect):
+    cluster = start_cluster()
+    sender, reader = connect(cluster), connect(cluster)
+    reader.execute("LISTEN last")
+    stalled_listeners = [connect(cluster) for _ in range(8)]
+    for index, listener in enumerate(stalled_listeners):
+        listener.execute(f"LISTEN channel_{index}")
+        listener.execute("BEGIN")
+        send_large_commit(sender, f"channel_{index}")
+    send_large_commit(sender, "last")
+
+    assert len(list(reader.notifies(timeout=120, stop_after=3000))) == 3000
+    query = f"SELECT count(*) = 0 FROM pg_stat_activity WHERE pid = {stalled_listeners[0].info.backend_pid}"
+    wait_until(lambda: sender.execute(query).fetchone()[0], "the listener with the oldest backlog is closed")
+    stalled_listeners[-1].execute("COMMIT")
+    assert len(list(stalled_listeners[-1].notifies(timeout=120, stop_after=3000))) == 3000
+
+
+@requires_own_allocator
+def test_listeners_do_not_copy_their_backlog_at_a_commit(start_cluster, connect):
+    cluster = start_cluster()
+    listeners = [connect(cluster) for _ in range(20)]
+    for listener in listeners:
+        listener.execute("LISTEN events")
+        listener.execute("BEGIN")
+    send_large_commit(connect(cluster), "events")
+    with check_memory_growth(cluster, "primary-1"):
+        for listener in listeners:
+            listener.pgconn.send_query(b"COMMIT")
+        for listener in listeners:
+            while listener.pgconn.get_result():
+                pass
+            assert sum(1 for _ in iter(listener.pgconn.notifies, None)) == 3000
+
+
+def test_notification_skips_a_session_that_is_dropping_its_temporary_tables(start_cluster, connect):
+    cluster = start_cluster()
+    listener, blocker, sender = connect(cluster), connect(cluster), connect(cluster)
+    listener.execute("CREATE TEMP TABLE selection (id int); LISTEN events")
+    blocker.execute("BEGIN; CREATE TABLE uncommitted (id int)")
+    query = f"SELECT count(*) = 0 FROM pg_stat_activity WHERE pid = {listener.info.backend_pid}"
+    listener.close()
+    wait_until(lambda: sender.execute(query).fetchone()[0], "the listener has ended")
+    for _ in range(20):
+        connect(cluster).execute("NOTIFY events")
+    blocker.execute("COMMIT")
+    query = "SELECT count(*) = 0 FROM pg_class WHERE relname = 'selection'"
+    wait_until(lambda: sender.execute(query).fetchone()[0], "the temporary table is dropped")

@@ -1,13 +1,12 @@
 #include "primary/notifications/notification_hub.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <algorithm>
 
 namespace sidedb {
 namespace {
 
-// While all backlogs together exceed the first size, each may only have the second.
-constexpr uint64_t kMaximumTotalBacklogBytes = uint64_t{1} << 30;
-constexpr uint64_t kGuaranteedBacklogBytes = uint64_t{256} << 10;
+// A smaller backlog is never discarded.
+constexpr uint64_t kLargeBacklogBytes = uint64_t{64} << 10;
 
 }  // namespace
 
@@ -33,13 +32,12 @@ void NotificationHub::remove_listener(ObjectId database, const std::string& chan
 
 void NotificationHub::append_to_backlog(NotificationListener& listener, const NotificationBatchPointer& batch) {
   if (!listener.backlog.empty() && listener.backlog.back() == batch) return;
-  const uint64_t limit_bytes =
-      total_backlog_bytes_ > kMaximumTotalBacklogBytes ? kGuaranteedBacklogBytes : kMaximumBacklogBytes;
-  if (listener.backlog_bytes + batch->size_bytes > limit_bytes) listener.has_overflowed = true;
+  if (listener.backlog_bytes + batch->size_bytes > kMaximumBacklogBytes) discard_backlog(listener);
   if (listener.has_overflowed) return;
   if (listener.backlog.empty()) listener.post_wakeup();
   listener.backlog.push_back(batch);
   listener.backlog_bytes += batch->size_bytes;
+  if (listener.backlog_bytes > kLargeBacklogBytes) lagging_listeners_.insert(&listener);
   total_backlog_bytes_ += sizeof batch + (batch->listener_count++ == 0 ? batch->size_bytes : 0);
 }
 
@@ -51,10 +49,27 @@ void NotificationHub::publish_notifications(ObjectId database, std::vector<Notif
     channels.insert(notification->channel);
   }
   const std::scoped_lock lock(mutex_);
+  batch->number = ++batch_count_;
   for (const std::string_view channel : channels) {
     const auto listeners = listeners_.find({database, std::string(channel)});
     if (listeners == listeners_.end()) continue;
     for (const NotificationListenerPointer& listener : listeners->second) append_to_backlog(*listener, batch);
+  }
+  enforce_capacity();
+}
+
+void NotificationHub::discard_backlog(NotificationListener& listener) {
+  listener.has_overflowed = true;
+  pop_batches(listener, SIZE_MAX);
+}
+
+void NotificationHub::enforce_capacity() {
+  if (total_backlog_bytes_ <= capacity_bytes_) return;
+  std::vector<NotificationListener*> listeners(lagging_listeners_.begin(), lagging_listeners_.end());
+  std::ranges::sort(listeners, {},
+                    [](const NotificationListener* listener) { return listener->backlog.front()->number; });
+  for (NotificationListener* listener : listeners) {
+    if (total_backlog_bytes_ > capacity_bytes_) discard_backlog(*listener);
   }
 }
 
@@ -70,12 +85,17 @@ std::vector<NotificationBatchPointer> NotificationHub::list_batches(Notification
 
 bool NotificationHub::remove_batches(NotificationListener& listener, size_t batch_count) {
   const std::scoped_lock lock(mutex_);
+  pop_batches(listener, batch_count);
+  return !listener.backlog.empty();
+}
+
+void NotificationHub::pop_batches(NotificationListener& listener, size_t batch_count) {
   for (; batch_count > 0 && !listener.backlog.empty(); --batch_count, listener.backlog.pop_front()) {
     const NotificationBatchPointer& batch = listener.backlog.front();
     listener.backlog_bytes -= batch->size_bytes;
     total_backlog_bytes_ -= sizeof batch + (--batch->listener_count == 0 ? batch->size_bytes : 0);
   }
-  return !listener.backlog.empty();
+  if (listener.backlog_bytes <= kLargeBacklogBytes) lagging_listeners_.erase(&listener);
 }
 
 }  // namespace sidedb

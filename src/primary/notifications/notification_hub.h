@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <deque>
@@ -25,6 +26,7 @@ inline uint64_t estimate_notification_bytes(const Notification& notification) {
 struct NotificationBatch {
   std::vector<NotificationPointer> notifications;
   uint64_t size_bytes = 0;
+  uint64_t number = 0;        // in the order of the commits
   size_t listener_count = 0;  // of the backlogs that have it; the hub's mutex guards it
 };
 using NotificationBatchPointer = std::shared_ptr<NotificationBatch>;
@@ -46,6 +48,8 @@ class NotificationHub {
  public:
   static constexpr uint64_t kMaximumBacklogBytes = uint64_t{64} << 20;
 
+  explicit NotificationHub(uint64_t memory_bytes) : capacity_bytes_(std::max(memory_bytes / 2, kMaximumBacklogBytes)) {}
+
   // listener is not on channel yet.
   void add_listener(ObjectId database, const std::string& channel, NotificationListenerPointer listener);
   void remove_listener(ObjectId database, const std::string& channel, const NotificationListenerPointer& listener);
@@ -56,12 +60,20 @@ class NotificationHub {
   bool remove_batches(NotificationListener& listener, size_t batch_count);
 
  private:
+  // These require mutex_.
   void append_to_backlog(NotificationListener& listener, const NotificationBatchPointer& batch);
+  void pop_batches(NotificationListener& listener, size_t batch_count);
+  void discard_backlog(NotificationListener& listener);
+  // Discards the large backlogs that have waited longest, until all of them fit capacity_bytes_.
+  void enforce_capacity();
 
+  const uint64_t capacity_bytes_;
   std::mutex mutex_;
   // By database and channel.
   absl::flat_hash_map<std::pair<ObjectId, std::string>, std::vector<NotificationListenerPointer>> listeners_;
   uint64_t total_backlog_bytes_ = 0;  // each batch counts once
+  uint64_t batch_count_ = 0;
+  absl::flat_hash_set<NotificationListener*> lagging_listeners_;  // those with a large backlog
 };
 
 }  // namespace sidedb

@@ -8,6 +8,7 @@ namespace {
 // A listener without a backlog can take any one transaction.
 constexpr uint64_t kMaximumActionBytes = NotificationHub::kMaximumBacklogBytes / 2;
 constexpr size_t kMaximumChannelCount = 100'000;
+constexpr uint64_t kBytesPerChannel = 320;  // in the session and in the hub
 
 }  // namespace
 
@@ -20,11 +21,14 @@ SessionNotifications::~SessionNotifications() {
 
 Status SessionNotifications::add_action(ActionKind kind, Notification notification) {
   const uint64_t size_bytes = estimate_notification_bytes(notification);
-  if (action_bytes_ + size_bytes > kMaximumActionBytes) {
+  if (action_memory_.get_size_bytes() + size_bytes > kMaximumActionBytes) {
     return make_error(ErrorCode::kProgramLimitExceeded, "the notifications of one transaction exceed {} bytes",
                       kMaximumActionBytes);
   }
-  action_bytes_ += size_bytes;
+  if (const Status status = action_memory_.add_bytes(memory_, size_bytes); !status) {
+    action_memory_.remove_bytes(size_bytes);
+    return status;
+  }
   actions_.push_back({kind, std::make_shared<const Notification>(std::move(notification))});
   return Ok{};
 }
@@ -55,10 +59,10 @@ void SessionNotifications::leave_channels(const std::string& channel) {
 }
 
 void SessionNotifications::undo_actions(size_t kept_count) {
-  const DetachableSection section(action_bytes_);
+  const DetachableSection section(action_memory_.get_size_bytes());
   for (; actions_.size() > kept_count; actions_.pop_back()) {
     const auto& [kind, notification] = actions_.back();
-    action_bytes_ -= estimate_notification_bytes(*notification);
+    action_memory_.remove_bytes(estimate_notification_bytes(*notification));
     if (kind == ActionKind::kNotify) sent_notifications_.erase({notification->channel, notification->payload});
   }
   if (kept_count > 0) return;
@@ -68,6 +72,7 @@ void SessionNotifications::undo_actions(size_t kept_count) {
 
 // As in PostgreSQL, the session's own notifications meet the channels that it has after the commit.
 void SessionNotifications::commit_actions() {
+  if (actions_.empty()) return;
   std::vector<NotificationPointer> notifications;
   for (const auto& [kind, notification] : actions_) {
     const std::string& channel = notification->channel;
@@ -76,14 +81,19 @@ void SessionNotifications::commit_actions() {
     if (kind == ActionKind::kListen && channels_.insert(channel).second)
       hub_.add_listener(database_, channel, listener_);
   }
+  if (channels_.empty() && listener_) {
+    hub_.remove_batches(*listener_, SIZE_MAX);
+    next_notification_index_ = 0;
+  }
+  std::ignore = channel_memory_.set_bytes(memory_, channels_.size() * kBytesPerChannel);
   if (!notifications.empty()) hub_.publish_notifications(database_, std::move(notifications));
 }
 
-void SessionNotifications::take_notifications(uint64_t limit_bytes,
+bool SessionNotifications::take_notifications(uint64_t limit_bytes,
                                               const std::function<void(const Notification&)>& consume) {
-  if (!listener_) return;
+  if (!listener_) return false;
   const std::vector<NotificationBatchPointer> batches = hub_.list_batches(*listener_, limit_bytes);
-  if (batches.empty()) return;
+  if (batches.empty()) return false;
   session_.observe_latest_commit();
   size_t batch_index = 0;
   for (uint64_t size_bytes = 0; batch_index < batches.size() && size_bytes < limit_bytes;) {
@@ -95,7 +105,9 @@ void SessionNotifications::take_notifications(uint64_t limit_bytes,
     next_notification_index_ = 0;
     ++batch_index;
   }
-  if (hub_.remove_batches(*listener_, batch_index)) listener_->post_wakeup();
+  const bool has_backlog = hub_.remove_batches(*listener_, batch_index);
+  if (has_backlog) listener_->post_wakeup();
+  return has_backlog;
 }
 
 Status SessionNotifications::check_backlog() const {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "primary/notifications/notification_hub.h"
+#include "runtime/memory_account.h"
 #include "sql/engine.h"
 
 namespace sidedb {
@@ -13,8 +14,8 @@ namespace sidedb {
 // Belongs to the event loop of session. Its constructor's arguments outlive it.
 class SessionNotifications final : public NotificationAccess {
  public:
-  SessionNotifications(NotificationHub& hub, EngineSession& session)
-      : hub_(hub), session_(session), database_(session.get_catalog()->database) {}
+  SessionNotifications(NotificationHub& hub, EngineSession& session, MemoryAccount& memory)
+      : hub_(hub), session_(session), memory_(memory), database_(session.get_catalog()->database) {}
   SessionNotifications(const SessionNotifications&) = delete;
   SessionNotifications& operator=(const SessionNotifications&) = delete;
   ~SessionNotifications();
@@ -24,7 +25,7 @@ class SessionNotifications final : public NotificationAccess {
   Status unlisten(std::string channel) override;
   std::vector<std::string> list_channels() const override { return {channels_.begin(), channels_.end()}; }
   bool is_listening() const override { return !channels_.empty(); }
-  void take_notifications(uint64_t limit_bytes, const std::function<void(const Notification&)>& consume) override;
+  bool take_notifications(uint64_t limit_bytes, const std::function<void(const Notification&)>& consume) override;
   Status check_backlog() const override;
 
   size_t get_action_count() const { return actions_.size(); }
@@ -46,13 +47,15 @@ class SessionNotifications final : public NotificationAccess {
 
   NotificationHub& hub_;
   EngineSession& session_;
+  MemoryAccount& memory_;
   const ObjectId database_;
   NotificationListenerPointer listener_;  // null before the first LISTEN
   size_t next_notification_index_ = 0;    // in the oldest batch of the backlog
   std::set<std::string> channels_;
   std::vector<Action> actions_;
   absl::flat_hash_set<std::pair<std::string_view, std::string_view>> sent_notifications_;  // they view actions_
-  uint64_t action_bytes_ = 0;
+  MemoryCharge action_memory_;
+  MemoryCharge channel_memory_;
 };
 
 }  // namespace sidedb

@@ -14,8 +14,9 @@ namespace sidedb {
 
 class ForeignKeyQueue;
 class RunningStatement;
+class StatementCache;
 class TableConstraints;
-struct CompiledRoutine;
+struct CalledRoutine;
 
 // The properties of the open transaction.
 struct TransactionProperties {
@@ -46,9 +47,10 @@ struct SessionState {
   // Suspends a long statement. A scan worker also pauses it here, for the bulk budget.
   std::function<Task<>()> yield_statement = yield_to_foreground;
 
-  RunningStatement* running_statement = nullptr;                                            // the innermost one
-  size_t call_depth = 0;                                                                    // of routines
-  absl::flat_hash_map<ObjectId, std::shared_ptr<const CompiledRoutine>> compiled_routines;  // a cache
+  RunningStatement* running_statement = nullptr;                                  // the innermost one
+  size_t call_depth = 0;                                                          // of routines
+  absl::flat_hash_map<ObjectId, std::shared_ptr<CalledRoutine>> called_routines;  // until the next reply
+  StatementCache* statement_cache = nullptr;                                      // of the event loop, if it has one
   // The temporary tables that each commit drops (true) or truncates.
   std::map<ObjectId, bool> commit_actions;
   bool is_running_ddl = false;

@@ -18,6 +18,10 @@
 namespace sidedb {
 namespace {
 
+// The small blocks that neither estimate_statement_size() nor the binder counts.
+constexpr uint64_t kBytesPerStatement = 1024;
+constexpr uint64_t kBytesPerPlan = 2048;
+
 Status check_routine_may_write(const CallFrame& frame, std::string_view command) {
   if (!frame.is_volatile)
     return make_error(ErrorCode::kFeatureNotSupported, "{} is not allowed in a non-volatile function", command);
@@ -67,8 +71,12 @@ std::optional<VariablePath> find_named_variable(std::span<const VariableName> na
 
 Result<std::shared_ptr<const ParseTree>> parse_nested_text(std::string_view text) {
   const DetachableSection section;
-  SIDEDB_TRY(estimate_statement_size(text));
-  return ParseTree::parse(text);
+  SIDEDB_ASSIGN(const StatementSize size, estimate_statement_size(text));
+  Computation::count_allocation(kBytesPerStatement + size.parsing_bytes);
+  SIDEDB_TRY(Computation::check_current());
+  auto tree = ParseTree::parse(text);
+  if (Computation::has_counted_allocations()) Computation::count_deallocation(size.parsing_bytes - size.tree_bytes);
+  return tree;
 }
 
 }  // namespace
@@ -112,7 +120,8 @@ Result<NestedStatement::Execution> NestedStatement::bind_plan(const CallFrame& f
   SIDEDB_TRY(check_database_qualifiers(*tree_, session.connection.get_startup_request().database));
   SIDEDB_ASSIGN(auto plan, plan_statement(get_node(), *session.engine.get_catalog(), options));
   auto bound = std::make_shared<const BoundPlan>(std::move(plan), bindings.take_parameters(),
-                                                 settings.get_search_path_hash(), options.time_zone, frame.collation);
+                                                 settings.get_search_path_hash(), options.time_zone, frame.collation,
+                                                 kBytesPerPlan + computation.get_allocated_bytes());
   SIDEDB_ASSIGN(auto parameters, read_parameters(bound->parameters, frame.variables));
   return Execution{std::move(bound), *std::move(parameters)};
 }
@@ -124,14 +133,19 @@ Result<std::vector<ResultColumn>> NestedStatement::describe_statement(const Call
 
 Result<NestedStatement::Execution> NestedStatement::find_or_bind_plan(const CallFrame& frame) const {
   const SessionSettings& settings = frame.session.connection.get_settings();
-  if (bound_ && bound_->search_path_hash == settings.get_search_path_hash() &&
-      bound_->time_zone == settings.get_time_zone() && bound_->collation == frame.collation &&
-      bound_->plan->is_valid_for(*frame.session.engine.get_catalog())) {
-    SIDEDB_ASSIGN(auto parameters, read_parameters(bound_->parameters, frame.variables));
-    if (parameters) return Execution{bound_, *std::move(parameters)};
+  // Another session may replace bound_ during a DetachableSection.
+  if (auto bound = bound_; bound && bound->search_path_hash == settings.get_search_path_hash() &&
+                           bound->time_zone == settings.get_time_zone() && bound->collation == frame.collation &&
+                           bound->plan->is_valid_for(*frame.session.engine.get_catalog())) {
+    SIDEDB_ASSIGN(auto parameters, read_parameters(bound->parameters, frame.variables));
+    if (parameters) return Execution{std::move(bound), *std::move(parameters)};
   }
   SIDEDB_ASSIGN(Execution execution, bind_plan(frame));
-  bound_ = execution.bound;
+  if (const uint64_t size_bytes = execution.bound->size_bytes; size_bytes > charged_plan_bytes_) {
+    SIDEDB_TRY(frame.memory.add_bytes(frame.session.control.get_memory(), size_bytes - charged_plan_bytes_));
+    charged_plan_bytes_ = size_bytes;
+  }
+  const auto replaced = std::exchange(bound_, execution.bound);
   return execution;
 }
 

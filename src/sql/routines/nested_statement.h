@@ -20,6 +20,7 @@ struct CallFrame {
   bool runs_queries_to_end = false;           // whatever their row limit, as EXECUTE does
   Collation collation = Collation::kDefault;  // of the arguments, which all variables of a string type take
   bool is_stored_definition = false;          // the text is a result of qualify_names_with_oids()
+  mutable MemoryCharge memory;                // of what the call has added to its statements, such as their plans
 
   // DDL may change the row type of a variable whenever a statement waits for a lock or runs a routine.
   void update_row_types();
@@ -36,7 +37,18 @@ struct NestedResult {
 
 using RowHandler = absl::FunctionRef<Task<Result<Flow>>(std::span<const ResultColumn>, std::span<const Value>)>;
 
-// It keeps its plan between executions, and belongs to one session.
+// Returns the result of compute(), and adds the memory that it has kept to charge.
+auto run_charged(ComputationControl& control, MemoryCharge& charge, auto compute) -> decltype(compute()) {
+  std::optional<Computation> computation(control);
+  auto result = compute();
+  const uint64_t size_bytes = computation->get_allocated_bytes();
+  computation.reset();
+  if (result) SIDEDB_TRY(charge.add_bytes(control.get_memory(), size_bytes));
+  return result;
+}
+
+// It keeps its plan between executions, and belongs to one event loop. Its parse tree counts as memory of the current
+// Computation.
 class NestedStatement {
  public:
   // text has one statement, which sees the variables of scope.
@@ -59,6 +71,7 @@ class NestedStatement {
     uint64_t search_path_hash = 0;
     TimeZone time_zone;
     Collation collation = Collation::kDefault;
+    uint64_t size_bytes = 0;
   };
   struct Execution {
     std::shared_ptr<const BoundPlan> bound;
@@ -73,6 +86,7 @@ class NestedStatement {
   std::shared_ptr<const ParseTree> tree_;
   VariableScope scope_;
   mutable std::shared_ptr<const BoundPlan> bound_;
+  mutable uint64_t charged_plan_bytes_ = 0;  // the size of the largest bound_ so far
 };
 
 // One NestedStatement for each statement of text.

@@ -15,7 +15,6 @@ namespace {
 constexpr SqlType kPlBooleanType{TypeId::kBoolean};
 constexpr SqlType kPlIntegerType{TypeId::kInteger};
 constexpr SqlType kPlTextType{TypeId::kText};
-constexpr size_t kBytesPerNotice = 64;
 constexpr char kContextField = 'W';
 
 // The names of a field of an error in RAISE and in GET STACKED DIAGNOSTICS.
@@ -32,6 +31,7 @@ constexpr ErrorFieldNames kErrorFieldNames[] = {
 struct TypedValue {
   Value value;
   SqlType type;
+  MemoryCharge memory;
 };
 
 // How a statement has ended.
@@ -51,6 +51,12 @@ std::string read_diagnostic_item(const Error& error, std::string_view item) {
       std::ranges::find(error.fields, std::ranges::find(kErrorFieldNames, item, &ErrorFieldNames::item)->code,
                         &std::pair<char, std::string>::first);
   return field == error.fields.end() ? "" : field->second;
+}
+
+uint64_t estimate_error_bytes(const Error& error) {
+  uint64_t byte_count = error.message.size() + error.detail.size() + error.hint.size();
+  for (const auto& [code, value] : error.fields) byte_count += value.size();
+  return byte_count;
 }
 
 bool is_handled_by(const PlHandler& handler, const Error& error) {
@@ -81,6 +87,7 @@ class PlInterpreter {
       Task<Result<Outcome>> task =
           std::visit([&](const auto& action) { return run_action(action, statement.label); }, statement.action);
       SIDEDB_CO_ASSIGN(const Outcome outcome, co_await std::move(task));
+      if (assigned_bytes_ >= DetachableSection::kMinimumBytes) SIDEDB_CO_TRY(charge_variables());
       const bool leaves_statement =
           outcome.kind == Outcome::Kind::kExit && !outcome.label.empty() && outcome.label == statement.label;
       if (outcome.kind != Outcome::Kind::kNext && !leaves_statement) co_return outcome;
@@ -88,15 +95,19 @@ class PlInterpreter {
     co_return Outcome();
   }
 
-  // Counts the variables as memory, and lets other sessions and a cancellation run.
-  Task<Status> check_progress() {
+  Status charge_variables() {
+    assigned_bytes_ = 0;
     uint64_t byte_count = 0;
     for (const Variable& variable : frame_.variables) {
       byte_count += variable.value.get_memory_bytes();
       for (const Value& field : variable.fields) byte_count += field.get_memory_bytes();
     }
-    if (byte_count >= DetachableSection::kMinimumBytes)
-      SIDEDB_CO_TRY(memory_.set_bytes(session_.control.get_memory(), byte_count));
+    return memory_.set_bytes(session_.control.get_memory(), byte_count);
+  }
+
+  // Lets other sessions and a cancellation run.
+  Task<Status> check_progress() {
+    SIDEDB_CO_TRY(charge_variables());
     ExecutionContext context{.session = &session_};
     if (++step_count_ % 256 == 0 || is_time_slice_expired())
       SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
@@ -108,7 +119,8 @@ class PlInterpreter {
     if (result.columns.size() != 1)
       co_return make_error(ErrorCode::kSyntaxError, "query returned {} columns", result.columns.size());
     if (result.rows.size() > 1) co_return Error{ErrorCode::kCardinalityViolation, "query returned more than one row"};
-    co_return TypedValue{result.rows.empty() ? Value() : std::move(result.rows[0][0]), result.columns[0].type};
+    co_return TypedValue{result.rows.empty() ? Value() : std::move(result.rows[0][0]), result.columns[0].type,
+                         std::move(result.memory)};
   }
 
   Task<Result<Value>> evaluate_as(const NestedStatement& expression, SqlType type) {
@@ -132,6 +144,7 @@ class PlInterpreter {
   }
 
   Status assign_target(const VariablePath& target, Value value, SqlType type) {
+    assigned_bytes_ += value.get_memory_bytes();
     frame_.update_row_types();
     Variable& variable = frame_.variables[target.variable_index];
     if (target.field.empty()) return assign_variable(session_, variable, std::move(value), type);
@@ -146,8 +159,10 @@ class PlInterpreter {
                         std::span<const Value> values) {
     frame_.update_row_types();
     if (Variable& first = frame_.variables[targets[0].variable_index];
-        targets.size() == 1 && targets[0].field.empty() && first.is_record())
+        targets.size() == 1 && targets[0].field.empty() && first.is_record()) {
+      for (const Value& value : values) assigned_bytes_ += value.get_memory_bytes();
       return assign_row(session_, first, columns, values);
+    }
     for (size_t i = 0; i < targets.size(); ++i)
       SIDEDB_TRY(i < values.size() ? assign_target(targets[i], values[i], columns[i].type)
                                    : assign_target(targets[i], Value(), kPlTextType));
@@ -166,13 +181,16 @@ class PlInterpreter {
     VariableScope scope;
     for (const NestedStatement& argument : query.arguments) {
       SIDEDB_CO_ASSIGN(TypedValue result, co_await evaluate_select(argument));
+      SIDEDB_CO_TRY(frame.memory.add_bytes(session_.control.get_memory(), result.value.get_memory_bytes()));
       result.type.collation = Collation::kDefault;  // USING passes no collation
       names.push_back({fmt::format("${}", names.size() + 1), "", names.size(), std::exchange(scope, names.size())});
       frame.variables.push_back(make_variable(*session_.engine.get_catalog(), result.type));
       SIDEDB_CO_TRY(assign_variable(session_, frame.variables.back(), std::move(result.value), result.type));
     }
     frame.names = names;
-    SIDEDB_CO_ASSIGN(const std::vector<NestedStatement> statements, parse_nested_statements(*text, scope));
+    SIDEDB_CO_ASSIGN(const std::vector<NestedStatement> statements, run_charged(session_.control, frame.memory, [&] {
+                       return parse_nested_statements(*text, scope);
+                     }));
     Result<NestedResult> result = NestedResult();
     for (size_t i = 0; i < statements.size() && result; ++i)
       result =
@@ -216,6 +234,7 @@ class PlInterpreter {
       if (!declaration.initial_value) continue;
       SIDEDB_CO_ASSIGN(TypedValue result, co_await evaluate_select(*declaration.initial_value));
       SIDEDB_CO_TRY(assign_target({declaration.variable_index}, std::move(result.value), result.type));
+      if (assigned_bytes_ >= DetachableSection::kMinimumBytes) SIDEDB_CO_TRY(charge_variables());
     }
     if (block.handlers.empty()) co_return co_await run_statements(block.body);
     std::optional<Subtransaction> subtransaction(std::in_place, session_);
@@ -233,6 +252,8 @@ class PlInterpreter {
     subtransaction->roll_back();
     subtransaction.reset();
     const Error& error = outcome.get_error();
+    MemoryCharge error_memory;
+    SIDEDB_CO_TRY(error_memory.add_bytes(session_.control.get_memory(), estimate_error_bytes(error)));
     frame_.variables[block.sqlstate_index] = {kPlTextType, Value::make_string(format_sqlstate(error.code))};
     frame_.variables[block.sqlstate_index + 1] = {kPlTextType, Value::make_string(error.message)};
     const absl::Cleanup restore_error = [this, outer_error = std::exchange(handled_error_, &error)] {
@@ -445,6 +466,7 @@ class PlInterpreter {
 
   Task<Result<std::string>> format_raised_message(const PlRaise& raise) {
     std::string message;
+    MemoryCharge memory;
     auto argument = raise.arguments.begin();
     const std::string& format = *raise.format;
     for (size_t i = 0; i < format.size() && message.size() <= kMaximumValueBytes; ++i) {
@@ -455,6 +477,7 @@ class PlInterpreter {
       }
       SIDEDB_CO_ASSIGN(const auto text, co_await evaluate_text(*argument++));
       message += text.value_or("<NULL>");
+      SIDEDB_CO_TRY(memory.set_bytes(session_.control.get_memory(), message.size()));
     }
     co_return message;
   }
@@ -468,7 +491,10 @@ class PlInterpreter {
     if (raise.format) {
       SIDEDB_CO_ASSIGN(message, co_await format_raised_message(raise));
     }
+    MemoryCharge memory;
     for (const auto& [name, expression] : raise.options) {
+      SIDEDB_CO_TRY(memory.set_bytes(session_.control.get_memory(),
+                                     estimate_error_bytes(error) + (message ? message->size() : 0)));
       SIDEDB_CO_ASSIGN(std::optional<std::string> text, co_await evaluate_text(expression));
       if (!text && raise.assertion) continue;
       if (!text) co_return Error{ErrorCode::kNullValueNotAllowed, "RAISE statement option cannot be null"};
@@ -504,10 +530,9 @@ class PlInterpreter {
     SIDEDB_CO_TRY(co_await build_raised_error(raise, error));
     if (raise.level == "exception") co_return add_reason(std::move(error), kRaisedByRoutine);
     if (raise.level == "debug" || raise.level == "log") co_return Outcome();
-    // Nothing is sent before the statement's reply, so a loop must not fill the memory with notices.
-    SIDEDB_CO_TRY(session_.running_statement->count_notice_bytes(kBytesPerNotice + error.message.size() +
-                                                                 error.detail.size() + error.hint.size()));
     session_.connection.send_notice(raise.level == "warning" ? Severity::kWarning : Severity::kNotice, error);
+    // Nothing is sent before the statement's reply, so the notices count as session memory.
+    SIDEDB_CO_TRY(session_.control.get_memory().check_status());
     co_return Outcome();
   }
 
@@ -529,6 +554,7 @@ class PlInterpreter {
   SessionState& session_;
   ReturnSink& sink_;
   MemoryCharge memory_;
+  uint64_t assigned_bytes_ = 0;  // since charge_variables()
   const Error* handled_error_ = nullptr;
   uint64_t row_count_ = 0;  // of the latest SQL statement
   uint64_t step_count_ = 0;

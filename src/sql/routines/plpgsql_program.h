@@ -1,4 +1,4 @@
-// The parsed form of a PL/pgSQL body. It belongs to one session, because its SQL statements keep their plans.
+// The parsed form of a PL/pgSQL body. It belongs to one event loop, because its SQL statements keep their plans.
 #pragma once
 
 #include "sql/routines/nested_statement.h"

@@ -9,6 +9,7 @@
 #include "sql/functions/function_records.h"
 #include "sql/routines/plpgsql_interpreter.h"
 #include "sql/routines/routine_types.h"
+#include "sql/statement_cache.h"
 #include "types/record.h"
 
 namespace sidedb {
@@ -18,12 +19,19 @@ struct CompiledRoutine {
   std::vector<VariableName> names;  // of an SQL function
   std::vector<NestedStatement> statements;
   std::optional<PlProgram> program;
+  mutable uint64_t size_bytes = 0;  // it grows with the plans of the statements
+};
+
+// A routine that a session has called during its current request.
+struct CalledRoutine {
+  std::shared_ptr<const CompiledRoutine> compiled;
+  std::string cache_key;
+  MemoryCharge memory;  // the part of CompiledRoutine::size_bytes that this session has added
 };
 
 namespace {
 
 constexpr size_t kMaximumCallDepth = 200;
-constexpr size_t kMaximumCompiledRoutineCount = 256;
 
 bool has_output_parameters(const UserRoutine& routine) {
   return std::ranges::any_of(routine.parameters, &RoutineParameter::is_output);
@@ -53,12 +61,11 @@ PlSignature describe_signature(const UserObject& object) {
   return signature;
 }
 
-Result<std::shared_ptr<const CompiledRoutine>> compile_routine(const UserObjectPointer& object) {
+Result<std::shared_ptr<const CompiledRoutine>> parse_routine(const UserObjectPointer& object) {
   const UserRoutine& routine = *object->get_routine();
   PlSignature signature = describe_signature(*object);
   auto compiled = std::make_shared<CompiledRoutine>(object);
   if (routine.language == RoutineLanguage::kPlPgSql) {
-    const DetachableSection section;
     SIDEDB_ASSIGN(compiled->program, parse_plpgsql(routine.body, std::move(signature)));
     return compiled;
   }
@@ -69,14 +76,44 @@ Result<std::shared_ptr<const CompiledRoutine>> compile_routine(const UserObjectP
   return compiled;
 }
 
-Result<std::shared_ptr<const CompiledRoutine>> find_or_compile_routine(SessionState& session,
-                                                                       const UserObjectPointer& object) {
-  auto& cache = session.compiled_routines;
-  if (const auto found = cache.find(object->id); found != cache.end() && found->second->object == object)
-    return found->second;
-  SIDEDB_ASSIGN(auto compiled, compile_routine(object));
-  if (cache.size() >= kMaximumCompiledRoutineCount) cache.erase(cache.begin());
-  return cache[object->id] = std::move(compiled);
+Result<std::shared_ptr<const CompiledRoutine>> compile_routine(SessionState& session, MemoryCharge& memory,
+                                                               const UserObjectPointer& object) {
+  return run_charged(session.control, memory, [&] { return parse_routine(object); });
+}
+
+// Sessions with different settings would replace each other's plans. The cached routine keeps the address of object.
+std::string make_cache_key(const UserObject& object, const SessionSettings& settings) {
+  std::string key = settings.get_time_zone().name();
+  append_fixed(key, std::bit_cast<uintptr_t>(&object));
+  append_fixed(key, settings.get_search_path_hash());
+  return key;
+}
+
+void add_routine_bytes(SessionState& session, const CalledRoutine& called, uint64_t size_bytes) {
+  called.compiled->size_bytes += size_bytes;
+  if (session.statement_cache == nullptr) return;
+  session.statement_cache->get_routines().insert_value(called.cache_key, called.compiled, called.compiled->size_bytes);
+}
+
+Result<std::shared_ptr<CalledRoutine>> find_or_compile_routine(SessionState& session, const UserObjectPointer& object) {
+  const auto found = session.called_routines.find(object->id);
+  if (found != session.called_routines.end() && found->second->compiled->object == object) return found->second;
+  auto called = std::make_shared<CalledRoutine>(nullptr, make_cache_key(*object, session.connection.get_settings()));
+  if (session.statement_cache != nullptr)
+    called->compiled = session.statement_cache->get_routines().find_value(called->cache_key);
+  if (!called->compiled) {
+    SIDEDB_ASSIGN(called->compiled, compile_routine(session, called->memory, object));
+    add_routine_bytes(session, *called, called->memory.get_size_bytes());
+  }
+  return session.called_routines[object->id] = std::move(called);
+}
+
+void add_plans_of_call(CalledRoutine& called, CallFrame& frame) {
+  const uint64_t size_bytes = frame.memory.get_size_bytes();
+  if (size_bytes == 0) return;
+  frame.memory.release_bytes();
+  std::ignore = called.memory.add_bytes(frame.session.control.get_memory(), size_bytes);
+  add_routine_bytes(frame.session, called, size_bytes);
 }
 
 // compares_modifiers is false for a record value, which has lost those of its fields.
@@ -297,6 +334,9 @@ Task<Result<NestedResult>> run_routine(const CompiledRoutine& compiled, CallFram
   constexpr size_t kCallsPerStack = 4;
   if (session.call_depth % kCallsPerStack == 0) co_await yield_to_loop();
   if (session.interruption) co_return *session.interruption;
+  MemoryCharge argument_memory;  // PL/pgSQL counts its own variables
+  for (const Variable& variable : compiled.program ? std::span<const Variable>() : frame.variables)
+    SIDEDB_CO_TRY(argument_memory.add_bytes(session.control.get_memory(), variable.value.get_memory_bytes()));
   frame.is_volatile = routine.volatility == 'v';
   ResultCollector collector(frame, routine, result_type);
   if (!compiled.program) {
@@ -343,18 +383,22 @@ Result<CallFrame> make_call_frame(SessionState& session, const RoutineCall& call
 Task<Result<NestedResult>> call_routine(SessionState& session, RoutineCall call) {
   if (call.result_type.id == kTriggerType)
     co_return Error{ErrorCode::kFeatureNotSupported, "trigger functions can only be called as triggers"};
-  SIDEDB_CO_ASSIGN(const auto compiled, find_or_compile_routine(session, call.object));
+  SIDEDB_CO_ASSIGN(const auto called, find_or_compile_routine(session, call.object));
   SIDEDB_CO_ASSIGN(CallFrame frame, make_call_frame(session, call));
-  co_return co_await run_routine(*compiled, frame, call.result_type);
+  Result<NestedResult> result = co_await run_routine(*called->compiled, frame, call.result_type);
+  add_plans_of_call(*called, frame);
+  co_return result;
 }
 
 Task<Result<NestedResult>> call_trigger_function(SessionState& session, UserObjectPointer function,
                                                  std::vector<Variable> variables) {
-  SIDEDB_CO_ASSIGN(const auto compiled, find_or_compile_routine(session, function));
+  SIDEDB_CO_ASSIGN(const auto called, find_or_compile_routine(session, function));
   const SqlType row_type = variables.front().type;
   CallFrame frame{
       .session = session, .variables = std::move(variables), .row_type_catalog = session.engine.get_catalog()};
-  co_return co_await run_routine(*compiled, frame, row_type);
+  Result<NestedResult> result = co_await run_routine(*called->compiled, frame, row_type);
+  add_plans_of_call(*called, frame);
+  co_return result;
 }
 
 Task<Status> execute_do_block(SessionState& session, const PgQuery__DoStmt& statement) {
@@ -367,8 +411,11 @@ Task<Status> execute_do_block(SessionState& session, const PgQuery__DoStmt& stat
       co_return make_unsupported_error(fmt::format("DO with language {}", value));
     }
   }
-  SIDEDB_CO_ASSIGN(const auto compiled, compile_routine(std::make_shared<const UserObject>(UserObject{
-                                            .name = "inline_code_block", .definition = std::move(routine)})));
+  MemoryCharge memory;
+  SIDEDB_CO_ASSIGN(const auto compiled,
+                   compile_routine(session, memory,
+                                   std::make_shared<const UserObject>(
+                                       UserObject{.name = "inline_code_block", .definition = std::move(routine)})));
   session.begin_statement();
   ExecutionContext context{.session = &session};
   const RunningStatement running(session, nullptr, &context);
@@ -378,7 +425,8 @@ Task<Status> execute_do_block(SessionState& session, const PgQuery__DoStmt& stat
 }
 
 Status validate_routine(SessionState& session, const UserObjectPointer& object) {
-  SIDEDB_ASSIGN(const auto compiled, compile_routine(object));
+  MemoryCharge memory;
+  SIDEDB_ASSIGN(const auto compiled, compile_routine(session, memory, object));
   const UserRoutine& routine = *object->get_routine();
   if (compiled->program || std::ranges::any_of(routine.list_input_types(), is_polymorphic_type)) return Ok{};
   CallScope scope(session);

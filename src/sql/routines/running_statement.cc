@@ -33,9 +33,4 @@ bool RunningStatement::uses_table(const Table& table, TableLockMode minimum_mode
          (enclosing_ != nullptr && enclosing_->uses_table(table, minimum_mode));
 }
 
-Status RunningStatement::count_notice_bytes(size_t byte_count) {
-  if (enclosing_ != nullptr) return enclosing_->count_notice_bytes(byte_count);
-  return notice_memory_.add_bytes(session_.control.get_memory(), byte_count);
-}
-
 }  // namespace sidedb

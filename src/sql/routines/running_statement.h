@@ -22,8 +22,6 @@ class RunningStatement {
   // Of this statement and of the enclosing ones. It ignores a reference of the plan with a weaker lock than
   // minimum_mode.
   bool uses_table(const Table& table, TableLockMode minimum_mode) const;
-  // Counts them as memory of the outermost statement.
-  Status count_notice_bytes(size_t byte_count);
 
  private:
   uint64_t& get_examined_row_count() {
@@ -37,7 +35,6 @@ class RunningStatement {
   bool may_write_;
   uint64_t examined_row_count_ = 0;  // without a context
   absl::InlinedVector<ObjectId, 8> reached_tables_;
-  MemoryCharge notice_memory_;
 };
 
 }  // namespace sidedb

@@ -10,7 +10,7 @@ constexpr size_t kMaximumChannelBytes = 63;
 constexpr size_t kMaximumPayloadBytes = 7999;
 
 Result<NotificationAccess*> get_notification_access(SessionState& session, std::string_view command) {
-  if (NotificationAccess* access = session.engine.open_notifications()) return access;
+  if (NotificationAccess* access = session.engine.open_notifications(session.control.get_memory())) return access;
   return make_error(ErrorCode::kReadOnlySqlTransaction, "cannot execute {} on this endpoint; connect to the primary",
                     command);
 }

@@ -90,7 +90,7 @@ struct DefaultPrivilegeEntry {
 };
 
 std::vector<DefaultPrivilegeEntry> list_default_privileges(const SystemCatalog& catalog) {
-  const std::vector<Schema>& schemas = catalog.get_catalog().schemas;
+  const SharedList<Schema>& schemas = catalog.get_catalog().schemas;
   std::vector<DefaultPrivilegeEntry> entries;
   uint32_t oid = 0;
   for (auto [key, grants] : get_access(catalog).default_privileges) {

@@ -1,9 +1,13 @@
 #include "sql/system/system_catalog.h"
 
+#include <absl/base/no_destructor.h>
+
 #include <algorithm>
+#include <mutex>
 
 #include "catalog/dependency.h"
 #include "catalog/materialized_view.h"
+#include "common/weak_cache.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/column_name.h"
 #include "sql/parser/expression_text.h"
@@ -128,45 +132,73 @@ std::vector<ConstraintEntry> list_constraints(const Table& table) {
   return constraints;
 }
 
+struct SystemCatalog::Entries {
+  static std::shared_ptr<const Entries> acquire_instance(const CatalogPointer& catalog);
+  explicit Entries(CatalogPointer source);
+  void add_user_relations();
+
+  const CatalogPointer catalog;
+  std::vector<std::shared_ptr<const View>> defining_views;  // of the materialized views
+  std::vector<SchemaEntry> schemas{{kCatalogSchemaOid, kCatalogSchemaName},
+                                   {kInformationSchemaOid, kInformationSchemaName}};
+  absl::flat_hash_map<std::string_view, const SchemaEntry*> schemas_by_name;
+  std::vector<RelationEntry> relations;  // in OID order
+  // Each map is filled on first use, under its flag.
+  mutable std::once_flag relation_name_flag;
+  mutable absl::flat_hash_map<std::pair<std::string_view, std::string_view>, const RelationEntry*> relations_by_name;
+  mutable std::once_flag constraint_flag;
+  mutable absl::flat_hash_map<int64_t, ConstraintEntry> constraints;
+};
+
+std::shared_ptr<const SystemCatalog::Entries> SystemCatalog::Entries::acquire_instance(const CatalogPointer& catalog) {
+  static absl::NoDestructor<WeakCache<const Catalog*, const Entries>> instances;
+  return instances->find_or_create_value(catalog.get(), [&] { return std::make_shared<const Entries>(catalog); });
+}
+
+SystemCatalog::Entries::Entries(CatalogPointer source) : catalog(std::move(source)) {
+  for (const Schema& schema : catalog->schemas)
+    schemas.push_back({schema.id ? compute_oid(schema.id) : kInitialSchemaOid, schema.name, schema.comment});
+  for (const SchemaEntry& schema : schemas) schemas_by_name.emplace(schema.name, &schema);
+  for (const SystemRelation& relation : list_system_relations()) {
+    const ClassKind kind = relation.view_query.empty() ? ClassKind::kTable : ClassKind::kView;
+    relations.emplace_back(relation.oid, kind, relation.schema_name, relation.name).system = &relation;
+  }
+  add_user_relations();
+  std::ranges::stable_sort(relations, {}, &RelationEntry::oid);
+}
+
+void SystemCatalog::Entries::add_user_relations() {
+  using enum ClassKind;
+  for (const auto& [map, table] : catalog->tables) {
+    if (table->is_staging) continue;
+    const ObjectId id = table->get_object_id();
+    relations.push_back({compute_oid(id), kTable, table->schema_name, table->name, table->comment, table.get()});
+    if (table->is_materialized_view())
+      relations.back().view = defining_views.emplace_back(make_defining_view(*table)).get();
+    if (!table->primary_key.empty()) {
+      relations.push_back({compute_oid(id, OidKind::kPrimaryKeyIndex), kIndex, table->schema_name,
+                           table->primary_key_name, table->primary_key_index_comment, table.get()});
+    }
+    for (const Index& index : table->indexes) {
+      relations.push_back({compute_oid(index.get_object_id()), kIndex, table->schema_name, index.name, index.comment,
+                           table.get(), &index});
+    }
+  }
+  for (const auto& [id, view] : catalog->views)
+    relations.emplace_back(compute_oid(id), kView, view->schema_name, view->name, view->comment).view = view.get();
+  for (const auto& [id, sequence] : catalog->sequences) {
+    const uint32_t oid = compute_oid(sequence.get_object_id());
+    relations.emplace_back(oid, kSequence, sequence.schema_name, sequence.name, sequence.comment).sequence = &sequence;
+  }
+}
+
 SystemCatalog::SystemCatalog(const SessionState& session, const CatalogPointer& catalog)
     : session_(session),
       catalog_(catalog ? catalog : session.engine.get_catalog()),
-      schemas_{{kCatalogSchemaOid, kCatalogSchemaName}, {kInformationSchemaOid, kInformationSchemaName}} {
-  for (const Schema& schema : catalog_->schemas)
-    schemas_.push_back({schema.id ? compute_oid(schema.id) : kInitialSchemaOid, schema.name, schema.comment});
-  for (const SchemaEntry& schema : schemas_) schemas_by_name_.emplace(schema.name, &schema);
-  for (const SystemRelation& relation : list_system_relations()) {
-    const ClassKind kind = relation.view_query.empty() ? ClassKind::kTable : ClassKind::kView;
-    relations_.emplace_back(relation.oid, kind, relation.schema_name, relation.name).system = &relation;
-  }
-  add_user_relations();
-  std::ranges::stable_sort(relations_, {}, &RelationEntry::oid);
-}
+      entries_(Entries::acquire_instance(catalog_)) {}
 
-void SystemCatalog::add_user_relations() {
-  using enum ClassKind;
-  for (const auto& [map, table] : catalog_->tables) {
-    if (table->is_staging) continue;
-    const ObjectId id = table->get_object_id();
-    relations_.push_back({compute_oid(id), kTable, table->schema_name, table->name, table->comment, table.get()});
-    if (table->is_materialized_view())
-      relations_.back().view = defining_views_.emplace_back(make_defining_view(*table)).get();
-    if (!table->primary_key.empty()) {
-      relations_.push_back({compute_oid(id, OidKind::kPrimaryKeyIndex), kIndex, table->schema_name,
-                            table->primary_key_name, table->primary_key_index_comment, table.get()});
-    }
-    for (const Index& index : table->indexes) {
-      relations_.push_back({compute_oid(index.get_object_id()), kIndex, table->schema_name, index.name, index.comment,
-                            table.get(), &index});
-    }
-  }
-  for (const auto& [id, view] : catalog_->views)
-    relations_.emplace_back(compute_oid(id), kView, view->schema_name, view->name, view->comment).view = view.get();
-  for (const auto& [id, sequence] : catalog_->sequences) {
-    const uint32_t oid = compute_oid(sequence.get_object_id());
-    relations_.emplace_back(oid, kSequence, sequence.schema_name, sequence.name, sequence.comment).sequence = &sequence;
-  }
-}
+std::span<const SchemaEntry> SystemCatalog::list_schemas() const { return entries_->schemas; }
+std::span<const RelationEntry> SystemCatalog::list_relations() const { return entries_->relations; }
 
 std::vector<std::string_view> SystemCatalog::list_searched_schemas(bool includes_implicit) const {
   std::vector<std::string_view> names;
@@ -181,26 +213,26 @@ std::vector<std::string_view> SystemCatalog::list_searched_schemas(bool includes
 }
 
 const SchemaEntry* SystemCatalog::find_schema(int64_t oid) const {
-  const auto found = std::ranges::find(schemas_, oid, &SchemaEntry::oid);
-  return found == schemas_.end() ? nullptr : &*found;
+  const auto found = std::ranges::find(entries_->schemas, oid, &SchemaEntry::oid);
+  return found == entries_->schemas.end() ? nullptr : &*found;
 }
 
 const SchemaEntry* SystemCatalog::find_schema(std::string_view name) const {
-  const auto found = schemas_by_name_.find(name);
-  return found == schemas_by_name_.end() ? nullptr : found->second;
+  const auto found = entries_->schemas_by_name.find(name);
+  return found == entries_->schemas_by_name.end() ? nullptr : found->second;
 }
 
 const RelationEntry* SystemCatalog::find_relation(int64_t oid) const {
-  const auto found = std::ranges::equal_range(relations_, oid, {}, &RelationEntry::oid);
+  const auto found = std::ranges::equal_range(entries_->relations, oid, {}, &RelationEntry::oid);
   return found.empty() ? nullptr : &found.front();
 }
 
 const RelationEntry* SystemCatalog::find_relation(std::string_view schema_name, std::string_view name) const {
-  if (relations_by_name_.empty()) {
-    relations_by_name_.reserve(relations_.size());
-    for (const RelationEntry& relation : relations_)
-      relations_by_name_[{relation.schema_name, relation.name}] = &relation;
-  }
+  std::call_once(entries_->relation_name_flag, [this] {
+    entries_->relations_by_name.reserve(entries_->relations.size());
+    for (const RelationEntry& relation : entries_->relations)
+      entries_->relations_by_name[{relation.schema_name, relation.name}] = &relation;
+  });
   if (const uint64_t hash = session_.connection.get_settings().get_search_path_hash(); hash != search_path_hash_) {
     searched_schemas_ = list_searched_schemas(/*includes_implicit=*/true);
     search_path_hash_ = hash;
@@ -208,8 +240,8 @@ const RelationEntry* SystemCatalog::find_relation(std::string_view schema_name, 
   schema_name = resolve_schema_alias(schema_name, get_search_path());
   using Names = std::span<const std::string_view>;
   for (const std::string_view candidate : schema_name.empty() ? Names(searched_schemas_) : Names(&schema_name, 1)) {
-    const auto found = relations_by_name_.find({candidate, name});
-    if (found != relations_by_name_.end()) return found->second;
+    const auto found = entries_->relations_by_name.find({candidate, name});
+    if (found != entries_->relations_by_name.end()) return found->second;
   }
   return nullptr;
 }
@@ -231,15 +263,15 @@ const Column* SystemCatalog::find_user_column(int64_t relation_oid, int64_t colu
 }
 
 const ConstraintEntry* SystemCatalog::find_constraint(int64_t oid) const {
-  if (constraints_.empty()) {
-    for (const RelationEntry& relation : relations_) {
+  std::call_once(entries_->constraint_flag, [this] {
+    for (const RelationEntry& relation : entries_->relations) {
       if (!relation.is_user_table()) continue;
       for (const ConstraintEntry& constraint : list_constraints(*relation.table))
-        constraints_[constraint.oid] = constraint;
+        entries_->constraints[constraint.oid] = constraint;
     }
-  }
-  const auto found = constraints_.find(oid);
-  return found == constraints_.end() ? nullptr : &found->second;
+  });
+  const auto found = entries_->constraints.find(oid);
+  return found == entries_->constraints.end() ? nullptr : &found->second;
 }
 
 const SystemCatalog& get_system_catalog(ExecutionContext& context) {

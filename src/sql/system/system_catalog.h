@@ -109,11 +109,11 @@ class SystemCatalog {
   // The schemas of the search path that exist, after pg_catalog if that is implicit and includes_implicit is set.
   std::vector<std::string_view> list_searched_schemas(bool includes_implicit) const;
 
-  std::span<const SchemaEntry> list_schemas() const { return schemas_; }
+  std::span<const SchemaEntry> list_schemas() const;
   const SchemaEntry* find_schema(int64_t oid) const;
   const SchemaEntry* find_schema(std::string_view name) const;
 
-  std::span<const RelationEntry> list_relations() const { return relations_; }
+  std::span<const RelationEntry> list_relations() const;
   const RelationEntry* find_relation(int64_t oid) const;
   // Searches the path if schema_name is empty.
   const RelationEntry* find_relation(std::string_view schema_name, std::string_view name) const;
@@ -126,19 +126,14 @@ class SystemCatalog {
   const ConstraintEntry* find_constraint(int64_t oid) const;
 
  private:
-  void add_user_relations();
+  struct Entries;
 
   const SessionState& session_;
-  CatalogPointer catalog_;
-  std::vector<std::shared_ptr<const View>> defining_views_;  // of the materialized views
-  std::vector<SchemaEntry> schemas_;
-  absl::flat_hash_map<std::string_view, const SchemaEntry*> schemas_by_name_;
-  std::vector<RelationEntry> relations_;  // in OID order
+  const CatalogPointer catalog_;
+  const std::shared_ptr<const Entries> entries_;  // shared by all statements that read catalog_
   // These are filled on first use.
   mutable std::vector<std::string_view> searched_schemas_;
   mutable std::optional<uint64_t> search_path_hash_;  // for searched_schemas_; it can change between two fetches
-  mutable absl::flat_hash_map<std::pair<std::string_view, std::string_view>, const RelationEntry*> relations_by_name_;
-  mutable absl::flat_hash_map<int64_t, ConstraintEntry> constraints_;
 };
 
 // Created on first use, so all parts of a statement see one catalog. context has a session.

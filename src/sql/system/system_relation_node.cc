@@ -2,6 +2,7 @@
 
 #include "sql/executor/materialization.h"
 #include "sql/expression/evaluator.h"
+#include "sql/system/catalog_admission.h"
 #include "sql/system/relation_sizes.h"
 #include "sql/system/system_catalog.h"
 
@@ -25,6 +26,7 @@ class SystemRelationNode : public PlanNode {
 
  private:
   Task<Status> generate_rows(ExecutionContext& context, RowBuffer& rows) const {
+    SIDEDB_CO_TRY(co_await admit_catalog_statement(context));
     const SystemRelation& definition = *scan_.relation;
     for (size_t i = 0; i < scan_.slots.size(); ++i)
       context.frame.slots[scan_.slots[i]] = definition.constants[i].value_or(Value());
@@ -47,6 +49,7 @@ class SystemRelationNode : public PlanNode {
     for (const RelationEntry& relation : relations) {
       if (sizes && *sizes != nullptr) set_size_columns(find_relation_size(**sizes, relation), context.frame);
       definition.generate_relation_rows(get_snapshot_catalog(context), relation, add_row);
+      SIDEDB_CO_TRY(status);
       if (std::exchange(should_yield, false)) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     }
     co_return status;
