@@ -12,7 +12,10 @@ to the log listed their ranges.
 
 **Test.** `ReplicaPlacementTest.KeepsDroppedReplicasInOrderWithoutCopyingThem`.
 
-**Still open.** A catalog change still visits every kept replica, and nothing slows the DDL down, so a higher rate or a longer
-snapshot has the same effect. Replicas that began and ended between two snapshots could be collected. That was not tried: a replica
-does not know when its map was created, and a mistake would remove rows that a snapshot needs.
-`test_snapshot_does_not_keep_the_replicas_of_later_truncates` is expected to fail. It counts the replicas, because the lag depends on the machine.
+**Found again** by a model tester of the known issues, with 200,000 truncated tables: each catalog change still visits every kept replica.
+
+**Second fix.** A replica records when its map was created, and goes as soon as no lease or hold has a position between that and the drop, and no new lease
+can. So a snapshot keeps only the tables that it can see. Only those are repaired after a failure, too. A server that got the shard later
+does not know the creation and keeps it as before, which the rate of moves bounds. A mistake would give `72000`, not wrong rows.
+
+**Test.** `test_snapshots_keep_only_the_dropped_replicas_that_they_can_read`.

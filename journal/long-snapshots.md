@@ -63,4 +63,4 @@ The remaining factor of 3 matches the 15 s of continuous history against 5 s. La
 
 ## What a long snapshot still retains
 
-The tombstones of table rows, which write-conflict checks need; each catalog version; and dropped or truncated tables.
+The tombstones of table rows, which write-conflict checks need; one [file of catalogs](catalog-history-files.md); and the dropped or truncated tables that it can see.

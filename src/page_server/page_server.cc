@@ -179,7 +179,8 @@ class PageServer : public Node {
         executors_(executors),
         directory_(std::move(directory)),
         store_(config, executors.apply_loop, std::move(state)),
-        binding_(store_, *directory_, executors.checkpoint_pool, cluster_id),
+        catalog_files_(store_, *directory_, executors.salvage_pool),
+        binding_(store_, *directory_, catalog_files_, executors.checkpoint_pool, cluster_id),
         labels_(store_, *directory_, executors.checkpoint_pool),
         checkpointer_(store_, *directory_, labels_, executors.checkpoint_pool, std::move(orphan_files)),
         flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
@@ -194,7 +195,7 @@ class PageServer : public Node {
         transfer_(*directory_, executors.repair_loop, executors.repair_pool),
         exporter_(store_, *directory_, checkpointer_, flusher_, executors.salvage_pool),
         copier_(cluster, store_, *directory_, checkpointer_, flusher_, transfer_, executors.salvage_pool),
-        history_copier_(cluster, store_, checkpointer_),
+        history_copier_(cluster, store_, catalog_files_, checkpointer_),
         history_restorer_(cluster, store_),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.load_pool),
@@ -203,7 +204,8 @@ class PageServer : public Node {
         read_forwarder_(cluster, config, binding_, row_service_),
         scan_service_(store_, prepared_loads_, staging_.get_upload_backlog(), executors.scan_pool,
                       executors.probe_pool),
-        metadata_service_(store_, *directory_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
+        metadata_service_(store_, *directory_, catalog_files_, checkpointer_, prepared_loads_, executors.salvage_pool) {
+  }
 
   Status recover_labels() { return labels_.recover_labels(); }
 
@@ -307,6 +309,8 @@ class PageServer : public Node {
     spawn(checkpointer_.write_checkpoints());
     spawn(flusher_.flush_due_replicas());
     spawn(copier_.restore_replicas());
+    spawn(catalog_files_.maintain_files([this] { checkpointer_.request_checkpoint(); }));
+    spawn(catalog_files_.scrub_files());
     spawn(history_copier_.restore_history());
     spawn(labels_.copy_missing_labels(create_log_reader()));
     spawn(history_restorer_.watch_leases());
@@ -377,7 +381,7 @@ class PageServer : public Node {
     const PageCache& cache = directory_->get_page_cache();
     const MonitoredFileSystem& file_system = directory_->get_file_system();
     const auto is_pinned = [&](const ReplicaPointer& replica) {
-      return store_.get_retention().has_lease_before(replica->drop_lsn);
+      return store_.get_retention().has_reader_within(replica->get_dropped_lifetime(), replica->map);
     };
     NodeStatus status{.is_recovering = checkpointer_.is_recovering()};
     status.metrics = {
@@ -387,7 +391,7 @@ class PageServer : public Node {
         {"memtable_bytes", flusher_.compute_memtable_bytes()},
         {"staged_bytes", staging_.get_staged_bytes()},
         {"stored_bytes", compute_stored_bytes(*view)},
-        {"held_bytes", estimate_hold_usage(*view).total_bytes},
+        {"held_bytes", estimate_hold_usage(store_).total_bytes},
         {"replica_count", view->replicas.size() - std::ranges::count_if(view->replicas, is_retired_map, &Replica::map)},
         {"incomplete_replicas", view->count_incomplete_replicas()},
         {"pinned_dropped_replicas", std::ranges::count_if(view->replicas, is_pinned)},
@@ -426,6 +430,7 @@ class PageServer : public Node {
   std::unique_ptr<DataDirectory> directory_;
   PreparedLoads prepared_loads_;
   ReplicaStore store_;
+  CatalogFiles catalog_files_;
   LogBinding binding_;
   LabelStore labels_;
   Checkpointer checkpointer_;

@@ -138,8 +138,9 @@ struct DroppedReplica {
   bool is_index = false;
   Lsn drop_lsn;
   uint32_t replica_count = 0;  // of the map
-  bool is_pinned = false;      // the server has a read lease before drop_lsn
+  bool is_pinned = false;      // the server has a read lease or a hold from creation_lsn up to drop_lsn
   bool is_complete = false;    // as in ReplicaReport
+  Lsn creation_lsn;            // of the map; zero if the server does not know it
 };
 
 // kReplicaBehind if minimum_lsn is not applied after a short wait.

@@ -1,5 +1,6 @@
 """A pinned snapshot of a truncated, dropped or rewritten table is repaired and moved like any other data."""
 
+import contextlib
 import shutil
 import time
 
@@ -117,19 +118,23 @@ def test_snapshot_of_a_table_that_loaders_rewrote_survives_a_move_and_a_drop(cre
         assert reader.execute("SELECT count(id) FROM rewritten").fetchone() == (row_count,)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a snapshot keeps every replica that is dropped after it")
-def test_snapshot_does_not_keep_the_replicas_of_later_truncates(create_cluster):
-    cluster = create_cluster("--standbys=0", "--page-servers=1", settings=["minimum_history_ms=1000"])
-    truncate_count = 100
-    with cluster.connect_primary() as writer, cluster.connect_primary() as reader:
-        writer.execute("CREATE TABLE truncated (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)")
-        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE other")
-        for _ in range(truncate_count):
-            writer.execute("TRUNCATE truncated")
+def test_snapshots_keep_only_the_dropped_replicas_that_they_can_read(create_cluster):
+    settings = ["minimum_history_ms=500", "read_lease_ms=5000", "flush_interval_ms=300"]
+    cluster = create_cluster("--standbys=0", "--page-servers=1", settings=settings)
+    with cluster.connect_primary() as writer, contextlib.ExitStack() as stack:
+        writer.execute("CREATE TABLE truncated (id int PRIMARY KEY)")
+        readers = {}
+        for number in range(100):
+            writer.execute(f"BEGIN; TRUNCATE truncated; INSERT INTO truncated VALUES ({number}); COMMIT")
+            if number in (0, 50):
+                readers[number] = stack.enter_context(cluster.connect_scan())
+                readers[number].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         (lsn,) = writer.execute("SELECT sidedb_current_lsn()").fetchone()
-        wait_until(lambda: cluster.get_node("page-1")["metrics"].get("applied_lsn", 0) >= lsn, "the log is applied")
-        deadline = time.monotonic() + 20  # exceeds minimum_history_ms plus read_lease_ms
-        while cluster.get_node("page-1")["metrics"].get("replica_count", truncate_count) >= truncate_count:
-            if time.monotonic() > deadline:
-                raise TimeoutError("page-1 keeps the replicas that no snapshot can read")
-            time.sleep(0.5)
+
+        def has_only_readable_replicas():
+            metrics = cluster.get_node("page-1")["metrics"]
+            return metrics.get("applied_lsn", 0) >= lsn and metrics["replica_count"] == len(readers) + 1
+
+        wait_until(has_only_readable_replicas, "page-1 has one replica for each snapshot, and the current one")
+        for number, reader in readers.items():
+            assert reader.execute("TABLE truncated").fetchall() == [(number,)]

@@ -234,25 +234,6 @@ def test_transaction_with_ddl_reaches_only_its_replicas(start_cluster, connect):
         wait_for_page_server(cluster, other_server, "applied_lsn")
 
 
-@expect_exceeded_limit("each checkpoint contains the catalog history of the whole cluster")
-def test_window_hold_keeps_other_tables_out_of_checkpoints(start_cluster, connect):
-    cluster = start_cluster("minimum_history_ms=200", "read_lease_ms=1500", "flush_interval_ms=200")
-    connection = connect(cluster)
-    connection.execute("CREATE TABLE rates (id int PRIMARY KEY); CREATE TABLE events (id serial PRIMARY KEY)")
-    cluster.run_command("holds create", "--table=rates", "--window=6h", "history")
-    create_and_drop_wide_tables(connection, 100)
-    commit_lsn = read_commit_lsn(cluster)
-
-    def has_history_expired():
-        connection.execute("INSERT INTO events DEFAULT VALUES")
-        return cluster.get_node("page-1")["metrics"].get("history_horizon_lsn", 0) >= commit_lsn
-
-    wait_until(has_history_expired, f"history_horizon_lsn is at least {commit_lsn}")
-    connection.execute("INSERT INTO events DEFAULT VALUES")
-    wait_for_page_server(cluster, "page-1", "flushed_lsn")
-    check_limit("checkpoint_bytes", (cluster.directory / "data/page-1/checkpoint").stat().st_size, 200_000)
-
-
 def test_offloaded_statements_share_descriptors(start_cluster, connect):
     statement_count = 16
     cluster = start_cluster("primary.thread_count=1", scan_worker_count=1)

@@ -6,10 +6,15 @@ namespace sidedb {
 namespace {
 
 constexpr uint64_t kVersionsPerCatalog = 128;
-// A gap costs a whole stored catalog.
-constexpr ptrdiff_t kMinimumVersionsPerGap = 1024;
+// The memory of a version beside its changes, and its share of a catalog.
+constexpr uint64_t kVersionOverheadBytes = 256;
 
 }  // namespace
+
+void StoredCatalogHistory::remove_changes_after(Lsn lsn) {
+  std::erase_if(changes, [&](const auto& record) { return record.first > lsn; });
+  std::erase_if(gaps, [&](const CatalogHistoryGap& gap) { return gap.positions.begin > lsn; });
+}
 
 CatalogHistory::CatalogHistory(Lsn begin_lsn, const CatalogPointer& catalog) {
   versions_[begin_lsn].catalog = omit_labels(catalog);
@@ -17,6 +22,8 @@ CatalogHistory::CatalogHistory(Lsn begin_lsn, const CatalogPointer& catalog) {
 
 Result<CatalogHistory> CatalogHistory::restore(const StoredCatalogHistory& stored) {
   CatalogHistory history(stored.begin_lsn, stored.first_catalog);
+  history.files_ = stored.files;
+  history.earlier_term_ends_ = stored.term_ends;
   auto gap = stored.gaps.begin();
   const auto append_gaps_before = [&](Lsn lsn) {
     for (; gap != stored.gaps.end() && gap->positions.end < lsn; ++gap) {
@@ -32,8 +39,16 @@ Result<CatalogHistory> CatalogHistory::restore(const StoredCatalogHistory& store
 }
 
 StoredCatalogHistory CatalogHistory::make_stored_history() const {
+  StoredCatalogHistory stored = make_stored_history(Lsn::get_maximum());
+  stored.files = files_;
+  stored.term_ends = earlier_term_ends_;
+  return stored;
+}
+
+StoredCatalogHistory CatalogHistory::make_stored_history(Lsn end_lsn) const {
   StoredCatalogHistory stored{versions_.begin()->first, versions_.begin()->second.catalog};
   for (auto version = std::next(versions_.begin()); version != versions_.end(); ++version) {
+    if ((version->second.gap_begin ? version->second.gap_begin : version->first) > end_lsn) break;
     if (version->second.gap_begin) {
       stored.gaps.push_back({{version->second.gap_begin, version->first}, version->second.catalog});
     } else {
@@ -62,35 +77,41 @@ CatalogPointer CatalogHistory::compute_catalog(VersionIterator version) {
 }
 
 void CatalogHistory::discard_before(Lsn lsn) {
+  release_memory_before(lsn);
+  discard_files([&](const CatalogHistoryFile& file) { return file.positions.end <= lsn; });
+  std::erase_if(earlier_term_ends_, [&](const LogPosition& end) { return end.lsn < lsn; });
+}
+
+std::optional<Lsn> CatalogHistory::find_part_end(Lsn limit_lsn, uint64_t minimum_bytes, uint64_t target_bytes) const {
+  uint64_t size_bytes = 0;
+  Lsn end_lsn;
+  for (auto version = std::next(versions_.begin());
+       version != versions_.end() && version->first <= limit_lsn && size_bytes < target_bytes; ++version) {
+    size_bytes += version->second.gap_begin ? minimum_bytes : kVersionOverheadBytes + version->second.changes.size();
+    end_lsn = version->first;
+  }
+  return size_bytes >= minimum_bytes ? std::optional(end_lsn) : std::nullopt;
+}
+
+void CatalogHistory::release_memory_before(Lsn lsn) {
   if (lsn < get_begin_lsn()) return;
   const auto first = std::prev(versions_.upper_bound(lsn));
+  earlier_term_ends_ = list_term_ends(std::next(first));
   first->second.catalog = compute_catalog(first);
   versions_.erase(versions_.begin(), first);
 }
 
-void CatalogHistory::discard_range(LsnRange positions) {
-  const auto first = versions_.lower_bound(std::max(positions.begin, Lsn(get_begin_lsn().value + 1)));
-  if (first == versions_.end() || first->first >= positions.end) return;
-  const auto kept = std::prev(versions_.upper_bound(positions.end));
-  if (std::distance(first, kept) < kMinimumVersionsPerGap) return;
-  kept->second = {compute_catalog(kept), {}, first->second.gap_begin ? first->second.gap_begin : first->first};
-  versions_.erase(first, kept);
+void CatalogHistory::add_file(const CatalogHistoryFile& file) {
+  const auto get_begin = [](const CatalogHistoryFile& other) { return other.positions.begin; };
+  files_.insert(std::ranges::upper_bound(files_, get_begin(file), {}, get_begin), file);
 }
 
-void CatalogHistory::prepend_history(CatalogHistory earlier) {
-  if (const auto last = std::prev(earlier.versions_.end()); last->first > get_begin_lsn()) {
-    versions_.begin()->second.gap_begin = last->second.gap_begin;
-    earlier.versions_.erase(last);
-  } else {
-    versions_.erase(versions_.begin());  // the last of earlier is the same catalog
-  }
-  versions_.merge(earlier.versions_);
-}
-
-std::vector<LogPosition> CatalogHistory::list_term_ends() const {
-  std::vector<LogPosition> term_ends;
+std::vector<LogPosition> CatalogHistory::list_term_ends(VersionIterator end) const {
+  std::vector<LogPosition> term_ends = earlier_term_ends_;
   Term term = versions_.begin()->second.catalog->term;
-  for (auto version = std::next(versions_.begin()); version != versions_.end(); ++version) {
+  // This spares the parsing of the changes.
+  if (term == get_latest_catalog()->term) return term_ends;
+  for (auto version = std::next(versions_.begin()); version != end; ++version) {
     if (version->second.gap_begin) {
       term_ends.clear();  // callers rely on consecutive terms
       term = version->second.catalog->term;

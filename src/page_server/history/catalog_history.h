@@ -1,5 +1,7 @@
-// The catalog at every log position from the history horizon on.
+// The catalog at every recent log position, and the list of the files with earlier ones (see catalog_files.h).
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <string>
 #include <vector>
@@ -10,10 +12,17 @@
 
 namespace sidedb {
 
-// Positions whose catalogs were discarded, and the catalog at their end.
+// Positions whose catalogs an earlier release has discarded, and the catalog at their end.
 struct CatalogHistoryGap {
   LsnRange positions;
   CatalogPointer next_catalog = std::make_shared<Catalog>();
+};
+
+// A file with a StoredCatalogHistory that covers positions.
+struct CatalogHistoryFile {
+  LsnRange positions;
+  uint64_t checksum = 0;  // of the payload; it names the file
+  uint64_t size_bytes = 0;
 };
 
 // The stored form: successive catalogs share most of their contents, so only the first is stored whole.
@@ -22,6 +31,16 @@ struct StoredCatalogHistory {
   CatalogPointer first_catalog = std::make_shared<Catalog>();
   std::vector<std::pair<Lsn, std::string>> changes;  // serialized, by record
   std::vector<CatalogHistoryGap> gaps;               // ascending
+  // Only a checkpoint has these two. They describe the history before begin_lsn.
+  std::vector<CatalogHistoryFile> files;
+  std::vector<LogPosition> term_ends;
+
+  void remove_changes_after(Lsn lsn);
+};
+
+struct CatalogHistoryPart {
+  LsnRange positions;
+  StoredCatalogHistory history;  // it may cover other positions too
 };
 
 // Not thread-safe.
@@ -31,22 +50,32 @@ class CatalogHistory {
   CatalogHistory(Lsn begin_lsn, const CatalogPointer& catalog);
   static Result<CatalogHistory> restore(const StoredCatalogHistory& stored);
   StoredCatalogHistory make_stored_history() const;
+  // The catalogs in memory up to end_lsn, without the files.
+  StoredCatalogHistory make_stored_history(Lsn end_lsn) const;
 
   // Applies the serialized changes of the record at record_lsn, which follows all earlier ones.
   Status append_changes(Lsn record_lsn, std::string changes);
   // Drops the catalogs that only positions before lsn need.
   void discard_before(Lsn lsn);
-  // Drops the catalogs that only positions need, if they are many. Otherwise a retention hold would keep every later
-  // change in each checkpoint.
-  void discard_range(LsnRange positions);
-  // earlier has the changes up to get_begin_lsn(), and no later one. It may end with a gap around that position.
-  void prepend_history(CatalogHistory earlier);
 
+  // The last record up to limit_lsn, or the first at which the changes in memory reach target_bytes. nullopt if those
+  // up to limit_lsn take less than minimum_bytes.
+  std::optional<Lsn> find_part_end(Lsn limit_lsn, uint64_t minimum_bytes, uint64_t target_bytes) const;
+  // Drops the catalogs in memory that only positions before lsn need. It keeps the ends of their terms.
+  void release_memory_before(Lsn lsn);
+  // Ascending and disjoint, and all before get_begin_lsn().
+  const std::vector<CatalogHistoryFile>& get_files() const { return files_; }
+  void add_file(const CatalogHistoryFile& file);
+  void discard_files(absl::FunctionRef<bool(const CatalogHistoryFile&)> is_discarded) {
+    std::erase_if(files_, is_discarded);
+  }
+
+  // Of the catalogs in memory.
   Lsn get_begin_lsn() const { return versions_.begin()->first; }
   const CatalogPointer& get_latest_catalog() const { return versions_.rbegin()->second.catalog; }
   // The positions at which the StartTerm records of the history begin, ascending.
-  std::vector<LogPosition> list_term_ends() const;
-  // From the catalog whose own LSN is known_lsn to the one at lsn. kSnapshotTooOld if lsn was discarded.
+  std::vector<LogPosition> list_term_ends() const { return list_term_ends(versions_.end()); }
+  // From the catalog whose own LSN is known_lsn to the one at lsn. kSnapshotTooOld if lsn is not in memory.
   Result<CatalogUpdate> make_update(Lsn known_lsn, Lsn lsn) const;
 
  private:
@@ -60,7 +89,12 @@ class CatalogHistory {
   // Applies the changes since the nearest earlier version that has its catalog.
   static CatalogPointer compute_catalog(VersionIterator version);
 
-  std::map<Lsn, Version> versions_;  // by the first position at which each is in effect; never empty
+  // As list_term_ends(), for the records before end.
+  std::vector<LogPosition> list_term_ends(VersionIterator end) const;
+
+  std::vector<CatalogHistoryFile> files_;
+  std::vector<LogPosition> earlier_term_ends_;  // of the records that release_memory_before() has dropped
+  std::map<Lsn, Version> versions_;             // by the first position at which each is in effect; never empty
   uint64_t appended_count_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "page_server/history/catalog_history_copier.h"
 
+#include <spdlog/spdlog.h>
+
 namespace sidedb {
 namespace {
 
@@ -9,47 +11,50 @@ constexpr Duration kHistoryRetryDelay = 500ms;
 
 }  // namespace
 
-CatalogHistoryCopier::CatalogHistoryCopier(const ClusterConfig& cluster, ReplicaStore& store,
+CatalogHistoryCopier::CatalogHistoryCopier(const ClusterConfig& cluster, ReplicaStore& store, CatalogFiles& files,
                                            Checkpointer& checkpointer)
-    : cluster_(cluster), store_(store), checkpointer_(checkpointer) {
+    : cluster_(cluster), store_(store), files_(files), checkpointer_(checkpointer) {
   store.add_listener(view_notifier_);
 }
 
 Task<> CatalogHistoryCopier::restore_history() {
   for (;; co_await sleep_for(kHistoryRetryDelay)) {
-    while (!lacks_history()) co_await view_notifier_.wait_for(kHistoryRetryDelay);
+    while (list_missing_positions().ranges.empty()) co_await view_notifier_.wait_for(kHistoryRetryDelay);
     for (const NodeConfig* peer : cluster_.list_nodes(Role::kPageServer)) {
-      if (peer->name == store_.get_config().name || !lacks_history()) continue;
+      if (peer->name == store_.get_config().name) continue;
       std::ignore = co_await copy_history(*peer);  // most failures mean that the peer has no more than this server
     }
   }
 }
 
-Task<Result<StoredCatalogHistory>> CatalogHistoryCopier::export_history(ExportCatalogHistory request) {
-  SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.end_lsn, kHistoryApplyTimeout));
-  const CatalogHistory& history = store_.get_catalog_history();
-  if (history.get_begin_lsn() >= request.end_lsn) {
-    co_return make_error(ErrorCode::kWrongServer, "page server {} has no catalog before LSN {}",
-                         store_.get_config().name, request.end_lsn);
-  }
-  StoredCatalogHistory stored = history.make_stored_history();
-  std::erase_if(stored.changes, [&](const auto& record) { return record.first > request.end_lsn; });
-  std::erase_if(stored.gaps, [&](const CatalogHistoryGap& gap) { return gap.positions.begin > request.end_lsn; });
-  co_return stored;
+Task<Result<CatalogHistoryPart>> CatalogHistoryCopier::export_history(ExportCatalogHistory request) {
+  LsnSet positions;
+  positions.add_set(request.positions);
+  if (!positions.ranges.empty())
+    SIDEDB_CO_TRY(co_await store_.wait_until_applied(positions.ranges.back().end, kHistoryApplyTimeout));
+  co_return co_await files_.read_last_part(std::move(positions));
 }
 
-bool CatalogHistoryCopier::lacks_history() const {
-  return store_.get_catalog_history().get_begin_lsn() > store_.get_retention().get_collection_horizon();
+LsnSet CatalogHistoryCopier::list_missing_positions() const {
+  const CatalogHistory& history = store_.get_catalog_history();
+  LsnSet positions;
+  positions.add_range({store_.get_retention().get_collection_horizon(), history.get_begin_lsn()});
+  for (const CatalogHistoryFile& file : history.get_files()) positions.remove_range(file.positions);
+  if (!positions.ranges.empty()) positions.remove_set(store_.get_retention().compute_collection_gaps());
+  return positions;
 }
 
 Task<Status> CatalogHistoryCopier::copy_history(const NodeConfig& peer) {
-  const ExportCatalogHistory request{store_.get_catalog_history().get_begin_lsn()};
-  SIDEDB_CO_ASSIGN(const StoredCatalogHistory stored,
-                   co_await channels_.get_channel(peer.get_rpc_address()).call(request, kHistoryRequestTimeout));
-  SIDEDB_CO_ASSIGN(CatalogHistory earlier, CatalogHistory::restore(stored));
-  if (store_.get_catalog_history().get_begin_lsn() != request.end_lsn) co_return Ok{};
-  store_.get_catalog_history().prepend_history(std::move(earlier));
-  checkpointer_.request_checkpoint();
+  for (ExportCatalogHistory request; !(request.positions = list_missing_positions()).ranges.empty();) {
+    SIDEDB_CO_ASSIGN(CatalogHistoryPart part,
+                     co_await channels_.get_channel(peer.get_rpc_address()).call(request, kHistoryRequestTimeout));
+    // The horizon may have advanced meanwhile.
+    part.positions.begin = std::max(part.positions.begin, store_.get_retention().get_collection_horizon());
+    if (!list_missing_positions().contains_range(part.positions)) co_return Ok{};
+    SIDEDB_CO_TRY(co_await files_.write_part(std::move(part)));
+    checkpointer_.request_checkpoint();
+    if (list_missing_positions().ranges.empty()) spdlog::info("copied the missing catalogs from {}", peer.name);
+  }
   co_return Ok{};
 }
 

@@ -1,7 +1,8 @@
 // A server that has skipped a truncated part of the log copies that part's catalogs from a peer, as its replicas copy
-// the rows, so that the snapshots there stay usable.
+// the rows, so that the snapshots there stay usable. It replaces a damaged file of catalogs likewise.
 #pragma once
 
+#include "page_server/history/catalog_files.h"
 #include "page_server/persistence/checkpointer.h"
 #include "page_server/transfer/peer_messages.h"
 #include "runtime/rpc.h"
@@ -11,19 +12,21 @@ namespace sidedb {
 // Belongs to the apply loop.
 class CatalogHistoryCopier {
  public:
-  CatalogHistoryCopier(const ClusterConfig& cluster, ReplicaStore& store, Checkpointer& checkpointer);
+  CatalogHistoryCopier(const ClusterConfig& cluster, ReplicaStore& store, CatalogFiles& files,
+                       Checkpointer& checkpointer);
 
   // Never returns.
   Task<> restore_history();
-  Task<Result<StoredCatalogHistory>> export_history(ExportCatalogHistory request);
+  Task<Result<CatalogHistoryPart>> export_history(ExportCatalogHistory request);
 
  private:
-  // True if a position that may still be read precedes the catalogs.
-  bool lacks_history() const;
+  // Those that may still be read, and whose catalogs the server lacks.
+  LsnSet list_missing_positions() const;
   Task<Status> copy_history(const NodeConfig& peer);
 
   const ClusterConfig& cluster_;
   ReplicaStore& store_;
+  CatalogFiles& files_;
   Checkpointer& checkpointer_;
   RpcChannelPool channels_;
   Notifier view_notifier_;

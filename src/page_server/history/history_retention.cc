@@ -27,11 +27,30 @@ Status HistoryRetention::renew_lease(uint64_t holder, Lsn lsn, const LsnSet& gap
   positions.add_range({lsn, Lsn::get_maximum()});
   positions.remove_set(gaps);
   leases_[holder] = {lsn, std::move(positions), now + lease_duration_};
-  if ((lsn < horizon_ || gaps_.contains(lsn)) && !list_held_positions(MapId()).contains(lsn)) {
+  if (is_position_too_old(lsn)) {
     return make_error(ErrorCode::kSnapshotTooOld, "the history at LSN {} was collected; the history horizon is LSN {}",
                       lsn, horizon_);
   }
   return Ok{};
+}
+
+bool HistoryRetention::is_position_too_old(Lsn lsn) const {
+  return (lsn < horizon_ || gaps_.contains(lsn)) && !list_held_positions(MapId()).contains(lsn);
+}
+
+bool HistoryRetention::has_reader_within(LsnRange positions, MapId map) const {
+  const auto overlaps_positions = [&](const LsnSet& set) {
+    const auto next = std::ranges::upper_bound(set.ranges, positions.begin, {}, &LsnRange::end);
+    return !positions.is_empty() && next != set.ranges.end() && next->begin < positions.end;
+  };
+  return std::ranges::any_of(leases_, [&](const auto& lease) { return overlaps_positions(lease.second.positions); }) ||
+         overlaps_positions(list_held_positions(map));
+}
+
+bool HistoryRetention::is_range_collected(LsnRange positions, MapId map) const {
+  const bool is_closed = positions.end <= horizon_ ||
+                         (is_collecting_ && gaps_.contains_range({std::max(positions.begin, horizon_), positions.end}));
+  return is_closed && !has_reader_within(positions, map);
 }
 
 void HistoryRetention::DelayedLsn::add_sample(Lsn applied_lsn, TimePoint now) {

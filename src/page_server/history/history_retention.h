@@ -36,12 +36,18 @@ class HistoryRetention {
   Lsn get_oldest_lease_lsn() const;
   // Versions that only positions before it see may be collected now. At most get_horizon().
   Lsn get_collection_horizon(MapId map = {}) const { return std::min(horizon_, get_oldest_needed_lsn(map)); }
-  // Also true for a hold.
-  bool has_lease_before(Lsn lsn) const { return get_oldest_needed_lsn(MapId()) < lsn; }
+  // The applied position of minimum_history_ms ago.
+  Lsn get_window_begin() const { return window_begin_.lsn; }
+  // Whether a lease or a hold has one of positions.
+  bool has_reader_within(LsnRange positions, MapId map = {}) const;
   // Also true until the holders of leases have had the time to renew them after a restart.
-  bool may_have_lease_before(Lsn lsn, TimePoint now) const {
-    return now < collection_start_time_ || has_lease_before(lsn);
+  bool may_have_reader_within(LsnRange positions, MapId map, TimePoint now) const {
+    return now < collection_start_time_ || has_reader_within(positions, map);
   }
+  // Whether no lease or hold has one of positions, and no new lease can keep one.
+  bool is_range_collected(LsnRange positions, MapId map = {}) const;
+  // Whether a new lease of lsn is kSnapshotTooOld.
+  bool is_position_too_old(Lsn lsn) const;
   // positions without those that a lease names.
   LsnSet remove_leased_positions(LsnSet positions) const;
   // The positions above the horizon that a new lease cannot keep. A position never leaves them before the horizon

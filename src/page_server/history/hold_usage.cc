@@ -36,13 +36,26 @@ void add_replica_usage(const Replica& replica, std::span<const Lsn> positions, H
   usage.total_bytes += maximum_bytes;
 }
 
+// A window keeps all schema changes since its begin. Any other hold keeps one file, which is not counted.
+void add_catalog_usage(const Catalog& catalog, std::span<const CatalogHistoryFile> files, HoldUsage& usage) {
+  for (const auto& [name, hold] : catalog.holds) {
+    if (hold->definition.window_seconds == 0) continue;
+    uint64_t size_bytes = 0;
+    for (const CatalogHistoryFile& file : files) size_bytes += file.positions.end > hold->lsn ? file.size_bytes : 0;
+    usage.bytes_by_hold[hold->lsn] = size_bytes;
+    usage.total_bytes = std::max(usage.total_bytes, size_bytes);
+  }
+}
+
 }  // namespace
 
-HoldUsage estimate_hold_usage(const ServerView& view) {
+HoldUsage estimate_hold_usage(ReplicaStore& store) {
+  const ServerViewPointer view = store.get_view();
   HoldUsage usage;
-  for (const ReplicaPointer& replica : view.replicas) {
+  add_catalog_usage(*view->catalog, store.get_catalog_history().get_files(), usage);
+  for (const ReplicaPointer& replica : view->replicas) {
     std::vector<Lsn> positions;
-    for (const auto& [name, hold] : view.catalog->holds) {
+    for (const auto& [name, hold] : view->catalog->holds) {
       if (std::ranges::binary_search(hold->maps, replica->map)) positions.push_back(hold->lsn);
     }
     std::ranges::sort(positions);
@@ -53,7 +66,7 @@ HoldUsage estimate_hold_usage(const ServerView& view) {
 }
 
 Task<Result<HoldUsage>> measure_holds(ReplicaStore& store, DataDirectory& directory, Executor& pool) {
-  HoldUsage usage = estimate_hold_usage(*store.get_view());
+  HoldUsage usage = estimate_hold_usage(store);
   // The merges that free a hold's space need room first, so it goes well before the reserve is reached.
   const uint64_t required_bytes = 2 * store.get_config().settings.reserved_disk_bytes;
   const Status status = co_await run_blocking(pool, [&] { return directory.check_free_space(required_bytes); });

@@ -8,7 +8,7 @@
 namespace sidedb {
 
 // Leaves is_low_on_space false.
-HoldUsage estimate_hold_usage(const ServerView& view);
+HoldUsage estimate_hold_usage(ReplicaStore& store);
 
 Task<Result<HoldUsage>> measure_holds(ReplicaStore& store, DataDirectory& directory, Executor& pool);
 

@@ -47,6 +47,7 @@ Result<std::vector<std::string>> DataDirectory::open_directory() {
   SIDEDB_TRY(file_system_.create_directories(config_.data_directory));
   SIDEDB_TRY(check_identity());
   SIDEDB_TRY(file_system_.create_directories(segment_directory_));
+  SIDEDB_TRY(file_system_.create_directories(get_catalog_directory()));
   // A killed process may have left names that are not durable yet, and this one acknowledges what it finds.
   SIDEDB_TRY(sync_segment_directory());
   SIDEDB_TRY(file_system_.sync_directory(config_.data_directory));

@@ -4,6 +4,7 @@
 //   checkpoint                                 see server_checkpoint.h
 //   scrub-position                             the last segment that an unfinished pass of the scrubber has verified
 //   outlines                                   see outline_file.h
+//   catalogs/CHECKSUM                          see history/catalog_files.h
 //   segments/run-RANDOM.segment                written by a flush, a compaction or a shard copy
 //   segments/load-LOAD-TASK-ATTEMPT-SEQUENCE.segment
 //   segments/load-LOAD-HASH.manifest
@@ -55,6 +56,7 @@ class DataDirectory {
   std::string get_checkpoint_path() const { return config_.data_directory + "/checkpoint"; }
   std::string get_scrub_position_path() const { return config_.data_directory + "/scrub-position"; }
   std::string get_outline_path() const { return config_.data_directory + "/outlines"; }
+  std::string get_catalog_directory() const { return config_.data_directory + "/catalogs"; }
   std::string get_path(std::string_view file_name) const { return fmt::format("{}/{}", segment_directory_, file_name); }
   std::string make_run_file_name() { return fmt::format("run-{:016x}.segment", environment_.draw_random()); }
   std::string make_temporary_file_name() { return fmt::format("{:016x}.tmp", environment_.draw_random()); }

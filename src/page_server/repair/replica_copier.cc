@@ -74,7 +74,7 @@ Task<Status> ReplicaCopier::copy_dropped_replicas(CopyDroppedReplicas request) {
   for (DroppedReplica& dropped : request.replicas) {
     if (dropped.drop_lsn > lsn || view->catalog->find_map(dropped.map) ||
         view->find_replica_of_key(dropped.map, dropped.range.begin) ||
-        !store_.get_retention().has_lease_before(dropped.drop_lsn)) {
+        !store_.get_retention().has_reader_within({dropped.creation_lsn, dropped.drop_lsn}, dropped.map)) {
       continue;
     }
     const ReplicaMetadata metadata{.map = dropped.map,
@@ -84,7 +84,8 @@ Task<Status> ReplicaCopier::copy_dropped_replicas(CopyDroppedReplicas request) {
                                    .start_lsn = lsn,
                                    .flushed_lsn = lsn,
                                    .drop_lsn = dropped.drop_lsn,
-                                   .dropped_replica_count = dropped.replica_count};
+                                   .dropped_replica_count = dropped.replica_count,
+                                   .creation_lsn = dropped.creation_lsn};
     replicas.push_back(std::make_shared<Replica>(make_replica(metadata, std::move(dropped.range))));
   }
   if (replicas.size() == view->replicas.size()) co_return Ok{};
@@ -97,7 +98,7 @@ Task<Status> ReplicaCopier::copy_dropped_replicas(CopyDroppedReplicas request) {
 
 bool ReplicaCopier::needs_copy(const Replica& replica) const {
   return replica.state != ReplicaState::kComplete && !replica.is_abandoned && !is_retired_map(replica.map) &&
-         (!replica.drop_lsn || store_.get_retention().has_lease_before(replica.drop_lsn));
+         (!replica.drop_lsn || store_.get_retention().has_reader_within(replica.get_dropped_lifetime(), replica.map));
 }
 
 Task<> ReplicaCopier::restore_replica(ShardId shard) {

@@ -47,9 +47,13 @@ Task<> restart_after_response(std::string reason) {
 
 }  // namespace
 
-LogBinding::LogBinding(ReplicaStore& store, DataDirectory& directory, Executor& checkpoint_pool,
-                       ClusterId stored_cluster_id)
-    : store_(store), directory_(directory), checkpoint_pool_(checkpoint_pool), cluster_id_(stored_cluster_id) {
+LogBinding::LogBinding(ReplicaStore& store, DataDirectory& directory, CatalogFiles& catalog_files,
+                       Executor& checkpoint_pool, ClusterId stored_cluster_id)
+    : store_(store),
+      directory_(directory),
+      catalog_files_(catalog_files),
+      checkpoint_pool_(checkpoint_pool),
+      cluster_id_(stored_cluster_id) {
   for (const LogPosition end : store.get_catalog_history().list_term_ends()) earlier_terms_[end.term] = end.lsn;
   update_position(store.get_applied_lsn());
 }
@@ -136,9 +140,8 @@ Task<Result<StoredDataSummary>> LogBinding::summarize_stored_data(SummarizeStore
 }
 
 Task<Result<CatalogPointer>> LogBinding::read_stored_catalog(ReadStoredCatalog request) {
-  const CatalogHistory& history = store_.get_catalog_history();
-  SIDEDB_CO_ASSIGN(const CatalogUpdate update, history.make_update(Lsn(), request.lsn));
-  co_return update.apply_to(history.get_latest_catalog());
+  SIDEDB_CO_ASSIGN(const CatalogUpdate update, co_await catalog_files_.read_update(Lsn(), request.lsn));
+  co_return update.apply_to(store_.get_catalog_history().get_latest_catalog());
 }
 
 Error LogBinding::make_restart_error() const {

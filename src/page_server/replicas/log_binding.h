@@ -5,6 +5,7 @@
 
 #include "log_client/cluster_identity.h"
 #include "log_client/log_reader.h"
+#include "page_server/history/catalog_files.h"
 #include "page_server/persistence/server_checkpoint.h"
 #include "protocol/recovery_messages.h"
 
@@ -13,7 +14,8 @@ namespace sidedb {
 // Belongs to the apply loop, except where noted.
 class LogBinding {
  public:
-  LogBinding(ReplicaStore& store, DataDirectory& directory, Executor& checkpoint_pool, ClusterId stored_cluster_id);
+  LogBinding(ReplicaStore& store, DataDirectory& directory, CatalogFiles& catalog_files, Executor& checkpoint_pool,
+             ClusterId stored_cluster_id);
 
   // Returns once the log nodes confirm the recovered state.
   Task<> wait_for_confirmation(LogReader& log_reader);
@@ -40,6 +42,7 @@ class LogBinding {
 
   ReplicaStore& store_;
   DataDirectory& directory_;
+  CatalogFiles& catalog_files_;
   Executor& checkpoint_pool_;
   std::atomic<ClusterId> cluster_id_;
   std::atomic<Term> term_;

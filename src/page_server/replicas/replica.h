@@ -36,7 +36,10 @@ struct ReplicaMetadata {
   Lsn rewound_lsn;
   // Set while an incomplete replica still has the rows of every position before this load, which it could not adopt.
   Lsn first_missing_publish_lsn;
+  Lsn creation_lsn;  // the record that created the map; zero if the server got the shard later
 
+  // Contains the positions at which a dropped map existed. Empty for another.
+  LsnRange get_dropped_lifetime() const { return {creation_lsn, drop_lsn}; }
   bool has_history_at(Lsn lsn) const { return lsn >= history_horizon && !history_gaps.contains(lsn); }
   RetentionHorizons get_collected_history() const { return {.history = history_horizon, .gaps = history_gaps}; }
   // Must accompany the addition of runs that may lack the versions for reads before horizon or in gaps.

@@ -54,7 +54,7 @@ Task<> abandon_removed_replicas(ReplicaStore& store, const Flusher& flusher, Log
       earlier_catalog = *catalog;
       earlier_time = get_monotonic_time();
     } else if (get_monotonic_time() > earlier_time + history_duration &&
-               !store.get_retention().has_lease_before(earlier_catalog->lsn)) {
+               !store.get_retention().has_reader_within({Lsn(), earlier_catalog->lsn})) {
       abandon_replicas(store, earlier_catalog->lsn,
                        [&](const Replica& replica) { return earlier_catalog->find_map(replica.map) == nullptr; });
       earlier_catalog.reset();

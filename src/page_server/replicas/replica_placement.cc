@@ -63,6 +63,7 @@ std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const Ser
         }
         if (!transition.old_catalog.find_map(metadata.map)) {
           metadata.state = ReplicaState::kComplete;
+          metadata.creation_lsn = transition.record_lsn;
           metadata.flushed_lsn = transition.from_lsn;  // the record that creates a map may also write to it
         }
         add_replica(make_replica(std::move(metadata), shard.range));

@@ -113,6 +113,10 @@ void ReplicaStore::reset_catalog(Lsn lsn, CatalogPointer catalog) {
 
 bool ReplicaStore::has_log_contact() const { return get_monotonic_time() < log_contact_time_ + kLogContactTimeout; }
 
+bool ReplicaStore::are_catalogs_collected(LsnRange positions) const {
+  return retention_.is_range_collected(positions) && positions.end <= compute_flushed_lsn();
+}
+
 Task<> ReplicaStore::collect_history() {
   for (;;) {
     // A log without a majority may have lost its last commits, and a rewind needs the versions that they replaced.
@@ -120,13 +124,11 @@ Task<> ReplicaStore::collect_history() {
     history_horizon_ = retention_.get_horizon();
     const Lsn horizon = retention_.get_collection_horizon();
     // After such a loss and a restart, the flushed position may be the only one that the server can restore.
-    const Lsn flushed_lsn = compute_flushed_lsn();
-    catalog_history_.discard_before(std::min(horizon, flushed_lsn));
-    for (const LsnSet gaps = retention_.compute_collection_gaps(); const LsnRange& gap : gaps.ranges) {
-      catalog_history_.discard_range({gap.begin, std::min({gap.end, flushed_lsn, retention_.get_horizon()})});
-    }
+    catalog_history_.discard_before(std::min(horizon, compute_flushed_lsn()));
+    catalog_history_.discard_files(
+        [&](const CatalogHistoryFile& file) { return are_catalogs_collected(file.positions); });
     const auto is_expired = [&](const ReplicaPointer& replica) {
-      return replica->drop_lsn && (replica->drop_lsn <= retention_.get_collection_horizon(replica->map) ||
+      return replica->drop_lsn && (retention_.is_range_collected(replica->get_dropped_lifetime(), replica->map) ||
                                    replica->expiration_time <= get_monotonic_time());
     };
     if (std::ranges::any_of(view_->replicas, is_expired)) {

@@ -69,6 +69,8 @@ class ReplicaStore {
   void record_log_contact() { log_contact_time_ = get_monotonic_time(); }
   // True for a few seconds after record_log_contact().
   bool has_log_contact() const;
+  // Whether neither a read nor a rewind can need the catalogs at positions.
+  bool are_catalogs_collected(LsnRange positions) const;
   // Advances the history horizon forever, and discards the catalogs and dropped maps that it passes.
   Task<> collect_history();
 

@@ -21,9 +21,11 @@ Task<Result<ServerProgress>> MetadataService::renew_read_lease(RenewReadLease re
 
 Task<Result<CatalogUpdate>> MetadataService::get_catalog_at(GetCatalogAt request) {
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.lsn, kApplyTimeout));
-  Result<CatalogUpdate> update = store_.get_catalog_history().make_update(request.known_lsn, request.lsn);
-  if (update || request.lsn < store_.get_history_horizon()) co_return update;
-  // The catalog was not collected: this server skipped that part of the log, and another may still have it.
+  Result<CatalogUpdate> update = co_await catalog_files_.read_update(request.known_lsn, request.lsn);
+  if (!update.has_error(ErrorCode::kSnapshotTooOld) || store_.get_retention().is_position_too_old(request.lsn))
+    co_return update;
+  // The catalog was not collected: this server skipped that part of the log or lost its file, and another may still
+  // have it.
   co_return add_reason(make_error(ErrorCode::kWrongServer, "page server {} has no catalog at LSN {}",
                                   store_.get_config().name, request.lsn),
                        kHistoryMissing);
@@ -99,8 +101,9 @@ std::vector<DroppedReplica> MetadataService::describe_dropped_replicas() const {
     if (!replica->drop_lsn || is_retired_map(replica->map)) continue;
     replicas.push_back({replica->map, replica->shard, replica->contents.range, replica->is_index, replica->drop_lsn,
                         replica->dropped_replica_count,
-                        store_.get_retention().may_have_lease_before(replica->drop_lsn, get_monotonic_time()),
-                        is_complete_copy(*view->catalog, *replica)});
+                        store_.get_retention().may_have_reader_within(replica->get_dropped_lifetime(), replica->map,
+                                                                      get_monotonic_time()),
+                        is_complete_copy(*view->catalog, *replica), replica->creation_lsn});
   }
   return replicas;
 }

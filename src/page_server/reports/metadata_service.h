@@ -1,6 +1,7 @@
 // Serves read leases, catalogs and replica reports.
 #pragma once
 
+#include "page_server/history/catalog_files.h"
 #include "page_server/loads/prepared_loads.h"
 #include "page_server/persistence/checkpointer.h"
 #include "page_server/repair/replica_verifier.h"
@@ -12,9 +13,10 @@ namespace sidedb {
 // Belongs to the apply loop.
 class MetadataService {
  public:
-  MetadataService(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer,
-                  const PreparedLoads& prepared_loads, Executor& verification_pool)
+  MetadataService(ReplicaStore& store, DataDirectory& directory, CatalogFiles& catalog_files,
+                  Checkpointer& checkpointer, const PreparedLoads& prepared_loads, Executor& verification_pool)
       : store_(store),
+        catalog_files_(catalog_files),
         checkpointer_(checkpointer),
         prepared_loads_(prepared_loads),
         verifier_(store, directory, checkpointer, verification_pool),
@@ -49,6 +51,7 @@ class MetadataService {
   bool lacks_sealed_load(const Catalog& catalog, const Replica& replica) const;
 
   ReplicaStore& store_;
+  CatalogFiles& catalog_files_;
   const Checkpointer& checkpointer_;
   const PreparedLoads& prepared_loads_;
   absl::flat_hash_map<ShardId, RunEstimates> run_estimates_;

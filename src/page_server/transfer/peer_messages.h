@@ -36,11 +36,11 @@ struct ReleaseExport {
   std::string corrupt_file_name;  // a file whose copy failed verification, if any
 };
 
-// The catalogs up to the one at end_lsn. kWrongServer if the server has none before end_lsn.
+// The catalogs of a last range of positions. kWrongServer if the server has none of them.
 struct ExportCatalogHistory {
   static constexpr std::string_view kMethod = "page_server.export_catalog_history";
-  using Response = StoredCatalogHistory;
-  Lsn end_lsn;
+  using Response = CatalogHistoryPart;
+  LsnSet positions;
 };
 
 struct CollectedHistory {

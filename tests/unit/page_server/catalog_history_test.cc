@@ -46,28 +46,40 @@ TEST(CatalogHistoryTest, KeepsFewCatalogsAndReturnsEachOfThem) {
   }
 }
 
-TEST(CatalogHistoryTest, DiscardsTheChangesAfterAHeldPosition) {
-  CatalogHistory history(Lsn(), std::make_shared<Catalog>());
-  for (uint64_t number = 1; number <= 5000; ++number) {
-    const std::vector<CatalogChange> changes{ClaimController{std::to_string(number)}};
-    ASSERT_TRUE(history.append_changes(Lsn(10 * number), serialize(changes)));
-    if (number % 2000 == 0) history.discard_range({Lsn(56), Lsn(10 * number)});
+TEST(CatalogHistoryTest, ReadsTheGapOfAnEarlierRelease) {
+  const auto make_changes = [](std::string name) {
+    return serialize(std::vector<CatalogChange>{ClaimController{name}});
+  };
+  const StoredCatalogHistory stored{
+      .changes = {{Lsn(50), make_changes("before")}, {Lsn(110), make_changes("after")}},
+      .gaps = {{{Lsn(60), Lsn(100)}, std::make_shared<Catalog>(Catalog{.lsn = Lsn(100), .controller = "gap end"})}}};
+  const CatalogHistory history = *CatalogHistory::restore(stored);
+  EXPECT_EQ(history.make_update(Lsn(50), Lsn(115))->catalog.value()->controller, "after");
+  // A gap ends a part, whose file then has it.
+  ASSERT_EQ(history.find_part_end(Lsn(200), 10'000, 10'000), Lsn(100));
+  for (const CatalogHistory& part : {history, *CatalogHistory::restore(history.make_stored_history(Lsn(100)))}) {
+    EXPECT_EQ(part.make_update({}, Lsn(59))->catalog.value()->controller, "before");
+    EXPECT_TRUE(part.make_update({}, Lsn(60)).has_error(ErrorCode::kSnapshotTooOld));
+    EXPECT_TRUE(part.make_update({}, Lsn(99)).has_error(ErrorCode::kSnapshotTooOld));
+    EXPECT_EQ(part.make_update({}, Lsn(100))->catalog.value()->controller, "gap end");
   }
-  StoredCatalogHistory stored = *deserialize<StoredCatalogHistory>(serialize(history.make_stored_history()));
-  EXPECT_EQ(stored.changes.size(), 1005);
-  const CatalogHistory restored = *CatalogHistory::restore(stored);
-  EXPECT_EQ(restored.make_update({}, Lsn(55))->catalog.value()->controller, "5");
-  EXPECT_TRUE(restored.make_update({}, Lsn(60)).has_error(ErrorCode::kSnapshotTooOld));
-  EXPECT_TRUE(restored.make_update({}, Lsn(39'999)).has_error(ErrorCode::kSnapshotTooOld));
-  EXPECT_EQ(restored.make_update(Lsn(50), Lsn(40'015))->catalog.value()->controller, "4001");
+}
 
-  // A server that has skipped the log up to a position inside the gap copies the part before it.
-  CatalogHistory copy(Lsn(30'005), std::make_shared<Catalog>(Catalog{.lsn = Lsn(30'000), .controller = "3000"}));
-  stored.changes.resize(5);
-  copy.prepend_history(*CatalogHistory::restore(stored));
-  EXPECT_EQ(copy.make_update({}, Lsn(55))->catalog.value()->controller, "5");
-  EXPECT_TRUE(copy.make_update({}, Lsn(30'000)).has_error(ErrorCode::kSnapshotTooOld));
-  EXPECT_EQ(copy.make_update(Lsn(50), Lsn(45'000))->catalog.value()->controller, "3000");
+TEST(CatalogHistoryTest, KeepsTheEndsOfTermsWhoseRecordsLeaveTheMemory) {
+  CatalogHistory history(Lsn(), std::make_shared<Catalog>());
+  for (uint64_t term = 1; term <= 3; ++term) {
+    const std::vector<CatalogChange> changes{StartTerm{Term(term), "primary", kNewestClusterVersion, Lsn(100 * term)}};
+    ASSERT_TRUE(history.append_changes(Lsn(100 * term + 50), serialize(changes)));
+  }
+  const std::string term_ends = serialize(history.list_term_ends());
+  for (const Lsn lsn : {Lsn(260), Lsn(400)}) {
+    history.release_memory_before(lsn);
+    history = *CatalogHistory::restore(history.make_stored_history());
+    EXPECT_EQ(serialize(history.list_term_ends()), term_ends);
+  }
+  history.discard_before(Lsn(260));
+  ASSERT_EQ(history.list_term_ends().size(), 1);
+  EXPECT_EQ(history.list_term_ends()[0].lsn, Lsn(300));
 }
 
 }  // namespace
