@@ -15,7 +15,7 @@ smaller `memory_bytes`. It finds such rows by the sizes of their pages and in it
 
 **Costs and limits.** A server checks one `update` load at a time. A transaction may still grow the row between the check and the publish.
 
-**Memory, still open.** A transaction may write a row of up to 448 MiB. Each column's symbol encoder kept three times its largest value,
+**Memory.** A transaction could write a row of up to 448 MiB. Each column's symbol encoder kept three times its largest value,
 column copies buffered values that they never store, and a log batch outlived its flush. Without these, the peaks of a page
 server with a budget of 128 MiB are, for a row of 180 MiB and in one run each:
 
@@ -26,6 +26,10 @@ server with a budget of 128 MiB are, for a row of 180 MiB and in one run each:
 | A read by the primary | 834-884 MiB | 819-890 MiB |
 
 The rest are whole copies in messages, memtables and row blocks. Removing those needs a format that stores and sends a row in parts.
-A limit on the rows of transactions would refuse what the releases accept.
+A limit on the rows of transactions was first rejected, because it refuses what the releases accept.
+
+**The limit now covers transactions.** A model tester of the known issues took a server with budgets of 128 MiB to 1,115 MiB with one `UPDATE`. No number of
+removed copies fits a row of 448 MiB into such a budget, and the documents never promised such rows. A row above the limit gives `54000`, and the changelog has the
+upgrade step. The cost: a stored row above it cannot be updated unless that shrinks it below.
 
 **Tests.** `tests/cluster/test_large_rows.py`, `test_an_update_load_that_makes_a_stored_row_too_large_is_refused`.

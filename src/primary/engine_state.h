@@ -1,6 +1,7 @@
 // The components of the transaction engine for one term: those that all event loops share, and those of each loop.
 #pragma once
 
+#include "common/row_size_limit.h"
 #include "common/settings.h"
 #include "primary/durability_queue.h"
 #include "primary/locks/table_locks.h"
@@ -23,12 +24,14 @@ class BulkDdlClient;
 struct SharedState {
   SharedState(const Settings& node_settings, LogWriter& log_writer, const ClusterConfig& cluster)
       : settings(node_settings),
+        maximum_row_bytes(compute_row_size_limit(cluster)),
         log(log_writer),
         sequencer(log_writer),
         cache(settings.cache_bytes),
         page_servers(cluster, settings.replica_count) {}
 
   const Settings& settings;
+  const uint64_t maximum_row_bytes;
   LogWriter& log;
   const Term term = log.get_initial_catalog()->term;
   LockOwnerRegistry owners;  // declared before the members that refer to owners

@@ -155,6 +155,10 @@ Task<Result<RowPointer>> Session::resolve_concurrent_update(MapId map, std::stri
 
 Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
   SIDEDB_ASSIGN(MapState* const state, catalog_.find_map(map));
+  if (row && (*row).size() > shared_.maximum_row_bytes) [[unlikely]] {
+    return make_error(ErrorCode::kProgramLimitExceeded, "row is too big: size {}, maximum size {}", (*row).size(),
+                      shared_.maximum_row_bytes);
+  }
   if (views_) SIDEDB_TRY(views_->record_write(map, key, shared_.settings.memory_bytes));
   if (!transaction_.writes) transaction_.writes = std::make_shared<WriteSet>();
   if (savepoints_) {

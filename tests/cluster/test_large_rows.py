@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 
 import pytest
+from psycopg import errors
 from support.cluster import wait_until
 from support.loading import get_load_state, lock_row, run_failing_load, run_load, start_load, wait_for_load, write_csv
 from support.sanitizers import IS_SANITIZED
@@ -12,13 +13,17 @@ MEMORY_BYTES = 64 << 20
 VALUE = "x" * (15 << 20)
 
 
-@pytest.fixture
-def small_cluster(create_cluster):
-    cluster = create_cluster("--page-servers=1", "--log-nodes=1", settings=[f"page_server.memory_bytes={MEMORY_BYTES}"])
+def create_wide_table_cluster(create_cluster, memory_bytes):
+    cluster = create_cluster("--page-servers=1", "--log-nodes=1", settings=[f"page_server.memory_bytes={memory_bytes}"])
     with cluster.connect_primary() as connection:
         connection.execute(f"CREATE TABLE wide (id int PRIMARY KEY, {', '.join(f'c{n} text' for n in range(12))})")
         connection.execute("INSERT INTO wide (id) VALUES (1)")
     return cluster
+
+
+@pytest.fixture
+def small_cluster(create_cluster):
+    return create_wide_table_cluster(create_cluster, MEMORY_BYTES)
 
 
 def list_arguments(cluster, *columns):
@@ -64,29 +69,36 @@ def test_an_update_load_cannot_grow_an_unflushed_row_without_a_limit(create_clus
     assert "would grow a row" in run_failing_load(*list_arguments(cluster, "c6", "c7", "c8"))
 
 
-def flush_row_of_180_mib(cluster):
-    with cluster.connect_primary() as connection:
-        connection.execute(f"UPDATE wide SET {', '.join(f'c{n} = repeat(id::text, {len(VALUE)})' for n in range(12))}")
-    wait_until(lambda: cluster.get_node("page-1")["metrics"].get("stored_bytes", 0) > 1 << 20, "it is flushed")
-
-
 def read_peak_resident_bytes(cluster):
     status = Path(f"/proc/{cluster.get_node('page-1')['pid']}/status").read_text()
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10
 
 
-def test_a_flush_keeps_no_buffer_for_each_large_value(small_cluster):
-    flush_row_of_180_mib(small_cluster)
-    assert IS_SANITIZED or read_peak_resident_bytes(small_cluster) < 5 * (180 << 20)
+def fill_columns(cluster, column_count):
+    assignments = ", ".join(f"c{index} = repeat(id::text, {len(VALUE)})" for index in range(column_count))
+    with cluster.connect_primary() as connection:
+        connection.execute(f"UPDATE wide SET {assignments}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a page server holds several copies of a row at once")
-def test_a_row_of_180_mib_stays_within_the_memory_budget(small_cluster):
+def flush_wide_row(cluster, column_count):
+    fill_columns(cluster, column_count)
+    wait_until(lambda: cluster.get_node("page-1")["metrics"].get("stored_bytes", 0) > 1 << 20, "it is flushed")
+
+
+def test_a_flush_keeps_no_buffer_for_each_large_value(create_cluster):
+    cluster = create_wide_table_cluster(create_cluster, 2 * MEMORY_BYTES)
+    flush_wide_row(cluster, 8)
+    assert IS_SANITIZED or read_peak_resident_bytes(cluster) < 5 * 8 * len(VALUE)
+
+
+def test_the_largest_row_of_a_transaction_stays_within_the_memory_budget(small_cluster):
     limit_bytes = 2 * MEMORY_BYTES + (400 << 20)
-    flush_row_of_180_mib(small_cluster)
-    assert read_peak_resident_bytes(small_cluster) < limit_bytes
+    with pytest.raises(errors.ProgramLimitExceeded, match="row is too big"):
+        fill_columns(small_cluster, 5)
+    flush_wide_row(small_cluster, 4)
+    assert IS_SANITIZED or read_peak_resident_bytes(small_cluster) < limit_bytes
     small_cluster.stop()
     small_cluster.start()
     with small_cluster.connect_primary() as connection:
-        connection.execute("SELECT length(c0) FROM wide WHERE id = 1")
-    assert read_peak_resident_bytes(small_cluster) < limit_bytes
+        assert connection.execute("SELECT length(c3), c4 FROM wide WHERE id = 1").fetchone() == (len(VALUE), None)
+    assert IS_SANITIZED or read_peak_resident_bytes(small_cluster) < limit_bytes

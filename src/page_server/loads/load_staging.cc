@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "common/row_size_limit.h"
 #include "page_server/loads/load_confirmation.h"
 #include "page_server/loads/load_preview.h"
 #include "page_server/loads/row_growth.h"
@@ -24,10 +25,6 @@ constexpr int kPausePerStagedReadTime = 19;
 // How long RowRead::staged_load keeps working after the publish.
 constexpr Duration kPublishedRetention = 5s;
 constexpr uint64_t kMinimumQueuedPartBytes = 16 * kUploadPartBytes;
-// Between these, an update load may grow a row to memory_bytes. They are the limits of a record before and after its
-// conversion.
-constexpr uint64_t kMinimumRowLimitBytes = uint64_t{64} << 20;
-constexpr uint64_t kMaximumRowLimitBytes = uint64_t{128} << 20;
 // A read needs a block of each run. The rewrite of deferred runs is urgent from half of this number on.
 constexpr ptrdiff_t kMaximumDeferredRunCount = 12;
 // That rewrite takes precedence over merges, so its outputs can accumulate too.
@@ -281,8 +278,7 @@ Task<Status> LoadStaging::check_updated_rows(const LoadManifest& manifest, const
   const OpenLoad* load = view->catalog->find_open_load(manifest.load);
   if (load == nullptr) co_return Ok{};
   const PreparedLoadPointer prepared = make_prepared_load(staged, manifest);
-  const uint64_t limit_bytes =
-      std::clamp(store_.get_config().settings.memory_bytes, kMinimumRowLimitBytes, kMaximumRowLimitBytes);
+  const uint64_t limit_bytes = get_row_size_limit(store_.get_config().settings);
   co_return co_await run_blocking(pool_, [&]() -> Status {
     for (const ReplicaPointer& replica : view->replicas) {
       if (replica->state != ReplicaState::kComplete || std::ranges::count(load->begin.tables, replica->map) == 0)
