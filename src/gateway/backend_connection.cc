@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kReplacementCheckInterval = 50ms;
 constexpr Duration kCancelTimeout = 1s;
 
 Task<Status> deliver_cancel_request(const NodeConfig& node, GatewayStartup startup) {
@@ -20,11 +21,15 @@ Task<Status> deliver_cancel_request(const NodeConfig& node, GatewayStartup start
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Stream>>> open_backend_connection(const NodeConfig& node, GatewayStartup startup) {
+Task<Result<std::unique_ptr<Stream>>> open_backend_connection(const NodeConfig& node, GatewayStartup startup,
+                                                              std::function<bool()> is_replaced) {
   const auto connection = start_task(connect_as_gateway(node.get_sql_address(), std::move(startup), kConnectTimeout));
-  auto stream = co_await connection.wait_for(kHandshakeTimeout);
-  if (stream) co_return *std::move(stream);
-  co_return make_error(ErrorCode::kTimeout, "{} has not answered within {} s", node.name, kHandshakeTimeout / 1s);
+  const TimePoint deadline = get_monotonic_time() + kHandshakeTimeout;
+  while (get_monotonic_time() < deadline && !is_replaced()) {
+    auto stream = co_await connection.wait_for(kReplacementCheckInterval);
+    if (stream) co_return *std::move(stream);
+  }
+  co_return make_error(ErrorCode::kTimeout, "{} has not completed the handshake", node.name);
 }
 
 Task<> broadcast_cancel_request(std::vector<const NodeConfig*> nodes, std::string packet) {

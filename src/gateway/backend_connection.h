@@ -8,8 +8,9 @@ namespace sidedb {
 // How long a new connection waits for a server. It is longer than a failover of the primary.
 constexpr Duration kBackendTimeout = 5s;
 
-// kTimeout if node does not complete the handshake, as when it is stopped.
-Task<Result<std::unique_ptr<Stream>>> open_backend_connection(const NodeConfig& node, GatewayStartup startup);
+// kTimeout if node does not complete the handshake, as when it is stopped, or once is_replaced returns true.
+Task<Result<std::unique_ptr<Stream>>> open_backend_connection(
+    const NodeConfig& node, GatewayStartup startup, std::function<bool()> is_replaced = [] { return false; });
 
 // Returns when each of nodes has processed the request, or is too slow to. Only the one that has the session acts on
 // it.

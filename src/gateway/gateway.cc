@@ -48,6 +48,11 @@ class PrimaryProxy {
     sessions_.erase(entry);
   }
 
+  Task<Ok> record_cancel_request(CancelKey key) {
+    for (PrimarySession* session : sessions_) session->record_cancel_request(key);
+    co_return Ok{};
+  }
+
   // As ResumeSessions.
   Task<Status> resume_sessions(TimePoint request_time) {
     const TimePoint deadline = request_time + kSessionResumptionTimeout;
@@ -117,12 +122,19 @@ class Gateway final : public Node {
     co_return Ok{};
   }
 
+  // The session may be waiting for a primary, which then does not know it.
+  Task<> record_cancel_request(CancelKey key) const {
+    for (const auto& entry : primary_proxies_)
+      co_await run_on_loop(*entry.first, [&] { return entry.second->record_cancel_request(key); });
+  }
+
   Task<> serve_client(std::unique_ptr<Stream> stream, Role role) {
     ClientStartup client(std::move(stream), credentials_.get());
     const Result<StartupPacket> packet = co_await client.read_packet();
     if (!packet) co_return co_await client.refuse_connection(packet.get_error());
     // A client takes the end of its cancel connection to mean that the request has been processed.
-    if (std::holds_alternative<CancelKey>(packet->request)) {
+    if (const auto* key = std::get_if<CancelKey>(&packet->request)) {
+      if (role == Role::kPrimary) co_await record_cancel_request(*key);
       co_return co_await broadcast_cancel_request(list_cancel_targets(role), packet->bytes);
     }
     std::atomic<uint64_t>& session_count = role == Role::kPrimary ? primary_session_count_ : scan_session_count_;

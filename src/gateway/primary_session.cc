@@ -110,8 +110,10 @@ Task<Status> PrimarySession::connect_to_next_primary() {
     GatewayStartup startup = startup_;
     SessionResumption resumption = tracker_.start_resumption();
     if (tracker_.has_replied()) startup.resumption = std::move(resumption);
-    Result<std::unique_ptr<Stream>> server = co_await open_backend_connection(*primary->node, std::move(startup));
-    if (server && !is_closed_ && primary->term == locator_.get_primary().term) {
+    const std::function<bool()> is_replaced = [&] { return primary->term != locator_.get_primary().term; };
+    Result<std::unique_ptr<Stream>> server =
+        co_await open_backend_connection(*primary->node, std::move(startup), is_replaced);
+    if (server && !is_closed_ && !is_replaced()) {
       server_ = *std::move(server);
       term_ = primary->term;
       co_return Ok{};

@@ -10,6 +10,7 @@ namespace {
 
 constexpr char kTerminate = 'X';
 constexpr char kErrorResponse = 'E';
+constexpr char kBackendKeyData = 'K';
 
 // Of the message whose header starts bytes. The receiver refuses one that declares less than its header.
 size_t get_framed_size(std::string_view bytes) { return std::max(get_message_size(bytes), kMessageHeaderBytes); }
@@ -119,6 +120,8 @@ bool SessionTracker::add_reply(std::string_view message, bool is_whole) {
     apply_progress(body);
     return false;
   }
+  if (type == kBackendKeyData && body.size() == sizeof(CancelKey))
+    cancel_key_ = {load_big_endian<uint32_t>(body.data()), load_big_endian<uint32_t>(&body[sizeof(uint32_t)])};
   has_replied_ = true;
   return true;
 }
@@ -174,7 +177,7 @@ SessionResumption SessionTracker::start_resumption() {
   sent_offset_ = progress_.input_offset;
   held_replies_.clear();
   streamed_reply_bytes_ = 0;
-  return {state_.value_or(SessionStateEntries()), progress_, interrupted_offset_};
+  return {state_.value_or(SessionStateEntries()), progress_, interrupted_offset_, canceled_offset_};
 }
 
 }  // namespace sidedb

@@ -3,6 +3,7 @@
 
 #include "common/result.h"
 #include "pgwire/resumption/resumption_messages.h"
+#include "pgwire/startup.h"
 
 namespace sidedb {
 
@@ -23,6 +24,10 @@ class SessionTracker {
   void take_unsent_requests(std::string& output);
   // Appends the part of bytes that the client gets to output.
   void add_server_bytes(std::string_view bytes, std::string& output);
+  // If key is the session's, the next server applies the cancel request to the requests that are pending now.
+  void record_cancel_request(CancelKey key) {
+    if (key == cancel_key_) canceled_offset_ = received_offset_;
+  }
 
   // The remaining methods are for the time after the loss of the server's connection.
 
@@ -57,7 +62,9 @@ class SessionTracker {
   uint64_t sendable_offset_ = 0;
   uint64_t sent_offset_ = 0;
   uint64_t interrupted_offset_ = 0;  // of the last resumption
+  uint64_t canceled_offset_ = 0;
   SessionProgress progress_;
+  std::optional<CancelKey> cancel_key_;
 
   std::string held_replies_;           // they wait for the rest of their message, or for their SessionProgress
   uint64_t streamed_reply_bytes_ = 0;  // the rest of a large message

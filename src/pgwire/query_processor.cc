@@ -167,7 +167,7 @@ Task<Status> QueryProcessor::process_buffered_messages() {
     ++progress_count_;
     const auto [type, body] = *message;
     if (is_implicit_transaction_lost_) [[unlikely]]
-      SIDEDB_CO_TRY(check_skips_no_begin(*message));
+      SIDEDB_CO_TRY(check_lost_request_may_fail(*message));
     if (is_skipping_until_sync_ && is_skippable(type)) {
       if (is_interrupted_message()) SIDEDB_CO_TRY(co_await apply_requested_block_state());
       continue;
@@ -489,6 +489,8 @@ Result<BoundPortal*> QueryProcessor::open_portal(const BindMessage& message, con
 Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_limit, bool ends_implicit_transaction) {
   if (is_interrupted_message() && !get_statement_effect(*bound.portal.statement).is_repeatable) [[unlikely]]
     co_return make_lost_transaction_error();
+  if (channel_.get_input_offset() <= canceled_offset_) [[unlikely]]
+    SIDEDB_CO_TRY(apply_pending_cancel(*bound.portal.statement));
   const bool was_in_block = handler_.get_transaction_status() != TransactionStatus::kIdle;
   PortalWriter writer(*this, bound, row_limit);
   monitor_.begin_statement(settings_.get_statement_timeout());

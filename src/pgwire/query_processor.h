@@ -105,10 +105,12 @@ class QueryProcessor {
   Error fail_resumed_transaction(Error error);
   // After an interrupted message has failed or was skipped: opens or ends the block, as that message asked.
   Task<Status> apply_requested_block_state();
-  // For a message that fails or is skipped because its implicit transaction is lost: closes the connection if it would
-  // lead to a BEGIN. The client may have sent requests that rely on the block, and they would commit by themselves.
-  Status check_skips_no_begin(FrontendMessage message);
+  // For a message that fails or is skipped because its implicit transaction is lost: closes the connection if the
+  // client could misread the error.
+  Status check_lost_request_may_fail(FrontendMessage message);
   Error make_lost_begin_error() const;
+  // Fails the first statement before canceled_offset_ that affects more than the session and does not end a block.
+  Status apply_pending_cancel(const WireStatement& statement);
   void enter_lost_block();
   // After statement has succeeded in a lost block.
   Status end_lost_block(const WireStatement& statement);
@@ -125,6 +127,7 @@ class QueryProcessor {
   TransactionGate::Permit permit_;
   SessionProgress progress_;
   InterruptedRequests interrupted_;
+  uint64_t canceled_offset_ = 0;             // as in SessionResumption
   WireStatementPointer analyzed_statement_;  // of a runnable portal, at the last report
   StatementEffect analyzed_effect_;
   BlockLoss block_loss_ = BlockLoss::kNone;

@@ -6,18 +6,13 @@ namespace sidedb {
 Task<Status> QueryProcessor::resume_session(TransactionGate::Permit permit, const SessionResumption& resumption) {
   permit_ = std::move(permit);
   if (reporter_ == nullptr) co_return make_error(ErrorCode::kProtocolViolation, "this endpoint resumes no session");
-  SessionStateReporter::PrepareFunction prepare =
-      [this](std::string_view sql, std::span<const TypeId> types) -> Task<Result<WireStatementPointer>> {
-    Result<WireStatementPointer> statement = co_await prepare_statement(sql, types);
-    handler_.fail_transaction(make_lost_transaction_error());  // releases the statement's locks
-    co_return statement;
-  };
-  SIDEDB_CO_TRY(co_await reporter_->restore_state(resumption.state, std::move(prepare)));
+  SIDEDB_CO_TRY(co_await reporter_->restore_state(resumption.state));
   // The next ReadyForQuery sends all reported parameters, since the client may have those of a lost transaction.
   record_application_name();
   activity_.ready_time = convert_wall_time_to_timestamp(get_environment().get_wall_time());
 
   progress_ = resumption.progress;
+  canceled_offset_ = resumption.canceled_offset;
   const size_t interrupted_bytes =
       std::max(resumption.interrupted_offset, progress_.input_offset) - progress_.input_offset;
   while (channel_.get_unread_input().size() < interrupted_bytes)
@@ -115,7 +110,15 @@ Task<Status> QueryProcessor::apply_requested_block_state() {
   co_return co_await roll_back_block();
 }
 
-Status QueryProcessor::check_skips_no_begin(FrontendMessage message) {
+Status QueryProcessor::check_lost_request_may_fail(FrontendMessage message) {
+  // After an error in reply to Sync itself, psycopg takes each later result for that of another request.
+  if (message.type == FrontendType::kSync && must_fail_next_message_) {
+    const Error error{interrupted_.may_have_committed ? ErrorCode::kOutcomeUnknown : ErrorCode::kAdminShutdown,
+                      "terminating connection because the primary changed before the Sync of a pipeline"};
+    channel_.close(error);
+    return error;
+  }
+  // The client may have sent requests that rely on a skipped BEGIN, and they would commit by themselves.
   const RestorableSession& session = reporter_->get_session();
   std::string_view sql;
   if (message.type == FrontendType::kQuery) {
@@ -136,6 +139,13 @@ Status QueryProcessor::check_skips_no_begin(FrontendMessage message) {
 Error QueryProcessor::make_lost_begin_error() const {
   return {interrupted_.may_have_committed ? ErrorCode::kOutcomeUnknown : ErrorCode::kAdminShutdown,
           "terminating connection because the primary changed within a request that begins a transaction block"};
+}
+
+Status QueryProcessor::apply_pending_cancel(const WireStatement& statement) {
+  const StatementEffect effect = get_statement_effect(statement);
+  if (effect.is_repeatable || effect.block != BlockEffect::kNone) return Ok{};
+  canceled_offset_ = 0;
+  return Error{ErrorCode::kQueryCanceled, "canceling statement due to user request"};
 }
 
 void QueryProcessor::enter_lost_block() {

@@ -1,6 +1,7 @@
 #include "sql/sql_session.h"
 
 #include "catalog/databases.h"
+#include "common/serialization.h"
 #include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/constraints/foreign_key_queue.h"
@@ -23,6 +24,17 @@ struct StatementRequest {
   std::string_view sql;
   std::span<const TypeId> parameter_types;
   bool has_extracted_literals = false;  // the parameters of sql stand for the client's literals
+};
+
+// A prepared statement, as a gateway keeps it for the next primary.
+struct StatementRecord {
+  std::string sql;
+  std::vector<TypeId> parameter_types;
+  bool returns_rows = false;
+  std::vector<ResultColumn> columns;
+  std::string time_zone;
+  uint64_t maximum_plan_bytes = 0;
+  std::optional<std::string> cursor_query;  // its serialized StatementRecord
 };
 
 // Neither sql nor a schema name has a NUL, so the key is unambiguous.
@@ -140,6 +152,42 @@ class SqlSession final : public BaseSession, public RestorableSession {
 
   std::string_view get_statement_text(const WireStatement& prepared) const override {
     return static_cast<const SqlStatement&>(prepared).get_text();
+  }
+
+  std::string serialize_statement(const WireStatement& prepared) const override {
+    const auto& statement = static_cast<const SqlStatement&>(prepared);
+    return serialize(StatementRecord{
+        std::string(statement.get_text()), statement.parameter_types, statement.returns_rows, statement.columns,
+        get_connection().get_settings().get_setting("TimeZone")->value, statement.maximum_plan_bytes,
+        statement.cursor_query ? std::optional(serialize_statement(*statement.cursor_query)) : std::nullopt});
+  }
+
+  Result<WireStatementPointer> restore_statement(std::string_view serialized_statement) override {
+    SIDEDB_ASSIGN(StatementRecord record, deserialize<StatementRecord>(serialized_statement));
+    SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone(record.time_zone));
+    get_authorization(state_);  // for "$user" in the search path
+    if (time_zone == get_connection().get_settings().get_time_zone()) {
+      // Sessions share the statements of the cache.
+      const StatementRequest request{record.sql, record.parameter_types};
+      const StatementPointer cached = find_cached_statement(request);
+      const Result<StatementPointer> shared = cached ? cached : create_statement(request);
+      if (shared && !depends_on_session(**shared) && (*shared)->columns == record.columns) return *shared;
+    }
+    auto statement = std::make_shared<SqlStatement>();
+    SIDEDB_TRY(parse_statement(record.sql, record.parameter_types, *statement));
+    statement->returns_rows = record.returns_rows;
+    statement->columns = std::move(record.columns);
+    statement->time_zone = time_zone;
+    if (record.cursor_query) {
+      SIDEDB_ASSIGN(statement->cursor_query, restore_statement(*record.cursor_query));
+    } else if (!statement->is_empty && is_plannable_statement(statement->get_node())) {
+      const auto placeholder = std::make_shared<Plan>();
+      placeholder->returns_rows = record.returns_rows;
+      statement->plan = placeholder;
+      statement->maximum_plan_bytes = record.maximum_plan_bytes;
+      statement->uncounted_bytes = record.maximum_plan_bytes / 2;
+    }
+    return statement;
   }
 
   std::optional<StatementEffects> list_statement_effects(std::string_view sql) const override {

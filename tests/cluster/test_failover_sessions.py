@@ -154,13 +154,15 @@ def test_a_listening_session_is_closed_so_that_it_misses_nothing_silently(cluste
     assert read_value(former_listener, "SELECT 1") == 1
 
 
-def test_a_statement_with_other_result_columns_is_not_restored(cluster, connect):
+def test_a_statement_with_other_result_columns_fails_as_before_the_switchover(cluster, connect):
     session = connect()
     session.execute("PREPARE all_columns AS SELECT * FROM items")
     session.execute("ALTER TABLE items ADD COLUMN note text")
     replace_primary(cluster, "switchover")
-    with pytest.raises(errors.InvalidSqlStatementName):
+    with pytest.raises(errors.FeatureNotSupported, match="cached plan must not change result type"):
         session.execute("EXECUTE all_columns")
+    session.execute("ALTER TABLE items DROP COLUMN note")
+    session.execute("EXECUTE all_columns")
 
 
 def test_a_session_is_resumed_after_large_messages_and_copies(cluster, connect):

@@ -14,6 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from psycopg import errors
+from psycopg.pq import DiagnosticField
 from support.cluster import run_cluster, wait_until
 from support.failover import open_gateway_connections, replace_primary, switch_primary
 from support.protocol import build_execute_message, build_portal_messages, encode_messages
@@ -143,7 +144,7 @@ INTERRUPTIONS = [
         [*build_statement("BEGIN"), *build_statement(INSERT), *build_statement("COMMIT"), SYNC],
         ["BEGIN", "08007", "I"],
     ),
-    ([*build_statement(INSERT), FLUSH], ["INSERT 0 1"], [SYNC], ["08007", "I"]),
+    ([*build_statement(INSERT), FLUSH], ["INSERT 0 1"], [SYNC], ["08007", CLOSED]),
     (
         [*build_statement("BEGIN"), *build_statement(INSERT), FLUSH],
         ["BEGIN", "INSERT 0 1"],
@@ -309,6 +310,77 @@ def test_a_prepared_statement_keeps_its_time_zone_and_search_path(cluster, conne
             session.execute(select_tenant)
             assert session.execute("EXECUTE by_path").fetchone() == (7,)
         assert session.execute("SHOW search_path").fetchone() == connect().execute("SHOW search_path").fetchone()
+
+
+def test_a_prepared_statement_survives_a_lock_timeout_during_the_resumption(cluster, connect):
+    session = connect()
+    session.execute("SET lock_timeout = '100ms'; PREPARE count_items AS SELECT count(*) FROM items")
+    gateway_id = cluster.get_node("gateway-1")["pid"]
+    os.kill(gateway_id, signal.SIGSTOP)
+    try:
+        switch_primary(cluster)
+        migration = cluster.connect_primary()
+        migration.execute("BEGIN; LOCK TABLE items")
+    finally:
+        os.kill(gateway_id, signal.SIGCONT)
+    with migration:
+        session.execute("SELECT 1")
+    assert session.execute("EXECUTE count_items").fetchone() == (0,)
+
+
+def test_prepared_statements_that_are_invalid_at_a_switchover_work_again(cluster, connect):
+    session = connect()
+    create_table = "BEGIN; CREATE TEMP TABLE staging (id int) ON COMMIT DROP"
+    statements = {
+        b"insert": b"INSERT INTO staging VALUES (7), ($1::int)",
+        b"declare": b"DECLARE staged CURSOR FOR SELECT id FROM staging WHERE id <> $1::int",
+        b"fetch": b"FETCH ALL staged",
+    }
+
+    def execute_statement(name):
+        return session.pgconn.exec_prepared(name, [] if name == b"fetch" else [b"1"])
+
+    session.execute(create_table)
+    for name, sql in statements.items():
+        session.pgconn.prepare(name, sql)
+        execute_statement(name)
+    for _ in range(2):
+        session.execute("COMMIT")
+        switch_primary(cluster)
+        assert execute_statement(b"insert").error_field(DiagnosticField.SQLSTATE) == b"42P01"
+        session.execute(create_table)
+        results = [execute_statement(name) for name in statements]
+        assert [result.command_status for result in results] == [b"INSERT 0 2", b"DECLARE CURSOR", b"FETCH 1"]
+        assert results[-1].get_value(0, 0) == b"7"
+
+
+def test_a_pipeline_that_loses_its_transaction_before_its_sync_closes_the_connection(cluster, connect):
+    session = connect()
+    send_messages(session, *build_statement(INSERT), FLUSH)
+    assert read_replies(session, 1) == ["INSERT 0 1"]
+    replace_primary(cluster, "switchover")
+    send_messages(session, SYNC)
+    assert read_replies(session, 2) in (["57P01", CLOSED], ["08007", CLOSED])
+    assert connect().execute("SELECT count(*) FROM items").fetchone() == (0,)
+
+
+def test_a_cancel_request_reaches_a_statement_that_waits_for_a_primary(create_cluster):
+    # With one thread, the gateway notices the end of all its connections to the primary together.
+    cluster = create_cluster("--standbys=0", "--loaders=1", "--scan-workers=0", settings=["gateway.thread_count=1"])
+    with open_gateway_connections(cluster, sslmode="disable") as connect:
+        canceled, other, sentinel = connect(), connect(), connect()
+        other.execute("CREATE TABLE items (id int)")
+        sentinel.execute("LISTEN changes")
+        cluster.kill_node("primary-1")
+        assert read_replies(sentinel, 2) == ["57P01", CLOSED]
+        for session in (canceled, other):
+            send_messages(session, *build_query(INSERT))
+        wait_until(lambda: count_unread_bytes([canceled, other]) == 0, "the gateway has read the requests")
+        canceled.cancel()
+        cluster.start_node("primary-1")
+        assert read_replies(canceled, 2) == ["57014", "I"]
+        assert read_replies(other, 2) == ["INSERT 0 1", "I"]
+        assert canceled.execute("SELECT count(*) FROM items").fetchone() == (1,)
 
 
 def test_sessions_are_listed_and_terminated_right_after_a_switchover(cluster, connect):

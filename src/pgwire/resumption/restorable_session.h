@@ -27,8 +27,11 @@ class RestorableSession {
   // Rolls back any open transaction, and leaves a failed block without savepoints. In it, SAVEPOINT succeeds without
   // effect, because psycopg cannot end a transaction in which that has failed.
   virtual void enter_lost_block() = 0;
-  // The text from which statement can be prepared again.
   virtual std::string_view get_statement_text(const WireStatement& statement) const = 0;
+  // The input of restore_statement(). Call it under the settings with which statement was prepared.
+  virtual std::string serialize_statement(const WireStatement& statement) const = 0;
+  // Takes no lock. If the statement does not suit the present schema, only its executions fail, while that lasts.
+  virtual Result<WireStatementPointer> restore_statement(std::string_view serialized_statement) = 0;
   // The effects of the statements in sql, without executing them. nullopt if sql cannot be parsed.
   virtual std::optional<StatementEffects> list_statement_effects(std::string_view sql) const = 0;
 };

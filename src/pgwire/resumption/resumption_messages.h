@@ -52,6 +52,7 @@ struct SessionResumption {
   SessionStateEntries state;
   SessionProgress progress;
   uint64_t interrupted_offset = 0;  // an earlier primary may have executed the messages that end at or before it
+  uint64_t canceled_offset = 0;     // the end of the input at the client's last cancel request
 };
 
 }  // namespace sidedb

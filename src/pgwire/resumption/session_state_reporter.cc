@@ -1,8 +1,5 @@
 #include "pgwire/resumption/session_state_reporter.h"
 
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
-
 #include "common/serialization.h"
 #include "pgwire/message_io.h"
 
@@ -19,23 +16,6 @@ struct ReportedSettings {
   RoleId session_role;
   RoleId current_role;
 };
-
-struct ReportedStatement {
-  std::string sql;
-  std::vector<TypeId> parameter_types;
-  std::vector<ResultColumn> columns;
-  // At its preparation.
-  std::string time_zone;
-  SearchPath search_path;
-};
-
-constexpr std::string_view kTimeZoneSetting = "TimeZone";
-
-std::string format_quoted_search_path(const SearchPath& search_path) {
-  return absl::StrJoin(search_path, ",", [](std::string* output, const std::string& schema_name) {
-    absl::StrAppend(output, "\"", absl::StrReplaceAll(schema_name, {{"\"", "\"\""}}), "\"");
-  });
-}
 
 }  // namespace
 
@@ -66,12 +46,8 @@ void SessionStateReporter::report_entry(std::string_view key, std::optional<std:
 
 void SessionStateReporter::report_statement(std::string_view name) {
   std::optional<std::string> value;
-  if (const Result<const WireStatementPointer*> pointer = portals_.get_statement(name)) {
-    const WireStatement& statement = ***pointer;
-    value = serialize(ReportedStatement{std::string(session_.get_statement_text(statement)), statement.parameter_types,
-                                        statement.columns, settings_.get_setting(kTimeZoneSetting)->value,
-                                        settings_.get_search_path()});
-  }
+  if (const Result<const WireStatementPointer*> pointer = portals_.get_statement(name))
+    value = session_.serialize_statement(***pointer);
   if (name.empty()) is_unnamed_statement_reported_ = value.has_value();
   report_entry(fmt::format("{}{}", kStatementKeyPrefix, name), std::move(value));
 }
@@ -118,36 +94,13 @@ Status SessionStateReporter::restore_settings(std::string_view value) {
   return make_error(ErrorCode::kInvalidAuthorization, "the session's role was renamed or dropped");
 }
 
-// A statement keeps the time zone of its literals. Each execution resolves its names again, so any search path that
-// gives it the same columns will do.
-Task<Result<WireStatementPointer>> SessionStateReporter::restore_statement(std::string_view value,
-                                                                           const PrepareFunction& prepare_statement) {
-  SIDEDB_CO_ASSIGN(const ReportedStatement reported, deserialize<ReportedStatement>(value));
-  std::vector<SearchPath> search_paths{reported.search_path};
-  if (reported.search_path != settings_.get_search_path()) search_paths.push_back(settings_.get_search_path());
-  for (const SearchPath& search_path : search_paths) {
-    if (reported.time_zone != settings_.get_setting(kTimeZoneSetting)->value)
-      SIDEDB_CO_TRY(settings_.set_value(kTimeZoneSetting, reported.time_zone, SettingScope::kTransaction));
-    if (search_path != settings_.get_search_path())
-      SIDEDB_CO_TRY(
-          settings_.set_value("search_path", format_quoted_search_path(search_path), SettingScope::kTransaction));
-    const Result<WireStatementPointer> statement = co_await prepare_statement(reported.sql, reported.parameter_types);
-    settings_.roll_back_changes();
-    if (statement && (*statement)->columns == reported.columns) co_return statement;
-  }
-  co_return WireStatementPointer();
-}
-
-Task<Status> SessionStateReporter::restore_state(const SessionStateEntries& state, PrepareFunction prepare_statement) {
+Task<Status> SessionStateReporter::restore_state(const SessionStateEntries& state) {
   if (const auto entry = state.find(kSettingsKey); entry != state.end()) SIDEDB_CO_TRY(restore_settings(entry->second));
   for (const auto& [key, value] : state) {
     if (!key.starts_with(kStatementKeyPrefix)) continue;
-    SIDEDB_CO_ASSIGN(WireStatementPointer statement, co_await restore_statement(value, prepare_statement));
-    if (statement) {
-      SIDEDB_CO_TRY(portals_.add_statement(key.substr(kStatementKeyPrefix.size()), std::move(statement)));
-    } else {
-      report_entry(key, std::nullopt);
-    }
+    if (is_time_slice_expired()) co_await yield_to_foreground();
+    SIDEDB_CO_ASSIGN(WireStatementPointer statement, session_.restore_statement(value));
+    SIDEDB_CO_TRY(portals_.add_statement(key.substr(kStatementKeyPrefix.size()), std::move(statement)));
   }
   std::ignore = portals_.take_changed_statement_names();
   is_unnamed_statement_reported_ = portals_.get_statement("").is_ok();

@@ -33,18 +33,12 @@ class SessionStateReporter {
   void report_changes_and_unnamed_statement();
   void record_unnamed_bind() { is_unnamed_statement_bound_ = true; }
 
-  using PrepareFunction =
-      std::function<Task<Result<WireStatementPointer>>(std::string_view sql, std::span<const TypeId> parameter_types)>;
-  // A statement that fails, or now has other result columns, is left out. A role or setting that fails is an error.
-  Task<Status> restore_state(const SessionStateEntries& state, PrepareFunction prepare_statement);
+  Task<Status> restore_state(const SessionStateEntries& state);
 
  private:
   void report_entry(std::string_view key, std::optional<std::string> value);
   void report_statement(std::string_view name);
   Status restore_settings(std::string_view value);
-  // Null if the statement is left out.
-  Task<Result<WireStatementPointer>> restore_statement(std::string_view value,
-                                                       const PrepareFunction& prepare_statement);
 
   std::string& output_;
   RestorableSession& session_;

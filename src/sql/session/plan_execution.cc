@@ -37,7 +37,8 @@ Result<SizedPlan> plan_again(SessionState& session, const SqlStatement& statemen
 }
 
 bool is_plan_current(SessionState& session, const SqlStatement& statement) {
-  return statement.search_path_hash == session.connection.get_settings().get_search_path_hash() &&
+  return statement.plan->root &&
+         statement.search_path_hash == session.connection.get_settings().get_search_path_hash() &&
          statement.plan->is_valid_for(*session.engine.get_catalog());
 }
 

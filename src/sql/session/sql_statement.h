@@ -9,6 +9,7 @@ namespace sidedb {
 struct SqlStatement : ParsedStatement {
   TimeZone time_zone;  // in which its literals are read, also when it is planned again
   // Null for a utility statement. After a schema change it is replaced by one with the same parameters and columns.
+  // That of a restored statement may have no root, and is then replaced at its first use.
   std::shared_ptr<const Plan> plan;
   // Once plan is replaced, a new preparation of the text could give other parameter types and columns.
   bool has_replaced_plan = false;

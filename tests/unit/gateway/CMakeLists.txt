@@ -1,0 +1,1 @@
+sidedb_add_test(gateway sidedb_gateway sidedb_simulator)
