@@ -89,8 +89,7 @@ Error QueryProcessor::fail_resumed_transaction(Error error) {
     // If the client's BEGIN has failed there too, its later requests have committed by themselves.
     if (!is_in_block) interrupted_.may_have_committed = true;
     error = interrupted_.may_have_committed ? make_unknown_outcome_error() : make_lost_transaction_error();
-  } else if (block_loss_ == BlockLoss::kUnreported ||
-             (block_loss_ == BlockLoss::kReported && error.code == ErrorCode::kInvalidSavepointSpecification)) {
+  } else if (block_loss_ == BlockLoss::kUnreported) {
     error = make_lost_transaction_error();
   }
   handler_.fail_transaction(error);
@@ -157,6 +156,7 @@ void QueryProcessor::enter_lost_block() {
 // suffice, because drivers discard those of their own statements.
 Status QueryProcessor::end_lost_block(const WireStatement& statement) {
   const StatementEffect effect = get_statement_effect(statement);
+  if (effect.clears_failure) block_loss_ = BlockLoss::kUnreported;  // the next statement reports the loss again
   if (effect.block == BlockEffect::kNone) return Ok{};
   block_loss_ = effect.is_chained ? BlockLoss::kReported : BlockLoss::kNone;
   if (effect.block != BlockEffect::kRollback) return make_lost_transaction_error();

@@ -85,8 +85,9 @@ def test_no_statement_of_a_lost_block_commits(cluster, connect):
         committed.execute("COMMIT")
     rolled_back.execute("ROLLBACK")
     for _ in range(2):
+        nested.execute("ROLLBACK TO inner_block")
         with pytest.raises(errors.SerializationFailure):
-            nested.execute("ROLLBACK TO inner_block")
+            nested.execute("INSERT INTO items VALUES (12)")
     nested.execute("ROLLBACK")
     for session in sessions:
         assert session.info.transaction_status == TransactionStatus.IDLE

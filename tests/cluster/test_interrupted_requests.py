@@ -121,7 +121,14 @@ INTERRUPTIONS = [
             *build_query("ROLLBACK TO nested"),
             *build_query("SAVEPOINT next"),
         ],
-        ["BEGIN", "SAVEPOINT", "T", "40001", "E", "40001", "E", "SAVEPOINT", "E"],
+        ["BEGIN", "SAVEPOINT", "T", "40001", "E", "ROLLBACK", "T", "SAVEPOINT", "T"],
+    ),
+    # TypeORM sends its ROLLBACK only if ROLLBACK TO has succeeded.
+    (
+        build_query("BEGIN; SAVEPOINT nested; SELECT 1 / 0"),
+        ["BEGIN", "SAVEPOINT", "22012", "E"],
+        build_query("ROLLBACK TO nested; RELEASE nested"),
+        ["ROLLBACK", "RELEASE", "T"],
     ),
     # JDBC with autosave.
     (
@@ -280,9 +287,11 @@ def test_a_lost_block_never_commits_and_leaves_no_state(cluster, connect):
     for _ in range(2):
         replace_primary(cluster, "switchover")
         for session in (nested, failed):
+            session.execute("ROLLBACK TO inner_block")
             with pytest.raises(errors.SerializationFailure):
-                session.execute("ROLLBACK TO inner_block")
+                session.execute(INSERT)
     for session in (nested, failed):
+        session.execute("ROLLBACK TO inner_block; RELEASE inner_block")
         with pytest.raises(errors.SerializationFailure):
             session.execute("COMMIT")
         assert session.execute("SELECT count(*) FROM items").fetchone() == (0,)

@@ -12,6 +12,7 @@ struct StatementEffect {
   bool is_chained = false;       // AND CHAIN
   bool is_repeatable = false;    // it affects only the session, so a new server may execute it again
   bool changes_session = false;  // once its transaction commits
+  bool clears_failure = false;   // ROLLBACK TO
 };
 using StatementEffects = std::vector<StatementEffect>;
 
@@ -24,8 +25,8 @@ class RestorableSession {
   virtual std::string_view find_unrestorable_state() = 0;
   // Whether the commit of the open transaction may add such state.
   virtual bool may_commit_unrestorable_state() const = 0;
-  // Rolls back any open transaction, and leaves a failed block without savepoints. In it, SAVEPOINT succeeds without
-  // effect, because psycopg cannot end a transaction in which that has failed.
+  // Rolls back any open transaction, and leaves a failed block without savepoints. In it, the commands on savepoints
+  // succeed without effect, because psycopg and TypeORM cannot end a transaction in which one has failed.
   virtual void enter_lost_block() = 0;
   virtual std::string_view get_statement_text(const WireStatement& statement) const = 0;
   // The input of restore_statement(). Call it under the settings with which statement was prepared.

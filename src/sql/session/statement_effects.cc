@@ -16,7 +16,10 @@ StatementEffect get_transaction_effect(const PgQuery__TransactionStmt& statement
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
       return {.block = BlockEffect::kRollback, .is_chained = statement.chain != 0, .is_repeatable = true};
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
       return {.is_repeatable = true};
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
+      return {.is_repeatable = true, .clears_failure = true};
     default:
       return {};
   }

@@ -10,6 +10,11 @@ bool is_begin(const PgQuery__TransactionStmt& statement) {
          statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START;
 }
 
+bool is_savepoint_command(const PgQuery__TransactionStmt& statement) {
+  return statement.kind >= PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT &&
+         statement.kind < PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_PREPARE;
+}
+
 bool recovers_from_failure(const PgQuery__TransactionStmt& statement) {
   return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
          statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
@@ -37,7 +42,7 @@ Status TransactionControl::check_statement_allowed(const ParseNode& statement) c
   if (state_ != State::kFailedBlock) return Ok{};
   if (statement.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT &&
       (recovers_from_failure(*statement.transaction_stmt) ||
-       (is_block_lost_ && statement.transaction_stmt->kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT)))
+       (is_block_lost_ && is_savepoint_command(*statement.transaction_stmt))))
     return Ok{};
   return make_failed_transaction_error();
 }
@@ -81,8 +86,7 @@ Task<Result<std::string_view>> TransactionControl::execute_statement(const PgQue
   if (statement.kind >= PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_PREPARE) {
     co_return make_unsupported_error("two-phase commit");
   }
-  if (statement.kind >= PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT)
-    co_return execute_savepoint_command(statement);
+  if (is_savepoint_command(statement)) co_return execute_savepoint_command(statement);
   if (is_begin(statement)) {
     SIDEDB_CO_TRY(begin_block(statement));
     co_return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN ? "BEGIN" : "START TRANSACTION";
@@ -133,6 +137,8 @@ Result<std::string_view> TransactionControl::execute_savepoint_command(const PgQ
     if (properties_.foreign_key_queue) savepoints_.back().foreign_keys = properties_.foreign_key_queue->get_mark();
     return "SAVEPOINT";
   }
+  if (is_block_lost_)
+    return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE ? "RELEASE" : "ROLLBACK";
   const auto newest = std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
   if (newest == savepoints_.rend()) {
     return make_error(ErrorCode::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist", name);
