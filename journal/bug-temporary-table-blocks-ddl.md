@@ -20,7 +20,8 @@ for a third transaction's DDL, which waited for the first one's table lock. Such
 **Rejected.** Rolling back a holder after another has waited for a second: two ordinary jobs with temporary tables would end each other. Holding the old lock only during
 each statement and the commit: a long `CREATE TEMP TABLE AS` would still block, and a commit would wait for a migration while it holds row locks.
 
-**Cost.** A rollback no longer frees its ids before the next failover. Two transactions that were serialized can now deadlock, if each has temporary objects and then
+**Cost.** Each open transaction applies its changes again after every other one's commit. Beside 2,000 tables, 600 transactions with a temporary table in 20 or 200
+sessions took 8.4 and 9.2 s of the primary's CPU time instead of 4.5 and 4.9 s, and about the same wall time (one run each, on a busy machine). A rollback no longer frees its ids before the next failover. Two transactions that were serialized can now deadlock, if each has temporary objects and then
 needs a mode that the other one blocks. The mode is decided for a session's whole schema, and each temporary view counts as dependent.
 
 **Still open.** DDL on permanent objects is serialized, and `DROP ROLE` waits for every transaction with temporary DDL.

@@ -287,6 +287,19 @@ def test_change_of_metadata_does_not_block_writers(sessions, change):
     assert run_simple_query(writer, f"{SHORT_TIMEOUT} UPDATE cells SET value = 0").sqlstate is None
 
 
+def test_materialized_view_is_readable_while_its_refresh_runs(sessions, executor):
+    holder, refresher, reader = sessions
+    refresher.execute("""CREATE MATERIALIZED VIEW copied_cells AS TABLE cells;
+                         CREATE UNIQUE INDEX ON copied_cells (id)""")
+    holder.execute("DELETE FROM cells WHERE id = 1")
+    holder.execute("BEGIN; LOCK cells")
+    pending = start_waiting_statement(executor, refresher, "REFRESH MATERIALIZED VIEW CONCURRENTLY copied_cells")
+    assert len(run_simple_query(reader, f"{SHORT_TIMEOUT} TABLE copied_cells").rows) == 2
+    holder.execute("COMMIT")
+    pending.result()
+    assert reader.execute("SELECT id FROM copied_cells WHERE id > 0").fetchall() == [(2,)]
+
+
 def test_concurrent_drop_of_an_index_reports_its_timeout(sessions):
     migrator, reader, _ = sessions
     reader.execute("BEGIN; TABLE parents")

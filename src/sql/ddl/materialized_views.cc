@@ -101,9 +101,9 @@ Task<Result<ExecutionResult>> create_materialized_view(DdlContext& context, cons
 }
 
 Task<Status> refresh_materialized_view(DdlContext& context, const PgQuery__RefreshMatViewStmt& statement) {
-  SIDEDB_CO_ASSIGN(
-      const CatalogRelation relation,
-      co_await context.lock_existing_relation(*statement.relation, /*is_optional=*/false, TableLockMode::kExclusive));
+  SIDEDB_CO_ASSIGN(const CatalogRelation relation,
+                   co_await context.lock_existing_relation(*statement.relation, /*is_optional=*/false,
+                                                           TableLockMode::kWriteExclusive));
   if (const Status status = check_materialized_view_type(relation, PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW); !status)
     co_return Error{ErrorCode::kFeatureNotSupported, status.get_error().message};
   Table table = *relation.table;
