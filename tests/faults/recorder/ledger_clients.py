@@ -136,6 +136,18 @@ def run_read(workload, connection, generator, endpoint):
         transaction.outcome = "committed"
 
 
+def read_beside_own_write(workload, connection, generator):
+    """The query must not see the row that its function updates, nor the later commit that this update may replace."""
+    update = f"history_update_row({generator.choice(HOT_ROW_IDS)}, 1, 1)"
+    condition = f"CASE WHEN id = {COUNTER_ID} THEN concat(pg_sleep(0.1), {update}) ELSE '' END IS NOT NULL"
+    with workload.record_transaction("primary", False) as transaction:
+        connection.execute_query("BEGIN")
+        query = f"{READ_QUERIES['table']} WHERE {condition}"
+        workload.history.append_record(read_ledger(workload, connection, "volatile function read", query))
+        connection.execute_query("ROLLBACK")
+        transaction.outcome = "committed"
+
+
 def rebuild_index(workload, connection, generator):
     with workload.record_transaction("primary", False) as transaction:
         connection.execute_query(f"DROP INDEX {generator.choice(['', 'CONCURRENTLY'])} IF EXISTS {LEDGER}_by_grade")

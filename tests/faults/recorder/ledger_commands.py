@@ -1,5 +1,6 @@
 """The ledger's clients that run `sidedb` commands: loads and their reverts, exports, and restores."""
 
+import contextlib
 import csv
 import json
 import shutil
@@ -9,7 +10,7 @@ from support.backups import SMALL_CLUSTER
 from support.cluster import run_cluster, wait_until
 from support.loading import write_csv
 
-from faults.history import LedgerRead, Violation
+from faults.history import LedgerRead, Position, Violation
 from faults.ledger import ROW_IDS, generate_row
 from faults.recorder.ledger_clients import RESOLUTION_TIMEOUT, record_write
 from faults.recorder.ledger_statements import AGGREGATE, COLUMNS, LEDGER, READ_QUERIES, convert_row, parse_rows
@@ -97,6 +98,18 @@ def read_exported_records(directory):
             yield from list(csv.reader(stream))[1:]
 
 
+def read_held_position(recorder, generator, position):
+    """A hold covers only the ledger and its index."""
+    name = generator.choice(["table", "index"])
+    with recorder.workload.record_transaction("hold", False) as transaction, recorder.connect("scan") as connection:
+        connection.execute_query(f"SET sidedb.snapshot_lsn = {position.lsn}")
+        rows = parse_rows(connection.execute_query(READ_QUERIES[name]))
+        transaction.outcome = "committed"
+    recorder.workload.history.append_record(
+        LedgerRead(f"held {name}", position.start, position.end, rows, position.lsn)
+    )
+
+
 def run_exports(recorder, generator):
     """A whole export, and then exports of the changes, each of which is applied to the rows so far."""
     workload, rows_by_id, options = recorder.workload, {}, []
@@ -113,10 +126,7 @@ def run_exports(recorder, generator):
         shutil.rmtree(directory)
         if workload.stop_event.wait(generator.uniform(0, 3)):
             return
-        with recorder.connect("scan") as connection:
-            connection.execute_query(f"SET sidedb.snapshot_lsn = {lsn}")
-            rows = parse_rows(connection.execute_query(READ_QUERIES["table"]))
-        workload.history.append_record(LedgerRead("scan at the position of an export", start, end, rows, lsn))
+        read_held_position(recorder, generator, Position(lsn, start, end))
 
 
 def read_position(recorder):
@@ -127,6 +137,26 @@ def read_position(recorder):
     read = LedgerRead("scan", start, recorder.workload.get_time(), parse_rows(result), int(result[0][1]))
     recorder.workload.history.append_record(read)
     return read
+
+
+def run_hold(recorder, generator):
+    """Reads the position of a hold, or those of its window, long after the history without a hold has ended."""
+    workload, has_window = recorder.workload, generator.random() < 0.4
+    name, start = f"{workload.label_prefix}-{next(workload.writer_ids)}", workload.get_time()
+    arguments = [f"--table={LEDGER}", "--expires=5m", *["--window=5m"] * has_window, name]
+    result = recorder.cluster.run_command("holds create", "--json", *arguments, check=False)
+    if result.returncode:
+        return
+    positions = [Position(json.loads(result.stdout)["lsn"], start, workload.get_time())]
+    for _ in range(generator.randint(5, 30)):
+        if workload.stop_event.wait(generator.uniform(0, 1)):
+            break
+        with contextlib.suppress(SqlError):
+            if has_window:
+                read = read_position(recorder)
+                positions.append(Position(read.lsn, read.start, read.end))
+            read_held_position(recorder, generator, generator.choice(positions))
+    recorder.cluster.run_command("holds release", name, check=False)
 
 
 def is_archived(recorder, lsn):

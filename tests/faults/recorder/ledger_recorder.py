@@ -16,6 +16,7 @@ OPTIONAL_CLIENTS = {
     "copies": [(ledger_clients.run_copy, 1.5), (ledger_clients.refresh_view, 6)],
     "reverts": [(ledger_commands.run_load_and_reverts, 4)],
     "exports": [(ledger_commands.run_exports, 3)],
+    "holds": [(ledger_commands.run_hold, 8)],
     "backups": [(ledger_commands.restore_table, 4)],
 }
 
@@ -55,6 +56,7 @@ class LedgerRecorder(Recorder):
             *[(ledger_clients.run_transaction, self.urls[name], 20, 0.15) for name in self.primary_endpoints] * 2,
             *(make_reader("primary", self.urls[name]) for name in self.primary_endpoints),
             make_reader("scan", self.urls["scan"]),
+            (ledger_clients.read_beside_own_write, self.urls["primary"], 20, 1),
             (ledger_clients.rebuild_index, self.urls["primary"], 20, 20),
             *(make_client(*client) for kind in self.client_kinds for client in OPTIONAL_CLIENTS[kind]),
         ]
