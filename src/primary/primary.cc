@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log_client/settings_follower.h"
 #include "page_client/read_coalescer.h"
 #include "pgwire/endpoint_credentials.h"
 #include "pgwire/error_counts.h"
@@ -77,6 +78,8 @@ class Primary final : public PrimaryNode {
     get_environment().dedicate_cores(sql_loops);
 
     log_ = co_await role_coordinator_.win_election();
+    // The next poll may be a second away, and values such as replica_count have lasting effects.
+    adopt_setting_overrides(cluster_, log_->get_initial_catalog()->settings);
     engine_.emplace(config_.settings, *log_, cluster_, [this](RoutingCatalogSource source) {
       return PageClient::create(cluster_, std::move(source), &read_coalescer_);
     });

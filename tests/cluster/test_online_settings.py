@@ -119,3 +119,20 @@ def test_the_replica_count_of_a_table_changes_online(cluster):
         wait_until(lambda: count_extra_replicas(cluster) == 0, "the third replicas are dropped")
     assert run_settings(cluster, "get", "replica_count", "--table=rates")["replica_count"] == 2
     assert_scan_finds_price(cluster, 4)
+
+
+def test_the_first_statement_after_a_restart_has_the_logged_value(create_cluster):
+    cluster = create_cluster("--page-servers=3", "--standbys=0", "--loaders=0", "--scan-workers=0")
+    names = [node["name"] for node in cluster.get_status()["nodes"]]
+    for replica_count in 3, 1, 3:
+        run_settings(cluster, "set", f"replica_count={replica_count}")
+        cluster.stop()
+        for name in sorted(names, key=lambda name: name == "log-3"):
+            cluster.start_node(name)
+        wait_until(
+            lambda: cluster.get_node("primary-1")["state"] == "up" and cluster.list_nodes("primary"),
+            "the primary is active",
+        )
+        with cluster.connect_primary() as connection:
+            connection.execute("DROP TABLE IF EXISTS ports; CREATE TABLE ports (id int PRIMARY KEY)")
+        assert run_settings(cluster, "get", "--table=ports", "replica_count")["replica_count"] == replica_count
