@@ -159,6 +159,9 @@ Each patch was applied and built by hand, and run with the commands of `run.sh`.
 The round for the last bug killed the late log node first. The primary then sent one more write, to the damaged node
 alone, so the damage hit no commit. It now kills the primary first.
 
+`run.sh` ran whole on 1cbd6cfc with the history checker, and on 11fbc7d3 with the simulator. Each of the nine bugs was found by at least one of them.
+The checker found all seven that name a rule, six with seed 1 and one with seed 3. The simulator found eight. It **misses the inserted row in an empty range** in all its 314 runs, so `run.sh --simulation` exits with 1.
+
 ## Review of the changed tests
 
 | Change since 3262d73 | Verdict |
