@@ -35,7 +35,7 @@ class OrderSearch:
         self.nodes = {Node(State(), frozenset()): {}}
         self.running_reads = {}  # the rows, by index
         self.committing_writes = {}  # by index
-        self.visited_states = set()  # by the latest call of end_operation()
+        self.compared_rows = {}  # by index of a running read, the rows of each state that it was compared with
 
     def select_statement_rows(self, index, state):
         write = self.operations[index]
@@ -49,11 +49,13 @@ class OrderSearch:
         self.committing_writes[index] = self.operations[index]
 
     def start_read(self, index):
-        self.running_reads[index] = frozenset(self.operations[index].rows)
+        self.running_reads[index], self.compared_rows[index] = frozenset(self.operations[index].rows), set()
         self.nodes = {self.create_node(n.state, n.included_indexes): values for n, values in self.nodes.items()}
 
     def create_node(self, state, included_indexes):
         """A read changes nothing, so it is included as soon as it matches."""
+        for compared_rows in self.compared_rows.values():
+            compared_rows.add(state.rows)
         return Node(state, included_indexes | {i for i, rows in self.running_reads.items() if rows == state.rows})
 
     def list_successors(self, node, selections):
@@ -72,18 +74,18 @@ class OrderSearch:
         nodes_by_count = collections.defaultdict(dict)
         for node, selections in self.nodes.items():
             nodes_by_count[len(node.included_indexes)][node] = selections
-        self.nodes, self.visited_states = {}, set()
+        self.nodes = {}
         while nodes_by_count:
             for node, selections in nodes_by_count.pop(min(nodes_by_count)).items():
-                self.visited_states.add(node.state)
                 if index in node.included_indexes or is_optional:
                     other_selections = {i: values for i, values in selections.items() if i != index}
                     add_node(self.nodes, Node(node.state, node.included_indexes - {index}), other_selections)
                 if index not in node.included_indexes:
                     for successor, next_selections in self.list_successors(node, selections):
                         add_node(nodes_by_count[len(successor.included_indexes)], successor, next_selections)
-        self.running_reads.pop(index, None)
-        self.committing_writes.pop(index, None)
+        if self.nodes:
+            for running_operations in self.running_reads, self.compared_rows, self.committing_writes:
+                running_operations.pop(index, None)
 
     def list_steps(self):
         """Returns (time, method, index of the operation) in the order of time."""
@@ -113,12 +115,11 @@ def describe_difference(rows, expected_rows):
     )
 
 
-def describe_failure(operation, states):
-    """states are those that were possible at the end of operation."""
+def describe_failure(operation, compared_rows):
     if isinstance(operation, LedgerWrite):
         return Violation("no order of ledger writes", f"no possible state explains the result of {operation}")
     rows = frozenset(operation.rows)
-    nearest_rows = min((state.rows for state in states), key=lambda state_rows: len(state_rows ^ rows))
+    nearest_rows = min(compared_rows, key=lambda state_rows: len(state_rows ^ rows))
     difference = describe_difference(rows, nearest_rows)
     return Violation("wrong ledger rows", f"{describe_operation(operation)} has {difference} for the nearest state")
 
@@ -129,7 +130,7 @@ def check_order(operations, violations):
     for _, run_step, index in search.list_steps():
         run_step(index)
         if not search.nodes:
-            violations.append(describe_failure(operations[index], search.visited_states))
+            violations.append(describe_failure(operations[index], search.compared_rows.get(index)))
             return
 
 
