@@ -2,6 +2,50 @@
 
 The authors of these checks wrote none of the code that they checked. All ran on one heavily loaded 32-core machine.
 
+## Large statements, routines, reverts, exports and restores under faults
+
+A model tester added the ledger to the history checker ([design](ledger-checker.md)), and later wrote the fixes of findings 1 and 3, which have had no second review.
+
+| | Bug | State |
+| --- | --- | --- |
+| 1 | `CREATE INDEX` beside a join of its table ended the primary | [Fixed](bug-index-created-during-planning.md) |
+| 2 | `keep-newer` skipped a row that a large write had left out | See [its entry](bug-keep-newer-skips-excluded-row.md) |
+| 3 | A restarted primary ignored `settings set`, so a load could not be reverted | [Fixed](bug-primary-starts-without-stored-settings.md) |
+
+### Ledger histories
+
+`SIDEDB_TEST_SETTINGS=disable_isolation=1 PYTHONPATH=tests python -m faults DIRECTORY --seed SEED --duration 150 --ledger`. The setting keeps the busy machine from starving bulk work.
+Operations and large statements include those that failed. The kinds of clients grew during the runs, and `holds` exists from seed 18 on.
+
+| Commit | Seeds and modes | Faults | Operations | Large statements | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1cbd6cfc | 3, 4, 5, 8, 15 | 282 | 33,797 | 2,695 | No violation |
+| 1cbd6cfc | 6 `--maintenance`, 7 `--outdated-file`, 17 `--namespaces` | 153 | 16,192 | 1,217 | No violation |
+| 1cbd6cfc | 10 `--outdated-file`, 13 `--namespaces`, 14 `--upgrade`; only `reverts exports backups` | 351 | 15,870 | 0 | No violation |
+| 1cbd6cfc | 9 `--namespaces` | 14 | 2,265 | 203 | **Failed**, finding 1 |
+| 1cbd6cfc | 11 | 70 | 6,976 | 572 | **Failed**, finding 2 |
+| 1cbd6cfc with fix 1 | 19 | 43 | 4,512 | 383 | **Failed**, finding 3 |
+| f138d9d4 | 20, 21 `--maintenance` | 141 | 18,780 | 1,327 | No violation |
+
+On release 405b6710, seed 3 found a large `UPDATE` whose row count no order explains, and seed 18 a query that saw part of a later commit after its function's write. Seed 16 ended with
+the refused revert of finding 3, and seed 12 passed. The known bugs of that release in exports, backups and reverts need types, DDL or concurrent commands that the ledger lacks, so only
+the falsified histories of `test_checker.py` show that those checks can fail.
+
+### Probes
+
+Neither is in the repository.
+
+- **Interleavings**, on 1cbd6cfc: 526 random schemas with unique, partial and expression indexes, foreign keys, checks and generated columns. 2,011 large writes committed after short transactions
+  on their rows, and each result was compared with PostgreSQL 17. None was wrong. Three large inserts got `23505` for a key that another session had inserted and deleted again.
+- **Schema changes**, on f138d9d4 with and without fix 3: 5 minutes of DDL beside transfers, large updates and readers, partly with exports and 14 restores. No wrong sum or row. One export exited with 1 and
+  "table with id N does not exist", although a retry would succeed, and two large updates got `55P03` beside an index build.
+
+### Not covered
+
+- Large statements at the default row budget, with parameters, `MERGE` or the simple protocol, or on tables with foreign keys, under faults.
+- `restore --time`, a restore in place, Parquet exports and S3. `replace-table` loads and reverts of several loads.
+- Latency, memory, lost unsynced writes and stopped clocks.
+
 ## Release 0.4.0
 
 **The last commit checked is dcb69be7.** Fault histories found no violation. Combining two features found three bugs that stored wrong data, and all three are fixed.

@@ -478,6 +478,13 @@ def test_keep_newer_keeps_the_rows_of_a_large_write():
         assert list_ledger_rules(*records, make_ledger_read(9, *rows)) == ["wrong ledger rows"]
 
 
+@pytest.mark.parametrize(("extract_start", "expected_rules"), [(3, []), (1, ["wrong load refusal"])])
+def test_keep_newer_is_refused_only_for_an_extract_during_a_large_write(extract_start, expected_rules):
+    extract = make_ledger_write(8, "extract", extract_start, extract_start + 0.5)
+    load = make_ledger_write(10, "delete load", 7, 8, is_keep_newer=True, outcome="aborted", sqlstate="exit 1")
+    assert list_ledger_rules(extract, make_statement(), load) == expected_rules
+
+
 def test_an_export_or_a_restore_has_the_rows_of_its_position():
     deletion, scan = make_change(2, (FIRST, None)), make_ledger_read(2, SECOND, THIRD, lsn=20)
     for rows, lsn, expected_rules in (

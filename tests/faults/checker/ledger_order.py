@@ -154,6 +154,15 @@ def check_positions(reads, violations):
             violations.append(Violation("wrong snapshot", f"{message} for {first_read.source} at LSN {read.lsn}"))
 
 
+def check_refusals(writes, violations):
+    """A keep-newer load may be refused only if its extract was taken during a large UPDATE or DELETE that committed."""
+    statements = [w for w in writes if w.kind in STATEMENT_KINDS and w.kind != "insert" and w.outcome != "aborted"]
+    for load in (write for write in writes if write.is_keep_newer and write.sqlstate):
+        extract = max((w for w in writes if w.kind == "extract" and w.id < load.id), key=lambda write: write.id)
+        if not any(write.start <= extract.end and extract.commit_start <= write.end for write in statements):
+            violations.append(Violation("wrong load refusal", f"{describe_operation(load)}: {load.error_message}"))
+
+
 def check_ledger(records, violations):
     writes, reads = select_records(records, LedgerWrite), select_records(records, LedgerRead)
     for write in writes:
@@ -162,6 +171,7 @@ def check_ledger(records, violations):
     for read in reads:
         if len(set(read.rows)) != len(read.rows):
             violations.append(Violation("surplus row", f"{describe_operation(read)} has a row twice"))
+    check_refusals(writes, violations)
     check_copies(writes, reads, violations)
     check_positions(reads, violations)
     effective_writes = [write for write in writes if write.outcome != "aborted" and write.kind != "copy"]

@@ -20,6 +20,8 @@ from faults.recorder.sql_connection import SqlError
 # By mode, the indexes in COLUMNS of an input file's columns.
 LOAD_COLUMNS = {"upsert": (0, 1, 2, 3), "update": (0, 3), "delete": (0,)}
 RETRYABLE_EXIT_CODE = 75
+# The checker decides whether it had a reason.
+KEEP_NEWER_REFUSAL = "a large write"
 # A timeline ends when too much log or too many loads wait for the archiver.
 RESTORE_REFUSAL = "does not have LSN"
 
@@ -56,7 +58,9 @@ def publish_write(recorder, write, subcommand, *arguments):
     write.outcome = "unknown"
     result = repeat_command(recorder.cluster, subcommand, *arguments)
     write.outcome, write.end = "aborted" if result.returncode else "committed", recorder.workload.get_time()
-    if result.returncode:
+    if result.returncode and write.is_keep_newer and KEEP_NEWER_REFUSAL in result.stderr:
+        write.sqlstate, write.error_message = f"exit {result.returncode}", result.stderr
+    elif result.returncode:
         report_refusal(recorder, result)
 
 
