@@ -274,10 +274,11 @@ def test_statement_succeeds_after_the_migration_that_it_needs(sessions, executor
     assert pending.result().rowcount == 2
 
 
-def test_statement_with_a_new_column_waits_for_its_migration(sessions):
+@pytest.mark.parametrize("statement", ["UPDATE cells SET note = ''", "DO 'BEGIN PERFORM note FROM cells; END'"])
+def test_statement_with_a_new_column_waits_for_its_migration(sessions, statement):
     migrator, writer, _ = sessions
     migrator.execute("BEGIN; ALTER TABLE cells ADD note text")
-    assert run_simple_query(writer, f"{SHORT_TIMEOUT} UPDATE cells SET note = ''").sqlstate == "55P03"
+    assert run_simple_query(writer, f"{SHORT_TIMEOUT} {statement}").sqlstate == "55P03"
 
 
 @pytest.mark.parametrize("change", ["INDEX cells_pkey RENAME TO cells_key", "TABLE cells ALTER id SET STATISTICS 1"])

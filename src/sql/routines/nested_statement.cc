@@ -13,6 +13,7 @@
 #include "sql/session/notification_statements.h"
 #include "sql/session/plan_execution.h"
 #include "sql/session/statement_size.h"
+#include "sql/session/uncommitted_ddl.h"
 #include "sql/stack_limit.h"
 
 namespace sidedb {
@@ -155,7 +156,13 @@ Task<Result<NestedStatement::Execution>> NestedStatement::begin_execution(CallFr
   Execution execution;
   do {
     frame.update_row_types();
-    SIDEDB_CO_ASSIGN(execution, find_or_bind_plan(frame));
+    Result<Execution> bound = find_or_bind_plan(frame);
+    if (!bound && may_result_from_ddl(bound.get_error())) {
+      SIDEDB_CO_TRY(co_await lock_named_relations(session, *tree_));
+      frame.update_row_types();
+      bound = find_or_bind_plan(frame);
+    }
+    SIDEDB_CO_ASSIGN(execution, std::move(bound));
     if (execution.bound->plan->locks.empty()) break;
     const LockTimeoutScope timeout(session);
     SIDEDB_CO_TRY(co_await lock_relations(session.engine, *execution.bound->plan));

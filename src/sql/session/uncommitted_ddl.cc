@@ -23,13 +23,17 @@ const PgQuery__RangeVar* find_relation_name(const ParseNode& node) {
   }
 }
 
-Result<std::vector<MapId>> list_lock_ids(const SessionState& session, std::string_view sql) {
+Result<std::shared_ptr<const ParseTree>> parse_again(const SessionState& session, std::string_view sql) {
   const Computation computation(session.control);
-  SIDEDB_ASSIGN(const auto tree, ParseTree::parse(sql));
+  return ParseTree::parse(sql);
+}
+
+std::vector<MapId> list_lock_ids(const SessionState& session, const ParseTree& tree) {
+  const Computation computation(session.control);
   const SearchPath& search_path = session.connection.get_settings().get_search_path();
   std::set<std::pair<std::string, std::string>> names;
-  for (size_t i = 0; i < tree->get_statement_count(); ++i) {
-    visit_nodes(tree->get_statement(i), [&](const ParseNode& node) {
+  for (size_t i = 0; i < tree.get_statement_count(); ++i) {
+    visit_nodes(tree.get_statement(i), [&](const ParseNode& node) {
       if (const PgQuery__RangeVar* name = find_relation_name(node)) names.emplace(name->schemaname, name->relname);
     });
   }
@@ -51,12 +55,17 @@ bool may_result_from_ddl(const Error& error) {
   return sqlstate.starts_with("42") || sqlstate.starts_with("22");
 }
 
-Task<Status> lock_named_relations(SessionState& session, std::string_view sql) {
-  SIDEDB_CO_ASSIGN(const std::vector<MapId> lock_ids, list_lock_ids(session, sql));
+Task<Status> lock_named_relations(SessionState& session, const ParseTree& tree) {
+  const std::vector<MapId> lock_ids = list_lock_ids(session, tree);
   const LockTimeoutScope timeout(session);
   for (const MapId lock_id : lock_ids)
     SIDEDB_CO_TRY(co_await session.engine.lock_table(lock_id, TableLockMode::kAccessShare));
   co_return Ok{};
+}
+
+Task<Status> lock_named_relations(SessionState& session, std::string_view sql) {
+  SIDEDB_CO_ASSIGN(const auto tree, parse_again(session, sql));
+  co_return co_await lock_named_relations(session, *tree);
 }
 
 }  // namespace sidedb

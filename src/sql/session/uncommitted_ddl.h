@@ -2,11 +2,13 @@
 #pragma once
 
 #include "sql/executor/execution_context.h"
+#include "sql/parser/parse_tree.h"
 
 namespace sidedb {
 
 bool may_result_from_ddl(const Error& error);
-// Locks the tables and views that sql names, as a query does.
+// These lock the tables and views that a statement names, as a query does.
+Task<Status> lock_named_relations(SessionState& session, const ParseTree& tree);
 Task<Status> lock_named_relations(SessionState& session, std::string_view sql);
 
 }  // namespace sidedb
