@@ -16,6 +16,6 @@ to end at the next commit, and the times before that commit still gave the old s
 **Rejected.** Choosing the pass that is not a jump at a change of the primary. An idle primary shows times without writing a record, so such
 a jump can hide a time that the user has really read.
 
-**Cost.** Those times need `--lsn`. Steps that 405b6710 archived are not in the head, and are not noticed.
+**Cost.** Those times need `--lsn`. Steps that 405b6710 archived have [a fix of their own](bug-restore-time-in-released-archive.md).
 
 **Test.** `test_time_that_the_clock_has_repeated_is_refused` in `tests/faults/test_archive_faults.py`.

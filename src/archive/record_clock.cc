@@ -32,6 +32,35 @@ Result<Lsn> find_lsn_at_time(const Timeline& timeline, Lsn begin_lsn, Lsn end_ls
   return lsn;
 }
 
+// The heads of release 405b6710 list no steps, so this reads the rest of its log after the time. That log lacks the
+// record that marks a step, which may therefore have happened at any time since the clock first passed the given one.
+Result<std::optional<ClockStep>> find_unlisted_step(const Timeline& timeline, const TimelineHead& head,
+                                                    int64_t unix_microseconds) {
+  const Lsn listed_lsn = head.segments.empty() ? head.last.lsn : head.segments.front().begin_lsn;
+  if (listed_lsn <= head.first.lsn) return std::nullopt;
+  SIDEDB_ASSIGN(Lsn lsn, find_lsn_at_time(timeline, head.first.lsn, listed_lsn, unix_microseconds));
+  SIDEDB_ASSIGN(const std::vector<ChunkName> chunks, timeline.list_chunks());
+  std::optional<int64_t> first_later_time;
+  const auto is_step = [&](int64_t time) {
+    return first_later_time && time > 0 && *first_later_time - time > kMinimumStepMicroseconds;
+  };
+  while (lsn < head.last.lsn) {
+    SIDEDB_ASSIGN(const ChunkName name, timeline.find_chunk_after(chunks, lsn));
+    SIDEDB_ASSIGN(const LogChunk chunk, timeline.archive.read_value<LogChunk>(timeline.format_name(name)));
+    for (const ArchivedRecord& record : chunk.records) {
+      if (record.lsn <= lsn || record.lsn > head.last.lsn) continue;
+      const int64_t time = record.unix_microseconds;
+      if (is_step(time))
+        return ClockStep{Lsn(record.lsn.value - 1), *first_later_time, std::min(time, unix_microseconds)};
+      if (record.lsn > listed_lsn) return std::nullopt;
+      if (!first_later_time && time > unix_microseconds) first_later_time = time;
+    }
+    lsn = chunk.end_lsn;
+  }
+  if (!is_step(head.last.unix_microseconds)) return std::nullopt;
+  return ClockStep{head.last.lsn, *first_later_time, unix_microseconds};
+}
+
 }  // namespace
 
 void add_record_time(RecordClock& clock, Lsn lsn, int64_t time) {
@@ -49,7 +78,9 @@ void add_record_time(RecordClock& clock, Lsn lsn, int64_t time) {
 }
 
 Status check_time_is_unambiguous(const Timeline& timeline, const TimelineHead& head, int64_t unix_microseconds) {
-  const std::vector<ClockStep>& steps = head.clock.steps;
+  std::vector<ClockStep> steps = head.clock.steps;
+  SIDEDB_ASSIGN(const std::optional<ClockStep> unlisted_step, find_unlisted_step(timeline, head, unix_microseconds));
+  if (unlisted_step) steps.insert(steps.begin(), *unlisted_step);
   const auto repeating = std::ranges::find_if(steps, [&](const ClockStep& step) {
     return step.time_after <= unix_microseconds && unix_microseconds < step.time_before;
   });

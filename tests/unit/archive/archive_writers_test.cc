@@ -83,6 +83,32 @@ TEST_F(ArchiveWritersTest, LateCheckpointKeepsTheLayersOfItsRepetition) {
   });
 }
 
+// Such a head has no segments and no steps.
+TEST_F(ArchiveWritersTest, TimeThatTheClockRepeatedUnderAnEarlierReleaseIsRefused) {
+  run_in_environment([&] {
+    constexpr int64_t kSecond = 1'000'000;
+    const ArchivePosition first = write_base().position;
+    const auto write_records = [&](Lsn begin_lsn, std::vector<ArchivedRecord> records, int64_t last_time) {
+      const Lsn end_lsn = records.back().lsn;
+      ASSERT_TRUE(timeline_.archive.write_value(timeline_.format_name(ChunkName{begin_lsn, end_lsn}),
+                                                LogChunk{begin_lsn, end_lsn, std::move(records)}));
+      ASSERT_TRUE(timeline_.write_head({first, {end_lsn, last_time}}));
+    };
+    const auto find_hint = [&](int64_t time) {
+      const auto timeline = find_timeline(timeline_.archive, {.unix_microseconds = time});
+      return timeline ? "no error" : timeline.get_error().hint;
+    };
+    write_records(Lsn(50), {{Lsn(60), 10 * kSecond}, {Lsn(70), 3600 * kSecond}}, 20 * kSecond);
+    EXPECT_THAT(find_hint(15 * kSecond), testing::HasSubstr("at LSN 60 and at LSN 70."));
+    write_records(Lsn(70), {{Lsn(80), 30 * kSecond}, {Lsn(90), 50 * kSecond}, {Lsn(99), 3700 * kSecond}},
+                  3800 * kSecond);
+    EXPECT_EQ(find_hint(5 * kSecond), "no error");
+    EXPECT_THAT(find_hint(15 * kSecond), testing::HasSubstr("at LSN 60 and at LSN 79."));
+    EXPECT_THAT(find_hint(40 * kSecond), testing::HasSubstr("at LSN 60 and at LSN 80."));
+    EXPECT_EQ(find_hint(3650 * kSecond), "no error");
+  });
+}
+
 TEST_F(ArchiveWritersTest, OneOfSeveralClustersClaimsTheArchive) {
   std::atomic<int> owner_count = 0;
   {
