@@ -4,6 +4,8 @@
 #include <cstring>
 #include <numeric>
 
+#include "protocol/spill_errors.h"
+
 namespace sidedb {
 namespace {
 
@@ -40,8 +42,10 @@ Result<FileExtent> SpillFile::append(std::string_view bytes) {
 Status SpillFile::flush() {
   SIDEDB_ASSIGN(const uint64_t free_bytes, directory_.file_system.get_free_bytes(directory_.path));
   if (free_bytes < directory_.reserved_disk_bytes) {
-    return make_error(ErrorCode::kDiskFull, "spill directory {} has {} bytes free; reserved_disk_bytes is {}",
-                      directory_.path, free_bytes, directory_.reserved_disk_bytes);
+    return add_reason(
+        make_error(ErrorCode::kDiskFull, "spill directory {} has {} bytes free; reserved_disk_bytes is {}",
+                   directory_.path, free_bytes, directory_.reserved_disk_bytes),
+        kSpillDiskFull);
   }
   if (buffered_bytes_ == 0) return Ok{};
   const size_t padded_bytes = round_up_to_block(buffered_bytes_);

@@ -8,6 +8,7 @@
 #include "duckdb_adapter/nan_handling.h"
 #include "duckdb_adapter/planning_guard.h"
 #include "duckdb_adapter/query_connection.h"
+#include "duckdb_adapter/query_resources.h"
 #include "duckdb_adapter/result_encoder.h"
 #include "duckdb_adapter/translation/query_translator.h"
 #include "duckdb_adapter/type_mapping.h"
@@ -37,6 +38,7 @@ class DuckdbQuery final : public Query {
 
   Result<EncodedRows> fetch_rows(const DataRowEncoder& encoder, uint64_t row_limit) override {
     return connection_.run_call([&]() -> Result<EncodedRows> {
+      mark_query_as_streaming(connection_.get_context());
       EncodedRows rows = result_encoder_.fetch_rows(encoder, row_limit, [this] { return read_next_chunk(); });
       if (stages_.root_queues->is_complete()) {
         for (const std::shared_ptr<DecimalScan>& scan : stages_.decimal_scans) scan->has_started = true;

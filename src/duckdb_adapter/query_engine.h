@@ -28,6 +28,8 @@ constexpr std::string_view kTimeZoneRules = "the rules of TimeZone";
 
 // With kOutOfMemory: the blocks that all running queries have pinned fill memory_bytes.
 constexpr ErrorReason kBuffersExhausted{"evict_blocks"};
+// With kOutOfMemory, instead of kBuffersExhausted: other queries pin much of the memory.
+constexpr ErrorReason kBuffersContended{"share_buffers"};
 // With kOutOfMemory: the query holds aggregate states that cannot spill. See QueryRequest::spills_aggregate_inputs.
 constexpr ErrorReason kAggregateStatesTooLarge{"reserve_state_memory"};
 

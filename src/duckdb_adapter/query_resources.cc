@@ -13,7 +13,9 @@
 #include <duckdb/storage/standard_buffer_manager.hpp>
 
 #include "duckdb_adapter/errors.h"
+#include "protocol/spill_errors.h"
 #include "runtime/bulk_pacing.h"
+#include "runtime/crash_reporting.h"
 #include "runtime/file_system.h"
 #include "runtime/memory_account.h"
 #include "runtime/memory_pressure.h"
@@ -88,6 +90,7 @@ struct QueryUsage {
   std::atomic<uint64_t> small_block_bytes = 0;
   std::atomic<uint64_t> state_bytes = 0;  // see reserve_state_memory()
   std::atomic<bool> has_excess_small_blocks = false;
+  std::atomic<bool> is_streaming = false;
   ManagedBlocks managed_blocks;
 };
 using UsagePointer = std::shared_ptr<QueryUsage>;
@@ -199,6 +202,13 @@ class BlockLedger {
     const uint64_t owned_bytes = get_owned_bytes(owner);
     const std::scoped_lock lock(mutex_);
     return find_largest_query().second > 2 * owned_bytes;
+  }
+
+  // Whether the running queries other than owner hold more than a quarter of memory_bytes.
+  bool is_contended(const UsagePointer& owner) {
+    return get_running_bytes() > get_owned_bytes(owner) -
+                                     std::min<uint64_t>(get_owned_bytes(owner), owner->transferred_bytes) +
+                                     memory_bytes_ / 4;
   }
 
   // What the total limit leaves for the blocks of running queries.
@@ -390,8 +400,20 @@ struct LedgerBufferPool final : duckdb::BufferPool {
                              duckdb::unique_ptr<duckdb::FileBuffer>* /*reusable_buffer*/) override {
     limit_bytes += ledger->transferred_bytes;
     EvictionResult result = evict_to_limit(tag, size_bytes, limit_bytes);
-    if (result.success || !ledger->has_much_larger_query(get_current_usage())) return result;
-    return evict_to_limit(tag, size_bytes, limit_bytes + kOverdraftBytes);
+    if (result.success) return result;
+    const UsagePointer usage = get_current_usage();
+    const bool is_contended = usage && ledger->is_contended(usage);
+    const bool has_priority = is_contended && usage->is_streaming;
+    if (has_priority || ledger->has_much_larger_query(usage)) {
+      EvictionResult overdraft = evict_to_limit(tag, size_bytes, limit_bytes + kOverdraftBytes);
+      if (overdraft.success) return overdraft;
+    }
+    if (!is_contended) return result;
+    Error error =
+        make_error(ErrorCode::kOutOfMemory, "other queries use the buffers of the scan worker; its memory_bytes is {}",
+                   GetMaxMemory());
+    error.hint = "Retry the statement.";
+    throw_error(add_reason(std::move(error), kBuffersContended));
   }
 
   EvictionResult evict_to_limit(duckdb::MemoryTag tag, duckdb::idx_t size_bytes, duckdb::idx_t limit_bytes) {
@@ -415,6 +437,8 @@ class TaskObserver final : public duckdb::ClientContextState {
     usage_->interrupt = nullptr;
   }
 
+  void mark_as_streaming() { usage_->is_streaming = true; }
+
   // Calls must not overlap.
   uint64_t transfer_memory(std::shared_ptr<BlockLedger> ledger, uint64_t maximum_bytes) {
     ledger_ = std::move(ledger);
@@ -427,6 +451,7 @@ class TaskObserver final : public duckdb::ClientContextState {
   }
 
   void OnTaskStart(duckdb::ClientContext& context) override {
+    install_signal_stack();  // DuckDB starts threads of its own
     set_pause_interrupt(&context.interrupted);
     running_tasks.push_back(usage_);
     if (class_state_ != nullptr && !is_paced_thread()) library_job.emplace(*class_state_, *executor_);
@@ -458,9 +483,11 @@ class SpillFileSystem final : public duckdb::LocalFileSystem {
     const uint64_t overdraft_bytes = is_small_query ? std::min(kOverdraftBytes, reserved_disk_bytes_ / 8) : 0;
     const uint64_t free_bytes = get_or_throw(get_system_file_system().get_free_bytes(directory_));
     if (free_bytes + overdraft_bytes < reserved_disk_bytes_ + size_bytes) {
-      throw_error(make_error(ErrorCode::kDiskFull,
-                             "the query cannot spill: directory {} has {} bytes free; reserved_disk_bytes is {}",
-                             directory_, free_bytes, reserved_disk_bytes_));
+      throw_error(
+          add_reason(make_error(ErrorCode::kDiskFull,
+                                "the query cannot spill: directory {} has {} bytes free; reserved_disk_bytes is {}",
+                                directory_, free_bytes, reserved_disk_bytes_),
+                     kSpillDiskFull));
     }
     const auto write = [&] {
       return catch_errors([&]() -> Status {
@@ -523,6 +550,10 @@ void track_query_resources(duckdb::ClientContext& context, QueryInterrupter inte
   context.config.spills_early = spills_early;
   context.registered_state->Insert(kObserverKey,
                                    duckdb::make_shared_ptr<TaskObserver>(context, std::move(interrupt), spills_early));
+}
+
+void mark_query_as_streaming(duckdb::ClientContext& context) {
+  context.registered_state->Get<TaskObserver>(kObserverKey)->mark_as_streaming();
 }
 
 void stop_query_interrupts(duckdb::ClientContext& context) {

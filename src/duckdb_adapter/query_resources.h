@@ -19,6 +19,8 @@ void enforce_memory_limit(duckdb::DatabaseInstance& database);
 using QueryInterrupter = std::function<void(const Error& error)>;
 // Call it for each connection that runs a query. Any thread may call interrupt, until stop_query_interrupts() returns.
 void track_query_resources(duckdb::ClientContext& context, QueryInterrupter interrupt, bool spills_early);
+// The query of a tracked connection returns rows, so it cannot start again. It gets memory before those that can.
+void mark_query_as_streaming(duckdb::ClientContext& context);
 void stop_query_interrupts(duckdb::ClientContext& context);
 // Counts size_bytes of aggregate states like a block of the query whose task runs on this thread, until the result is
 // destroyed. Throws at the memory limit. Outside a task it counts nothing.

@@ -9,7 +9,9 @@ namespace {
 // In the order of DistributionMode.
 constexpr std::string_view kDistributionModes[] = {"off", "auto", "always"};
 constexpr Duration kShortCallDuration = 200ms;
+// Beside them, a query starts again until the queue timeout if other queries have taken the memory.
 constexpr size_t kMaximumMemoryRetryCount = 3;
+constexpr Duration kContentionRetryDelay = 200ms;
 
 // kInsufficientResources after the queue timeout.
 Task<Result<Semaphore::Permit>> wait_for_thread(Semaphore& threads, Duration timeout) {
@@ -125,31 +127,40 @@ Task<Result<std::unique_ptr<RunningQuery>>> start_query(QueryContext& context, S
   const auto start = [&](Query& running) { return running.start(statement.parameter_types, parameters); };
   std::unique_ptr<RunningQuery> query = create_query(context, request);
   Status status = co_await run_query_call(context, *query, start);
-  if (status.has_error(ErrorCode::kOutOfMemory) &&
-      (statement.has_collecting_aggregate || has_reason(status.get_error(), kAggregateStatesTooLarge))) {
-    request.dispatcher = nullptr;
-    request.spills_aggregate_inputs = true;
-    query = create_query(context, request);
-    const Status retry_status = co_await run_query_call(context, *query, start);
-    if (retry_status.has_error(ErrorCode::kFeatureNotSupported)) co_return status.get_error();
-    status = retry_status;
-  }
-  // Each query that spills pins some buffers, and which one finds none left is chance. Those that did start again one
-  // at a time, so that fewer run at once. A query that ran alone may have had a join that left too little for a
-  // grouping.
+  const ScanServices& services = context.services;
+  const TimePoint deadline = get_monotonic_time() + services.queue_timeout;
   Semaphore::Permit turn;
-  for (size_t count = 0; count < kMaximumMemoryRetryCount; ++count) {
-    const bool is_alone =
-        context.services.metrics.active_queries == 1 && context.services.fragments.metrics.active_fragments == 0;
-    if (status || !has_reason(status.get_error(), kBuffersExhausted) || (is_alone && count > 0)) break;
-    request.spills_early = true;
+  for (size_t retry_count = 0; status.has_error(ErrorCode::kOutOfMemory);) {
+    const Error error = status.get_error();
+    const bool starts_sorting = !request.spills_aggregate_inputs &&
+                                (statement.has_collecting_aggregate || has_reason(error, kAggregateStatesTooLarge));
+    const bool is_contended = has_reason(error, kBuffersContended);
+    const bool is_alone = services.metrics.active_queries == 1 && services.fragments.metrics.active_fragments == 0;
     query.reset();
-    if (!turn) {
-      SIDEDB_CO_ASSIGN(turn, co_await context.run_interruptibly(
-                                 wait_for_thread(context.services.memory_retry, context.services.queue_timeout)));
+    if (starts_sorting) {
+      request.dispatcher = nullptr;
+      request.spills_aggregate_inputs = true;
+    } else {
+      // Each query that spills pins some buffers, and which one finds none left is chance. Those that did start again
+      // one at a time, so that fewer run at once. A query that ran alone may have had a join that left too little for
+      // a grouping.
+      if (is_contended && request.spills_early && get_monotonic_time() < deadline) {
+        turn = {};
+        co_await sleep_for(kContentionRetryDelay);
+      } else {
+        if (!is_contended && !has_reason(error, kBuffersExhausted)) break;
+        if (retry_count >= (is_alone && !is_contended ? 1 : kMaximumMemoryRetryCount)) break;
+        ++retry_count;
+      }
+      request.spills_early = true;
+      if (!turn) {
+        SIDEDB_CO_ASSIGN(
+            turn, co_await context.run_interruptibly(wait_for_thread(services.memory_retry, services.queue_timeout)));
+      }
     }
     query = create_query(context, request);
     status = co_await run_query_call(context, *query, start);
+    if (starts_sorting && status.has_error(ErrorCode::kFeatureNotSupported)) co_return error;
   }
   SIDEDB_CO_TRY(status);
   co_return query;

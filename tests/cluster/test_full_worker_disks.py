@@ -69,6 +69,25 @@ def test_status_names_each_node_below_its_reserve(create_cluster):
     )
 
 
+def test_large_update_succeeds_beside_a_full_scan_worker(create_cluster):
+    row_count = 20_000
+    cluster = create_cluster(*OPTIONS, "--loaders=1", "--scan-workers=2")
+    reserve_whole_disk(cluster, "scan-1")
+    update = "UPDATE items SET n = n + 1"
+    options = "-c sidedb.statement_row_budget=1000"
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE items (id int PRIMARY KEY, n int)")
+        primary.execute(f"INSERT INTO items SELECT generate_series(1, {row_count}), 0")
+    with cluster.connect_primary(options=options) as primary:
+        for _ in range(2 * RUN_COUNT):
+            assert primary.execute(update).rowcount == row_count
+    reserve_whole_disk(cluster, "scan-2")
+    with cluster.connect_primary(options=options) as primary:
+        with pytest.raises(errors.DiskFull, match="reserved_disk_bytes"):
+            primary.execute(update)
+        assert primary.execute("SELECT min(n), max(n) FROM items").fetchone() == (2 * RUN_COUNT,) * 2
+
+
 @pytest.mark.parametrize("coordinator", ["scan-1", "scan-2"])
 def test_distributed_query_succeeds_beside_a_full_worker(create_cluster, coordinator):
     row_count = 60_000

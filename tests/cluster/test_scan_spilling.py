@@ -56,9 +56,6 @@ def test_several_large_distinct_aggregates_spill(create_cluster, thread_count):
         assert scan.execute(f"SELECT count(*), min(n), max(n) FROM ({groups}) g").fetchone() == (1_800_000, 2, 2)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=errors.OutOfMemory, reason="rarely, other queries take the memory at each retry"
-)
 def test_concurrent_groupings_spill(create_cluster):
     settings = ["thread_count=2", f"memory_bytes={128 << 20}", "scan_queue_timeout_ms=600000"]
     cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.{setting}" for setting in settings])
@@ -72,7 +69,6 @@ def test_concurrent_groupings_spill(create_cluster):
         assert list(pool.map(count_groups, range(12))) == [(500_000,)] * 12
 
 
-@pytest.mark.xfail(strict=False, raises=errors.OutOfMemory, reason="a query that has sent rows cannot start again")
 def test_concurrent_sorts_stream_their_rows(create_cluster):
     settings = ["thread_count=2", f"memory_bytes={128 << 20}", "scan_queue_timeout_ms=600000"]
     cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.{setting}" for setting in settings])

@@ -5,6 +5,7 @@
 #include "primary/offload/publish_wait.h"
 #include "primary/publish/load_corrector.h"
 #include "primary/session.h"
+#include "protocol/spill_errors.h"
 #include "runtime/detachable_section.h"
 
 namespace sidedb {
@@ -192,12 +193,16 @@ Status SessionOffload::check_may_wait() const {
 template <typename Request>
 Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request& request,
                                                                          WorkerConnection& connection) {
-  const auto workers = session_.shared_.bulk_ddl_client->get_cluster().list_active_nodes(Role::kScanWorker);
-  std::string failure = "the cluster has none";
+  // A statement that fits on no disk must not fill each of them in turn.
+  constexpr size_t kMaximumFullWorkerCount = 3;
+  auto workers = session_.shared_.bulk_ddl_client->get_cluster().list_active_nodes(Role::kScanWorker);
+  Error failure{ErrorCode::kUnavailable, "the cluster has none"};
+  size_t full_worker_count = 0;
   CrashedWorkers crashed_workers;
-  const uint64_t first_index = get_environment().draw_random() >> 1;
-  for (size_t i = 0; i < workers.size(); ++i) {
-    const NodeConfig& worker = *workers[(first_index + i) % workers.size()];
+  for (size_t i = 0; i < workers.size() && full_worker_count < kMaximumFullWorkerCount; ++i) {
+    // In random order, because neighbors often share a machine and its disk.
+    std::swap(workers[i], workers[i + get_environment().draw_random() % (workers.size() - i)]);
+    const NodeConfig& worker = *workers[i];
     request.statement_id = connection.emplace(worker).get_id();
     // A failed worker may still have its label open. Without a PublishQueryLoad, that load can only abort.
     if constexpr (std::is_same_v<Request, PrepareQueryLoad>) {
@@ -205,10 +210,17 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
       if (corrector_) session_.shared_.load_correctors.set_label(corrector_, request.label);
     }
     auto result = co_await wait_for_worker(*connection, connection->start_call(request), &crashed_workers);
-    if (result || !is_node_failure(result.get_error())) co_return result;
-    failure = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);
+    if (result) co_return result;
+    if (has_reason(result.get_error(), kSpillDiskFull)) {
+      ++full_worker_count;
+      failure = result.get_error();
+    } else if (!is_node_failure(result.get_error())) {
+      co_return result;
+    } else if (full_worker_count == 0) {
+      failure.message = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);
+    }
   }
-  co_return Error{ErrorCode::kUnavailable, std::move(failure)};
+  co_return failure;
 }
 
 template <typename Response>
