@@ -13,3 +13,6 @@ checkpoint, deletes first if not even the head fits, and shortens earlier timeli
 first stays full, since the alternative is to delete the only backup.
 
 **Test.** `test_full_volume_expires_its_objects` in `tests/faults/test_archive_faults.py`.
+
+**Still open.** `test_volume_without_room_for_a_checkpoint_expires_its_log` is expected to fail. A padding object that the archiver deletes for
+a checkpoint was considered and not built. It frees nothing if the log has only new rows, and replaced rows of older layers go only after a full layer, which needs the table's size.

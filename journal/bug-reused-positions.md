@@ -53,3 +53,4 @@ starts would stay below 2^53. Scaling it by the time since the last record does 
 **Cost.** A new catalog change and two catalog fields. LSNs are large after a restore. A scan that pins a skipped position reads the state before the skip, while that history lasts.
 
 **Tests.** `test_reused_positions.py` and `test_positions_of_other_logs.py` in `tests/faults`.
+`test_a_position_after_a_volume_snapshot_overwrites_nothing_without_accept_data_loss` is expected to fail.

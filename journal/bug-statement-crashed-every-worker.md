@@ -19,8 +19,9 @@ ends by the same signal 3 s later. Meanwhile its status has the age of the crash
 
 Only the last was built. Its first draft had a flag instead of the age. A statement that arrived during those 3 s would then have been blamed for two crashes that preceded it.
 
-**Not distinguished.** The kernel's out-of-memory killer sends `SIGKILL`, which counts as an ordinary fault. So do a stack overflow on one of DuckDB's own threads, which have no
-signal stack, and a crash of the status thread. The first fragments of a query start on all workers at once, so a defect that every row meets still ends them all. The primary does
+**Not distinguished.** The kernel's out-of-memory killer sends `SIGKILL`, which counts as an ordinary fault. So does a crash of the status thread.
+A limit on kills would also fail a long statement during a rolling restart, so `test_statement_that_gets_each_of_its_workers_killed_leaves_one` is expected to fail.
+DuckDB's own threads at first had no signal stack. They now get one at their first task, which has no test. The first fragments of a query start on all workers at once, so a defect that every row meets still ends them all. The primary does
 not add the crashes that a coordinator has counted to its own. A statement that runs beside the guilty one on both workers fails too.
 
 **Cost.** A crashed worker's clients lose their connections 3 s later, and so does its restart. Its callers go on after about 1 s instead of at once. A coordinator sends two status

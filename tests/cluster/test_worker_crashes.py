@@ -8,6 +8,7 @@ from signal import SIGABRT, SIGKILL
 
 import pytest
 from support.cluster import run_cluster, wait_until
+from support.known_bugs import check_result, mark_known_bug
 from support.sql_results import run_simple_query
 
 WORKER_COUNT = 4
@@ -121,3 +122,21 @@ def test_fragments_start_again_unless_two_workers_crashed(cluster, signal_number
                 wait_until(lambda: count_abandoned_fragments(cluster) >= expected_count, "their fragments start again")
                 connection.cancel()
             check_outcome(future.result(timeout=60), expected_sqlstate)
+
+
+@mark_known_bug("a kill for lack of memory looks like any other kill")
+def test_statement_that_gets_each_of_its_workers_killed_leaves_one(cluster):
+    killed_workers = set()
+    with (
+        cluster.connect_primary(options="-c sidedb.statement_row_budget=100") as connection,
+        start_statement(connection, OFFLOADED_QUERY) as future,
+    ):
+
+        def kill_worker_unless_done():
+            for process_id in list_workers(cluster, "active_queries") - killed_workers:
+                killed_workers.add(process_id)
+                signal_worker(process_id, SIGKILL)
+            return future.done()
+
+        wait_until(kill_worker_unless_done, "the statement has failed")
+    check_result(len(killed_workers) < WORKER_COUNT, True)

@@ -9,6 +9,7 @@ from support.cluster import SIDEDB, run_program, wait_until
 from faults.test_archive_faults import (
     assert_backup_recovers,
     list_log_objects,
+    mount_archive,
     needs_namespaces,
     publish_load_without_loader,
     read_backup_status,
@@ -43,7 +44,12 @@ def test_volume_that_is_set_back_to_before_an_image_gets_a_new_timeline(create_c
     for _ in range(2):
         heads = read_heads(source)
         wait_until(lambda heads=heads: read_heads(source) != heads, "the archiver has written a head")
-    earlier_archive = shutil.copytree(source.archive_path, tmp_path / "earlier", ignore=shutil.ignore_patterns(".*"))
+    # The heads go first, so that the copy has every object that they refer to.
+    earlier_archive = tmp_path / "earlier"
+    shutil.copytree(source.archive_path / "heads", earlier_archive / "heads", ignore=shutil.ignore_patterns(".*"))
+    shutil.copytree(
+        source.archive_path, earlier_archive, ignore=shutil.ignore_patterns(".*", "heads"), dirs_exist_ok=True
+    )
     source.start_node("loader-1")
     wait_until(lambda: read_backup_status(source)["pending_images"] == 0, "the load's rows are archived")
     if stops_cluster:
@@ -51,8 +57,7 @@ def test_volume_that_is_set_back_to_before_an_image_gets_a_new_timeline(create_c
     source.archive_path.rename(tmp_path / "later")
     if not stops_cluster:
         wait_until(lambda: read_backup_status(source).get("error"), "the archiver misses its volume")
-    shutil.rmtree(source.archive_path, ignore_errors=True)  # a write that was under way may have created it again
-    earlier_archive.rename(source.archive_path)
+    mount_archive(source, earlier_archive)
     if stops_cluster:
         source.start()
     assert_backup_recovers(source)

@@ -21,6 +21,7 @@ from support.backups import (
     wait_until_restorable,
 )
 from support.cluster import REPOSITORY, SIDEDB, Cluster, run_cluster, run_program, wait_until
+from support.known_bugs import check_result, mark_known_bug
 
 from faults.injector.namespaces import can_create_namespaces
 from faults.test_accepted_loss import lose_log_majority, start_cluster_without_log_3, wait_for_equal_logs
@@ -198,8 +199,18 @@ def unmount_archive(cluster):
     insert_item(cluster)
     wait_until(lambda: is_check_failing(cluster), "the archiver has recorded its error")
     yield directory
-    shutil.rmtree(cluster.archive_path, ignore_errors=True)  # a write may have passed its first check
-    directory.rename(cluster.archive_path)
+    mount_archive(cluster, directory)
+
+
+def mount_archive(cluster, directory):
+    """A write that has passed its first check can create the archive's path again at any time."""
+
+    def try_to_replace_archive():
+        shutil.rmtree(cluster.archive_path, ignore_errors=True)
+        with contextlib.suppress(OSError):
+            return directory.rename(cluster.archive_path)
+
+    wait_until(try_to_replace_archive, "the directory has replaced the archive's path")
 
 
 def test_archiver_waits_for_an_unmounted_volume(source):
@@ -349,6 +360,36 @@ def expire_objects_of_full_volume(directory):
         wait_until(lambda: "No space" in read_backup_status(source).get("error", ""), "the volume is full")
         source.run_command("backup start", "--to", source.url, "--retention=1s", check=False)
         assert_backup_recovers(source)
+
+
+def expire_objects_without_room_for_a_checkpoint(directory):
+    """Needs a mount namespace of its own. Writes the later size of the archive's log to the file `log_bytes`."""
+    volume = directory / "volume"
+    run_program("mount", "--mkdir", "--types=tmpfs", "--options=size=3m", "tmpfs", volume)
+    with run_cluster(directory / "source", *SMALL_CLUSTER) as source:
+        start_backup(source, volume)
+        for _ in range(2):
+            execute_sql(source, f"UPDATE items SET v = '{os.urandom(500_000).hex()}'")
+        wait_until_restorable(source)
+        # It leaves room for a head, but not for the layer with that row.
+        (volume / "filler").write_bytes(bytes(shutil.disk_usage(volume).free - 100_000))
+        source.run_command("backup start", "--to", source.url, "--retention=1s", check=False)
+        wait_until(
+            lambda: "No space" in read_backup_status(source).get("error", "") or count_log_bytes(source) < 500_000,
+            "a checkpoint has failed, or the log has expired",
+        )
+        (directory / "log_bytes").write_text(str(count_log_bytes(source)))
+
+
+def count_log_bytes(cluster):
+    return sum(path.stat().st_size for path in cluster.archive_path.glob("log/*/[0-9]*"))
+
+
+@needs_namespaces
+@mark_known_bug("the log expires only up to a checkpoint")
+def test_volume_without_room_for_a_checkpoint_expires_its_log(tmp_path):
+    run_in_namespace("--mount", expire_objects_without_room_for_a_checkpoint, tmp_path)
+    check_result(int((tmp_path / "log_bytes").read_text()) < 500_000, True)
 
 
 def run_in_namespace(option, function, directory):

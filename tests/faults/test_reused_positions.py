@@ -14,6 +14,7 @@ from support.backups import (
     wait_until_restorable,
 )
 from support.cluster import wait_until
+from support.known_bugs import check_result, mark_known_bug
 
 from faults.scenario import wait_for_recovery
 from faults.test_accepted_loss import OLD_ROWS, assert_table_rows, lose_log_majority, start_cluster_without_log_3
@@ -64,21 +65,34 @@ def test_a_position_of_lost_commits_is_refused(create_cluster):
     assert_table_rows(cluster, "t", ROWS_WITH_KEPT_COMMITS)
 
 
-def test_a_position_after_a_volume_snapshot_is_refused_after_its_restore(create_cluster, tmp_path):
-    cluster = create_small_cluster(create_cluster)
+def restore_volume_snapshot_after_commits(cluster, snapshot_directory):
+    """Returns the last position before the restore."""
     cluster.stop()
-    shutil.copytree(cluster.directory / "data", tmp_path / "snapshot")
+    shutil.copytree(cluster.directory / "data", snapshot_directory)
     cluster.start()
     grow_log(cluster, 5)
     lost_lsn = read_current_lsn(cluster)
     cluster.stop()
     shutil.rmtree(cluster.directory / "data")
-    shutil.move(tmp_path / "snapshot", cluster.directory / "data")
+    shutil.move(snapshot_directory, cluster.directory / "data")
     cluster.start()
+    return lost_lsn
+
+
+def test_a_position_after_a_volume_snapshot_is_refused_after_its_restore(create_cluster, tmp_path):
+    cluster = create_small_cluster(create_cluster)
+    lost_lsn = restore_volume_snapshot_after_commits(cluster, tmp_path / "snapshot")
     cluster.run_command("log accept-data-loss")
     result = load_extract_after_commits(cluster, lost_lsn)
     assert result.returncode == 1 and "lost or restored" in result.stderr
     assert_table_rows(cluster, "t", ROWS_WITH_KEPT_COMMITS)
+
+
+@mark_known_bug("no node can tell that all directories were restored")
+def test_a_position_after_a_volume_snapshot_overwrites_nothing_without_accept_data_loss(create_cluster, tmp_path):
+    cluster = create_small_cluster(create_cluster)
+    load_extract_after_commits(cluster, restore_volume_snapshot_after_commits(cluster, tmp_path / "snapshot"))
+    check_result(query_rows(cluster, "SELECT k, v FROM t WHERE k <= 2"), [(1, -1)])
 
 
 @pytest.mark.parametrize("has_source_skipped", [False, True])
