@@ -3,7 +3,6 @@
 namespace sidedb {
 namespace {
 
-constexpr Duration kDrainTimeout = 50ms;
 constexpr Duration kPollInterval = 1ms;
 
 }  // namespace
@@ -16,9 +15,9 @@ Task<TransactionGate::Permit> TransactionGate::acquire_permit() {
   }
 }
 
-Task<bool> TransactionGate::drain_and_close(bool is_forced) {
+Task<bool> TransactionGate::drain_and_close(Duration timeout, bool is_forced) {
   state_ = State::kDraining;
-  const TimePoint deadline = get_monotonic_time() + kDrainTimeout;
+  const TimePoint deadline = get_monotonic_time() + timeout;
   bool is_drained = count_open_transactions() == 0;
   while (!is_drained && get_monotonic_time() < deadline) {
     co_await sleep_for(kPollInterval);

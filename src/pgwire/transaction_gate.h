@@ -32,9 +32,9 @@ class TransactionGate {
   // These show when the long transactions have ended, without delaying any other.
   void mark_open_transactions() { generation_ ^= 1; }
   bool has_marked_transactions() const { return permit_counts_[generation_ ^ 1] > 0; }
-  // Briefly delays new transactions. Closes the gate for good if the open ones end meanwhile, or if is_forced.
-  // Otherwise it opens the gate again and returns false.
-  Task<bool> drain_and_close(bool is_forced);
+  // Delays new transactions for up to timeout. Closes the gate for good if the open ones end meanwhile, or if
+  // is_forced. Otherwise it opens the gate again and returns false.
+  Task<bool> drain_and_close(Duration timeout, bool is_forced);
 
  private:
   enum class State : uint8_t { kOpen, kDraining, kClosed };

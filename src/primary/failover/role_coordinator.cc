@@ -16,6 +16,9 @@ constexpr Duration kSuccessorTimeout = 3s;
 constexpr Duration kTransferPollInterval = 10ms;
 // An attempt to drain delays new transactions, so a failed one is not repeated at once.
 constexpr Duration kDrainRetryInterval = 200ms;
+// The timeout of a drain doubles with each attempt, until it outlasts the transactions that keep overlapping.
+constexpr Duration kInitialDrainTimeout = 50ms;
+constexpr Duration kMaximumDrainTimeout = 1s;
 constexpr Duration kSessionCloseTimeout = 1s;
 
 }  // namespace
@@ -141,6 +144,7 @@ Task<Result<SwitchoverResult>> RoleCoordinator::transfer_role(RoleTransfer trans
   RpcChannel& channel = channels_.get_channel(successor->get_rpc_address());
   const TakeOver request{transfer.stall_transfer_count};
   TransactionGate& gate = wire_server_.get_gate();
+  Duration drain_timeout = kInitialDrainTimeout;
   for (const TimePoint deadline = get_monotonic_time() + grace_period;; co_await sleep_for(kDrainRetryInterval)) {
     gate.mark_open_transactions();
     while (gate.has_marked_transactions() && get_monotonic_time() < deadline && !is_canceled()) {
@@ -153,7 +157,8 @@ Task<Result<SwitchoverResult>> RoleCoordinator::transfer_role(RoleTransfer trans
     // The successor cannot win yet. This shows that it still runs.
     if (transfer.requires_contact) SIDEDB_CO_TRY(co_await channel.call(request, kPeerRequestTimeout));
     const bool is_forced = get_monotonic_time() >= deadline;
-    if (co_await gate.drain_and_close(is_forced)) break;
+    if (co_await gate.drain_and_close(drain_timeout, is_forced)) break;
+    drain_timeout = std::min(2 * drain_timeout, kMaximumDrainTimeout);
   }
   SwitchoverResult result{config_.name, transfer.successor, gate.count_open_transactions()};
   std::string reason = fmt::format("the primary's role passes to {}, because {}", transfer.successor, transfer.reason);
