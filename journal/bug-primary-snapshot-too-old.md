@@ -9,3 +9,4 @@ An equal pause of the page servers or of the log nodes does not cause it. The si
 from the primary, but follows the log, keep every version until its disk is full.
 
 **Test.** `test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows`. Its variant that permits no error is expected to fail, as it does with release 0.2.0.
+It passed now and then, because it waited only for the horizon, and the versions go with the next merge. It now waits for that too, and the failure is strict.

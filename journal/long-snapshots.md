@@ -32,7 +32,7 @@ new positions, and scans shorter than that (15 s) change nothing in compaction.
 | --- | --- |
 | Scan worker, index sweep, a load's conflict check | Exact positions |
 | Primary | Each session's snapshot, and everything from the commit position on |
-| A session that reads after its snapshot: constraint checks, index builds, serializable validation | Everything from that read until its snapshot ends |
+| A session that reads after its snapshot: constraint checks, index builds, serializable validation | Everything from that read until its snapshot ends or the session is idle |
 | A cache miss of the primary | None. It is repeated at a newer position if refused. |
 | Replica copy | None. It pins files, and inherits the peer's gaps. |
 | Deferred run | Compaction opens no gap from its base position on |

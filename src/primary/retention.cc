@@ -201,8 +201,11 @@ Task<> Retention::renew_read_lease() {
   range_begin = std::min(range_begin, checkers_.get_checked_lsn());
   std::vector<Lsn> snapshots;
   shared_.owners.visit_owners([&](const LockOwner& owner) {
-    if (const Lsn snapshot = owner.get_snapshot()) snapshots.push_back(snapshot);
     if (const Lsn history_begin = owner.get_history_begin()) range_begin = std::min(range_begin, history_begin);
+    if (const Lsn snapshot = owner.get_snapshot()) {
+      snapshots.push_back(snapshot);
+      owner.append_other_snapshots(snapshots);
+    }
   });
   RenewReadLease lease = make_lease_request(lease_holder_, std::move(snapshots), range_begin);
   auto responses = co_await loop_.page_client->renew_read_lease(lease, kProgressTimeout);

@@ -102,6 +102,13 @@ void Session::begin_statement() {
   if (has_transaction_snapshot(isolation_level_)) transaction_.observe_lsn(snapshot_);
 }
 
+void Session::release_later_history() {
+  if (!owner_.get_history_begin()) return;
+  std::vector<Lsn> snapshots = views_ ? views_->list_snapshots() : std::vector<Lsn>();
+  if (snapshot_) snapshots.push_back(snapshot_);
+  owner_.replace_history_by(std::move(snapshots));
+}
+
 void Session::set_result_dependency(ResultDependency dependency) {
   if (dependency == ResultDependency::kAnyRow || has_transaction_snapshot(isolation_level_)) return;
   may_show_writes_ = false;

@@ -29,6 +29,7 @@ class Session final : public EngineSession {
   void begin_transaction() override;
   void set_isolation_level(IsolationLevel level) override;
   void begin_statement() override;
+  void release_later_history() override;
   void set_result_dependency(ResultDependency dependency) override;
   std::shared_ptr<StatementView> retain_statement_view() override;
   Status enter_statement_view(StatementView* view) override;

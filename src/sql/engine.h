@@ -253,6 +253,8 @@ class EngineSession : public ReadAccess, public WriteAccess, public LockAccess, 
   virtual void set_isolation_level(IsolationLevel level) = 0;
   // Takes the snapshot: only for the first statement if has_transaction_snapshot().
   virtual void begin_statement() = 0;
+  // Call it only between statements. The transaction then keeps only its snapshots readable, and no later position.
+  virtual void release_later_history() {}
   // Optional, after a statement has succeeded. The reply then does not wait for commits that the result does not show.
   virtual void set_result_dependency(ResultDependency /*dependency*/) {}
   // For a statement that must not see the writes that follow. Its view stays readable while the result exists, until

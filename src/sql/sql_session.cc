@@ -125,6 +125,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
 
   void release_outdated_state() override {
     engine_->release_outdated_catalog();
+    engine_->release_later_history();
     get_connection().get_settings().update_access(engine_->get_cluster_catalog()->access);
   }
 

@@ -8,7 +8,20 @@ void LockOwner::end_transaction() {
   commit_lsn_.store(Lsn(), std::memory_order_release);
   snapshot_.store(Lsn(), std::memory_order_release);
   release_history();
+  if (!other_snapshots_.empty()) replace_history_by({});
   transaction_count_.store(transaction_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+}
+
+void LockOwner::replace_history_by(std::vector<Lsn> snapshots) {
+  std::erase(snapshots, Lsn());
+  const std::scoped_lock lock(mutex_);
+  other_snapshots_.swap(snapshots);
+  history_begin_.store(Lsn(), std::memory_order_release);
+}
+
+void LockOwner::append_other_snapshots(std::vector<Lsn>& snapshots) const {
+  const std::scoped_lock lock(mutex_);
+  snapshots.insert(snapshots.end(), other_snapshots_.begin(), other_snapshots_.end());
 }
 
 bool LockOwner::add_weak_lock_if(WeakTableLock weak_lock, absl::FunctionRef<bool()> is_allowed) {

@@ -45,13 +45,17 @@ class LockOwner {
   Lsn get_snapshot() const { return snapshot_.load(); }
   void set_snapshot(Lsn snapshot) { snapshot_.store(snapshot); }
   // The read lease covers the snapshot, and every position from this one on unless it is zero.
-  Lsn get_history_begin() const { return history_begin_.load(std::memory_order_relaxed); }
+  Lsn get_history_begin() const { return history_begin_.load(std::memory_order_acquire); }
   // Own loop. Precedes a read at lsn, a recent position other than the snapshot. Returns lsn.
   Lsn retain_history_from(Lsn lsn) {
     if (!get_history_begin()) history_begin_.store(lsn, std::memory_order_relaxed);
     return lsn;
   }
   void release_history() { history_begin_.store(Lsn(), std::memory_order_relaxed); }
+  // Own loop. As release_history(), but the lease covers snapshots until the next call or the transaction's end.
+  void replace_history_by(std::vector<Lsn> snapshots);
+  // Appends those snapshots. Call it after get_history_begin(), so that one of the two covers each.
+  void append_other_snapshots(std::vector<Lsn>& snapshots) const;
   // Nonzero from the append of the commit record until end_transaction().
   Lsn get_commit_lsn() const { return commit_lsn_.load(std::memory_order_acquire); }
   void set_commit_lsn(Lsn lsn) { commit_lsn_.store(lsn, std::memory_order_release); }
@@ -95,6 +99,7 @@ class LockOwner {
   mutable SpinningMutex mutex_;
   Error interrupt_error_;
   WeakLockList weak_locks_;
+  std::vector<Lsn> other_snapshots_;
 };
 
 using LockOwnerPointer = std::shared_ptr<LockOwner>;

@@ -25,7 +25,7 @@ LoadCorrector::LoadCorrector(SharedState& shared, std::unique_ptr<RowRecheck> re
       snapshot_lsn_(snapshot_lsn),
       history_owner_(shared.owners.create_owner()),
       collected_lsn_(snapshot_lsn) {
-  history_owner_->retain_history_from(snapshot_lsn);
+  history_owner_->set_snapshot(snapshot_lsn);
 }
 
 Lsn LoadCorrector::collect_commits() {

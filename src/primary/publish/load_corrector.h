@@ -21,7 +21,7 @@ class LoadCorrector {
  public:
   // The commits after snapshot_lsn have not been dropped.
   LoadCorrector(SharedState& shared, std::unique_ptr<RowRecheck> recheck, Lsn snapshot_lsn);
-  ~LoadCorrector() { history_owner_->release_history(); }
+  ~LoadCorrector() { history_owner_->set_snapshot(Lsn()); }
 
   // Thread-safe.
   Lsn get_snapshot_lsn() const { return snapshot_lsn_; }
@@ -77,7 +77,7 @@ class LoadCorrector {
   SharedState& shared_;
   const std::unique_ptr<RowRecheck> recheck_;
   const Lsn snapshot_lsn_;
-  const LockOwnerPointer history_owner_;  // keeps the rows and the key changes since the snapshot
+  const LockOwnerPointer history_owner_;  // keeps the snapshot's rows, and the key changes since
   Lsn collected_lsn_;
   Semaphore probe_mutex_{1};
   LoadId probed_load_;

@@ -67,6 +67,15 @@ bool StatementViews::has_retained_snapshot() {
   return !views_.empty() || !scopes_.empty();
 }
 
+std::vector<Lsn> StatementViews::list_snapshots() const {
+  std::vector<Lsn> snapshots;
+  for (const std::shared_ptr<View>& view : views_) {
+    if (!is_closed(view)) snapshots.push_back(view->snapshot);
+  }
+  for (const Scope& scope : scopes_) snapshots.push_back(scope.outer_snapshot);
+  return snapshots;
+}
+
 StatementViews::ViewList::iterator StatementViews::remove_view(ViewList::iterator view) {
   View* const older_view = view == views_.begin() ? nullptr : std::prev(view)->get();
   size_t entry_count = 0;

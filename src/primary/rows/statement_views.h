@@ -24,6 +24,8 @@ class StatementViews {
   std::shared_ptr<StatementView> create_view(uint32_t last_object_id);
   // Whether a statement will return to an earlier snapshot.
   bool has_retained_snapshot();
+  // Those to which a statement may return.
+  std::vector<Lsn> list_snapshots() const;
   // As EngineSession::enter_statement_view(). False if view belongs to another transaction.
   bool try_enter_view(StatementView* view);
   void leave_view();
