@@ -10,7 +10,8 @@
 
 **Rejected.** An expiry, which would fill the disk with the same copy again and again.
 
-**Limit.** While that table exists, smaller shards do not move to the server either, until it restarts
-(`ExpectedFailureDrainsAnEmptyShardToAServerOnWhichALargerOneDidNotFit`).
+**Smaller shards.** While that table existed, they did not move to the server either, so a drain could wait forever. The server now reports its remaining room.
+It takes shards of less than half of that if no other server can, but none for balance, which would use up the room for merges
+(`DrainsAnEmptyShardToAServerOnWhichALargerOneDidNotFit`).
 
 **Test.** `PageServerRecoveryTest.DiskIsNotReportedFullAfterTheMapOfTheFailedCopyIsDropped`.

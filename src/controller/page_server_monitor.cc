@@ -70,6 +70,7 @@ Task<Status> PageServerMonitor::fetch_changes(Connection& connection, PageServer
     for (const ShardId shard : changes.removed) view.replicas.erase(shard);
     for (ReplicaReport& replica : changes.changed) view.replicas[replica.shard] = std::move(replica);
     view.is_disk_full = changes.is_disk_full;
+    view.spare_bytes = changes.spare_bytes;
     view.applied_lsn = changes.progress.applied_lsn;
     if (changes.has_more) continue;
     view.dropped_replicas = std::move(changes.dropped_replicas);

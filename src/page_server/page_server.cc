@@ -367,7 +367,9 @@ class PageServer : public Node {
       co_return make_error(ErrorCode::kUnavailable, "page server {} does not reach the log", config_.name);
     }
     Result<ReplicaChanges> changes = co_await metadata_service_.poll_replica_changes(request);
-    if (changes) changes->is_disk_full = copier_.is_disk_full() || checkpointer_.is_unwritable();
+    if (!changes) co_return changes;
+    changes->is_disk_full = copier_.is_disk_full() || checkpointer_.is_unwritable();
+    if (!checkpointer_.is_unwritable()) changes->spare_bytes = copier_.get_spare_bytes();
     co_return changes;
   }
 

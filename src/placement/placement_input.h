@@ -26,6 +26,7 @@ struct PageServerView {
   bool is_draining = false;
   std::vector<DroppedReplica> dropped_replicas;
   bool is_disk_full = false;  // see ReplicaChanges
+  uint64_t spare_bytes = 0;   // too
 
   // Null unless the server is responsive and its replica of shard is complete.
   const ReplicaReport* find_complete_report(ShardId shard) const;

@@ -38,10 +38,14 @@ struct ShardModel {
   double rate = 0;
 
   bool is_complete_on(const ServerModel& server) const { return server.view.find_complete_report(shard->id); }
+  // A server on which a copy did not fit may take a smaller shard, if that leaves room for its merge.
+  bool lacks_room_on(const ServerModel& server) const {
+    return server.view.is_disk_full && !(report && report->size_bytes < server.view.spare_bytes / 2);
+  }
   // True if server has no complete replica, and will not get one by itself, or if it retains too much of the log.
   bool has_failed_on(const ServerModel& server) const {
     return server.is_dead() || server.view.is_lagging ||
-           (server.is_responsive() && server.view.is_disk_full && !is_complete_on(server));
+           (server.is_responsive() && lacks_room_on(server) && !is_complete_on(server));
   }
   // Between server and the replicas other than itself and excluded.
   int compute_colocation_cost(const ServerModel& server, const ServerModel* excluded = nullptr) const;

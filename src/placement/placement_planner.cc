@@ -120,7 +120,7 @@ class PlacementPlanner {
     ServerModel* destination = find_destination(shard, &source);
     if (!destination || destination->view.is_draining) return;
     if (source.view.is_draining || shard.compute_colocation_cost(*destination, &source) < cost ||
-        improves_balance(shard, source.load, destination->load)) {
+        (!destination->view.is_disk_full && improves_balance(shard, source.load, destination->load))) {
       start_join(shard, &source, *destination);
     }
   }
@@ -179,7 +179,7 @@ class PlacementPlanner {
   }
 
   bool can_hold_replica(const ShardModel& shard, const ServerModel& server) const {
-    return !server.view.is_disk_full && can_follow_log(shard, server);
+    return !shard.lacks_room_on(server) && can_follow_log(shard, server);
   }
 
   // If only servers on which a copy did not fit are left, this shard may still fit, or space may become free.
@@ -213,7 +213,8 @@ class PlacementPlanner {
     const int least_cost = find_least_colocation_cost(shard, source);
     const auto get_rank = [&](const ServerModel& server) {
       // A move waits for the best server, but a repair takes any that can copy now.
-      return std::tuple(server.view.is_draining, !source && is_busy(shard, server), get_load_rank(shard, server));
+      return std::tuple(server.view.is_draining, server.view.is_disk_full, !source && is_busy(shard, server),
+                        get_load_rank(shard, server));
     };
     ServerModel* best = nullptr;
     for (ServerModel& server : model_.get_servers()) {

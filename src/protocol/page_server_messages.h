@@ -169,6 +169,7 @@ struct ReplicaChanges {
   std::vector<ShardId> removed;
   std::vector<DroppedReplica> dropped_replicas;  // all of them, unless has_more is set
   bool is_disk_full = false;                     // a copy does not fit, or the disk accepts no write
+  uint64_t spare_bytes = 0;                      // if is_disk_full: the room that is left for smaller copies
 };
 
 // The controller's heartbeat: up to kMaximumReplicaChanges replicas that have changed since the response that had

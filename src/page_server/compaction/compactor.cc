@@ -45,12 +45,10 @@ Task<> Compactor::run_worker(CompactionClass compaction_class, Executor& pool) {
     const Status status = co_await (compaction->is_large ? run_large_compaction(*compaction, pool)
                                                          : run_local_compaction(*compaction, pool));
     if (status.has_error(ErrorCode::kDiskFull) && !compaction->inputs.runs.front()->is_deferred()) {
-      const Result<uint64_t> free_bytes = co_await run_blocking(
-          pool, [&] { return directory_.get_file_system().get_free_bytes(store_.get_config().data_directory); });
-      const uint64_t reserved_bytes = store_.get_config().settings.memory_bytes;
+      const Result<uint64_t> spare_bytes =
+          co_await run_blocking(pool, [&] { return directory_.measure_rewrite_space(); });
       refused_merge_bytes_ = estimate_view_size(compaction->inputs).size_bytes;
-      if (free_bytes)
-        refused_merge_bytes_ = std::min(refused_merge_bytes_, std::max(*free_bytes, reserved_bytes) - reserved_bytes);
+      if (spare_bytes) refused_merge_bytes_ = std::min(refused_merge_bytes_, *spare_bytes);
       refusal_expiry_time_ = get_monotonic_time() + kRefusalLifetime;
     }
     compaction.reset();

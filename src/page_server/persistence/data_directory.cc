@@ -129,6 +129,11 @@ Status DataDirectory::check_free_space(uint64_t required_bytes) {
   return Ok{};
 }
 
+Result<uint64_t> DataDirectory::measure_rewrite_space() {
+  SIDEDB_ASSIGN(const uint64_t free_bytes, file_system_.get_free_bytes(segment_directory_));
+  return free_bytes - std::min(free_bytes, config_.settings.memory_bytes);
+}
+
 RunFiles::RunFiles(DataDirectory& directory)
     : directory_(directory), sink_(directory.get_file_system(), [this] {
         return directory_.get_path(file_names_.emplace_back(directory_.make_run_file_name()));

@@ -83,6 +83,9 @@ class DataDirectory {
     return check_free_space(size_bytes + config_.settings.memory_bytes);
   }
 
+  // The greatest size that check_space_for_rewrite() accepts, or zero.
+  Result<uint64_t> measure_rewrite_space();
+
   // Has only the segments of open loads.
   VerifiedFiles& get_verified_files() { return verified_files_; }
 

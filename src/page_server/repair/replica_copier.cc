@@ -49,9 +49,14 @@ Task<> ReplicaCopier::watch_disk_space() {
   for (;; co_await sleep_for(kMaximumRetryDelay)) {
     if (failed_copy_map_ && !store_.get_view()->catalog->find_map(failed_copy_map_)) missing_disk_bytes_ = 0;
     const uint64_t size_bytes = missing_disk_bytes_;
-    if (size_bytes == 0) continue;
-    const Status status = co_await run_blocking(pool_, [&] { return directory_.check_space_for_rewrite(size_bytes); });
-    if (status) missing_disk_bytes_ = 0;
+    if (size_bytes == 0) {
+      spare_bytes_ = 0;
+      continue;
+    }
+    const Result<uint64_t> spare_bytes =
+        co_await run_blocking(pool_, [&] { return directory_.measure_rewrite_space(); });
+    spare_bytes_ = spare_bytes ? *spare_bytes : 0;
+    if (spare_bytes_ >= size_bytes) missing_disk_bytes_ = 0;
   }
 }
 

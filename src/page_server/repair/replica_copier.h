@@ -29,6 +29,8 @@ class ReplicaCopier {
   Task<Status> copy_dropped_replicas(CopyDroppedReplicas request);
   // True from a copy that failed for lack of disk space until that space is free, or its map is dropped.
   bool is_disk_full() const { return missing_disk_bytes_ > 0; }
+  // While is_disk_full(): a recent value of the room for copies, or zero.
+  uint64_t get_spare_bytes() const { return spare_bytes_; }
   // True if a complete peer has exported the shard in the last attempt of its current copy.
   bool has_source(ShardId shard) const { return exported_shards_.contains(shard); }
   // The repairs that took only the corrupt key ranges from a peer.
@@ -93,7 +95,8 @@ class ReplicaCopier {
   std::set<NodeName> unreachable_peers_;  // at the last request for an export
   std::map<std::string, std::shared_ptr<SharedCopy>> shared_copies_;  // by the file name on the peer
   uint64_t missing_disk_bytes_ = 0;  // the size of the last copy that did not fit; zero once it would
-  MapId failed_copy_map_;            // of that copy, unless it had been dropped before
+  uint64_t spare_bytes_ = 0;
+  MapId failed_copy_map_;  // of that copy, unless it had been dropped before
   uint64_t range_repair_count_ = 0;
 };
 

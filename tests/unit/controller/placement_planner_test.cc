@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include <gtest/gtest-spi.h>
 #include "controller/load_splits.h"
 
 namespace sidedb {
@@ -133,14 +132,20 @@ TEST_F(PlacementPlannerTest, RepairLeavesAFullDestinationOnlyForOneWithSpace) {
   EXPECT_EQ(get_shards().front().replicas, (std::vector<NodeName>{"page-01", "page-03"}));
 }
 
-// A server does not report the size of the copy that did not fit.
-TEST_F(PlacementPlannerTest, ExpectedFailureDrainsAnEmptyShardToAServerOnWhichALargerOneDidNotFit) {
+TEST_F(PlacementPlannerTest, DrainsAnEmptyShardToAServerOnWhichALargerOneDidNotFit) {
   create_cluster(3);
   servers_.at("page-00").is_draining = true;
-  ASSERT_FALSE(plan_placement_changes(get_input()).empty());
   servers_.at("page-02").is_disk_full = true;
-  const size_t change_count = plan_placement_changes(get_input()).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(change_count, 0), "change_count");
+  EXPECT_TRUE(plan_placement_changes(get_input()).empty());
+
+  servers_.at("page-02").spare_bytes = 1 << 20;
+  apply_changes(plan_placement_changes(get_input()));
+  ASSERT_TRUE(get_shards().front().has_joining_replica("page-02"));
+  servers_.at("page-02").replicas.begin()->second.is_complete = false;
+  EXPECT_TRUE(plan_placement_changes(get_input()).empty());  // the join is not canceled
+  servers_.at("page-02").replicas.begin()->second.is_complete = true;
+  run_until_stable();
+  EXPECT_EQ(get_shards().front().replicas, (std::vector<NodeName>{"page-01", "page-02"}));
 }
 
 TEST_F(PlacementPlannerTest, LastReplicaIsCopiedFromAServerThatCannotWrite) {
