@@ -15,7 +15,7 @@ A model tester added the ledger to the history checker ([design](ledger-checker.
 ### Ledger histories
 
 `SIDEDB_TEST_SETTINGS=disable_isolation=1 PYTHONPATH=tests python -m faults DIRECTORY --seed SEED --duration 150 --ledger`. The setting keeps the busy machine from starving bulk work.
-Operations and large statements include those that failed. The kinds of clients grew during the runs, and `holds` exists from seed 18 on.
+Operations and large statements include those that failed. The kinds of clients grew during the runs: `holds` exists from seed 18 on, and `MERGE`, parameters and the simple protocol from seed 23.
 
 | Commit | Seeds and modes | Faults | Operations | Large statements | Result |
 | --- | --- | --- | --- | --- | --- |
@@ -42,7 +42,7 @@ Neither is in the repository.
 
 ### Not covered
 
-- Large statements at the default row budget, with parameters, `MERGE` or the simple protocol, or on tables with foreign keys, under faults.
+- Large statements at the default row budget or on tables with foreign keys, under faults.
 - `restore --time`, a restore in place, Parquet exports and S3. `replace-table` loads and reverts of several loads.
 - Latency, memory, lost unsynced writes and stopped clocks.
 

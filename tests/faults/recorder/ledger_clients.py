@@ -17,6 +17,7 @@ from faults.recorder.ledger_statements import (
     READ_QUERIES,
     ROW_BUDGET,
     ROW_TEXT,
+    STATEMENT_FORMS,
     UPDATE_QUERIES,
     VIEW,
     build_large_write,
@@ -49,10 +50,10 @@ def record_write(workload, kind, **fields):
         workload.history.append_record(write)
 
 
-def commit_write(workload, connection, write, query="COMMIT"):
+def commit_write(workload, connection, write, query="COMMIT", parameters=()):
     write.commit_start = workload.get_time()
     try:
-        connection.execute_query(query)
+        connection.execute_query(query, *parameters)
     except SqlError as error:
         write.outcome = "unknown" if error.sqlstate in UNKNOWN_OUTCOME_SQLSTATES else "aborted"
         raise
@@ -186,7 +187,9 @@ def record_large_write(recorder, generator, kind):
     delay = generator.uniform(0.001, generator.choice([0.1, 0.4, 1.5]))
     with record_write(workload, kind) as write, recorder.connect(endpoint) as connection:
         name = f"{workload.label_prefix}-{write.id}"
-        write.description = f"on {endpoint}, {interruption} after {delay:.3f} s:"
+        connection.uses_simple_protocol = generator.random() < 0.4
+        protocol = "simple" if connection.uses_simple_protocol else "extended"
+        write.description = f"{protocol} query on {endpoint}, {interruption} after {delay:.3f} s:"
         settings = {"application_name": name, "sidedb.statement_row_budget": ROW_BUDGET}
         if interruption and interruption.endswith("timeout"):
             settings[interruption] = round(delay * 1000)
@@ -205,12 +208,12 @@ def record_large_write(recorder, generator, kind):
                 write.end = workload.get_time()
 
 
-def execute_large_write(workload, connection, generator, write, query):
+def execute_large_write(workload, connection, generator, write, query, parameters=()):
     """In autocommit mode, or in a block that may pause and may be rolled back."""
     write.description += f" {query}"
     if generator.random() < 0.45:
         write.start = workload.get_time()
-        commit_write(workload, connection, write, query)
+        commit_write(workload, connection, write, query, parameters)
         write.row_count = connection.last_row_count
         return
     write.isolation, write.start = choose_isolation(generator), workload.get_time()
@@ -218,9 +221,8 @@ def execute_large_write(workload, connection, generator, write, query):
     if write.isolation != "READ COMMITTED" and generator.random() < 0.5:
         write.snapshot_rows = parse_rows(connection.execute_query(READ_QUERIES["table"]))
     if generator.random() < 0.15:
-        for undone_query in ("SAVEPOINT undone", query, "ROLLBACK TO undone"):
-            connection.execute_query(undone_query)
-    connection.execute_query(query)
+        connection.execute_pipeline([("SAVEPOINT undone", []), (query, parameters), ("ROLLBACK TO undone", [])])
+    connection.execute_query(query, *parameters)
     write.row_count = connection.last_row_count
     time.sleep(generator.uniform(0, generator.choice([0, 0.05, 0.5])))
     if generator.random() < 0.1:
@@ -235,8 +237,9 @@ def run_large_write(recorder, generator):
     first_id = generator.choice(ROW_IDS[: len(ROW_IDS) - id_count + 1])
     with record_large_write(recorder, generator, kind) as (write, connection):
         write.predicate = [first_id, first_id + id_count - 1, generator.choice([1, 4, 6, 7, GRADE_COUNT])]
-        query = build_large_write(write, has_join=generator.random() < 0.2)
-        execute_large_write(recorder.workload, connection, generator, write, query)
+        form = generator.choices(STATEMENT_FORMS, [4, 0 if connection.uses_simple_protocol else 4, 2, 1])[0]
+        query, parameters = build_large_write(write, form), write.predicate[:2] if form == "parameters" else []
+        execute_large_write(recorder.workload, connection, generator, write, query, parameters)
     if write.outcome == "committed" and write.row_count > ROW_BUDGET:
         recorder.large_write_ids.append(write.id)
 

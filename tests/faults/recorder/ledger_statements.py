@@ -8,6 +8,8 @@ LEDGER, KEY_TABLE, COPY_TABLE = "history_ledger", "history_ledger_keys", "histor
 POSTING_TABLE, VIEW = "history_ledger_postings", "history_ledger_view"
 COLUMNS = "id, origin, grade, amount"
 ROW_BUDGET = 20
+# They change no result, but the primary cannot evaluate a join on a row's new version, and runs no MERGE as a load.
+STATEMENT_FORMS = ("plain", "parameters", "join", "merge")
 ROW_TEXT = "concat_ws(',', id, origin, grade, amount, right(digest, 4))"
 # One result row, so that the query can be offloaded.
 AGGREGATE = f"SELECT string_agg({ROW_TEXT}, ' ') FROM {{}}"
@@ -73,20 +75,24 @@ def list_schema_queries():
     ]
 
 
-def build_large_write(write, has_join):
-    """has_join changes no result, but the primary cannot evaluate such a statement on a row's new version."""
-    first_id, last_id, grade_limit = write.predicate
+def build_large_write(write, form):
+    """form is one of STATEMENT_FORMS. With "parameters", the first two values of the predicate are $1 and $2."""
+    first_id, last_id, grade_limit = ["$1", "$2", write.predicate[2]] if form == "parameters" else write.predicate
     if write.kind == "insert":
         row = f"key, {write.id * ORIGIN_FACTOR} + key, (key + {write.id}) % {GRADE_COUNT}, {write.id}"
         condition = f"key BETWEEN {first_id} AND {last_id} AND NOT EXISTS (SELECT FROM {LEDGER} WHERE id = key)"
         return f"INSERT INTO {LEDGER} ({COLUMNS}) SELECT {row} FROM {KEY_TABLE} WHERE {condition}"
-    command, join_keyword = {
-        "update amount": (f"UPDATE {LEDGER} SET amount = (amount * 3 + {write.id}) % {AMOUNT_MODULUS}", "FROM"),
-        "update grade": (f"UPDATE {LEDGER} SET grade = (grade + amount + 1) % {GRADE_COUNT}", "FROM"),
-        "delete": (f"DELETE FROM {LEDGER}", "USING"),
-    }[write.kind]
-    clause = f"{join_keyword} {KEY_TABLE} WHERE id = key AND" if has_join else "WHERE"
-    return f"{command} {clause} id BETWEEN {first_id} AND {last_id} AND grade < {grade_limit}"
+    condition = f"id BETWEEN {first_id} AND {last_id} AND grade < {grade_limit}"
+    assignment = {
+        "update amount": f"SET amount = (amount * 3 + {write.id}) % {AMOUNT_MODULUS}",
+        "update grade": f"SET grade = (grade + amount + 1) % {GRADE_COUNT}",
+    }.get(write.kind)
+    if form == "merge":
+        action = f"UPDATE {assignment}" if assignment else "DELETE"
+        return f"MERGE INTO {LEDGER} USING (SELECT) source ON {condition} WHEN MATCHED THEN {action}"
+    command, keyword = (f"UPDATE {LEDGER} {assignment}", "FROM") if assignment else (f"DELETE FROM {LEDGER}", "USING")
+    clause = f"{keyword} {KEY_TABLE} WHERE id = key AND" if form == "join" else "WHERE"
+    return f"{command} {clause} {condition}"
 
 
 def convert_row(values):

@@ -27,6 +27,7 @@ class SqlConnection:
         self.timeout = timeout
         self.owner = None  # the psycopg connection around the libpq connection
         self.connection = None
+        self.uses_simple_protocol = False  # it must be set before connecting, and allows no parameters
         self.keeps_transaction = False
         self.last_row_count = None  # from the command tag of the last successful query
 
@@ -53,7 +54,8 @@ class SqlConnection:
         except psycopg.OperationalError as error:
             raise SqlError(str(error)) from error
         self.connection = self.owner.pgconn
-        self.connection.enter_pipeline_mode()
+        if not self.uses_simple_protocol:
+            self.connection.enter_pipeline_mode()
 
     def execute_query(self, text, *parameters):
         return self.execute_pipeline([(text, parameters)])[0]
@@ -62,9 +64,7 @@ class SqlConnection:
         """Sends the (text, parameters) pairs together. Returns the rows of each, with text values."""
         self.ensure_connected()
         try:
-            for text, parameters in queries:
-                self.connection.send_query_params(text.encode(), [str(value).encode() for value in parameters])
-            self.connection.pipeline_sync()
+            self.send_queries(queries)
             results = self.receive_results()
         except (psycopg.OperationalError, TimeoutError) as error:
             self.close()
@@ -79,6 +79,14 @@ class SqlConnection:
         self.last_row_count = results[-1].command_tuples
         return [read_rows(result) for result in results]
 
+    def send_queries(self, queries):
+        if self.uses_simple_protocol:
+            self.connection.send_query(";".join(text for text, _ in queries).encode())
+            return
+        for text, parameters in queries:
+            self.connection.send_query_params(text.encode(), [str(value).encode() for value in parameters])
+        self.connection.pipeline_sync()
+
     def receive_results(self):
         deadline = time.monotonic() + self.timeout
         results = []
@@ -91,6 +99,8 @@ class SqlConnection:
                 if result.status == pq.ExecStatus.PIPELINE_SYNC:
                     return results
                 results.append(result)
+            elif self.uses_simple_protocol and self.connection.status == pq.ConnStatus.OK:
+                return results
         raise psycopg.OperationalError(self.connection.get_error_message())
 
     def roll_back(self):
