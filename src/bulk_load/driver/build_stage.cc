@@ -140,9 +140,23 @@ std::vector<size_t> BuildStage::list_unbuilt_partitions() const {
   return indexes;
 }
 
+// A host may be cut off from the page servers alone, so all other hosts get an attempt before it gets another.
+Task<Result<LoaderPool::Slot>> BuildStage::acquire_slot(size_t partition_index, std::optional<size_t> home_index) {
+  std::set<std::string>& failed_hosts = partitions_[partition_index].failed_hosts;
+  std::vector<NodeName> candidates;
+  for (const NodeConfig* node : context_.loader_nodes) {
+    if (!failed_hosts.empty() && !failed_hosts.contains(node->host)) candidates.push_back(node->name);
+  }
+  if (!candidates.empty()) {
+    LoaderPool::Slot slot = co_await context_.loaders->acquire_responsive_slot(std::move(candidates));
+    if (slot) co_return std::move(slot);
+  }
+  failed_hosts.clear();
+  co_return co_await context_.loaders->acquire_slot({}, home_index);
+}
+
 Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_t> home_index) {
-  LoaderPool& loaders = *context_.loaders;
-  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await loaders.acquire_slot({}, home_index));
+  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await acquire_slot(partition_index, home_index));
   const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(partition_index);
   if (!sources) co_return Ok{};
   const TimePoint start_time = get_monotonic_time();
@@ -176,6 +190,7 @@ Task<Status> BuildStage::run_attempt(size_t partition_index, std::optional<size_
   if (!uploaded) co_return record_task_error(uploaded.get_error());
   if (const std::optional<Error>& error = uploaded->error) {
     if (error->code == ErrorCode::kLoadAborted || error->code == ErrorCode::kDiskFull) co_return *error;
+    partitions_[partition_index].failed_hosts.insert(context_.loaders->get_host(outcome.loader));
     context_.progress.delay_reason = error->message;
     retry_limit_.record_failure(*error);
     co_return Ok{};

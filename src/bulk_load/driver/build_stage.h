@@ -30,12 +30,14 @@ class BuildStage {
     uint32_t attempt_count = 0;
     std::optional<std::vector<LoadObject>> objects;
     uint64_t dropped_entry_count = 0;
+    std::set<std::string> failed_hosts;  // of the loaders whose uploads have failed
   };
 
   const std::shared_ptr<PlanDistributor>& get_plan_distributor(size_t partition_index) const {
     return map_stage_.get_plan_distributor(context_.plan.partitions[partition_index].table_index);
   }
   std::vector<size_t> list_unbuilt_partitions() const;
+  Task<Result<LoaderPool::Slot>> acquire_slot(size_t partition_index, std::optional<size_t> home_index);
   Task<Status> run_attempt(size_t partition_index, std::optional<size_t> home_index);
   Task<Result<UploadedObjects>> wait_for_uploads(size_t partition_index, std::span<const LocatedSource> sources,
                                                  LoaderHandle loader, uint32_t attempt);

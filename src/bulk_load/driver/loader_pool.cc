@@ -33,8 +33,9 @@ Task<Result<LoaderPool::Slot>> LoaderPool::acquire_slot(std::vector<NodeName> ca
   return wait_for_slot({std::move(candidates)}, home_index);
 }
 
-Task<LoaderPool::Slot> LoaderPool::acquire_slot_on(LoaderHandle loader) {
-  SlotRequest request{{get_name(loader)}, /*waits_for_recovery=*/false};
+Task<LoaderPool::Slot> LoaderPool::acquire_responsive_slot(std::vector<NodeName> candidates) {
+  std::ranges::sort(candidates);
+  SlotRequest request{std::move(candidates), /*waits_for_recovery=*/false};
   Result<Slot> slot = co_await wait_for_slot(std::move(request));
   co_return slot ? *std::move(slot) : Slot();
 }

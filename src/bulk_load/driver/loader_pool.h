@@ -32,8 +32,9 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   // for a while; kDiskFull if the disks of those that respond are full; kQueryCanceled after close(). A loader with a
   // free slot first takes the tasks that name it as home_index, and otherwise any.
   Task<Result<Slot>> acquire_slot(std::vector<NodeName> candidates, std::optional<size_t> home_index = {});
-  // Waits for a slot on loader. Null as soon as it does not respond, and after close().
-  Task<Slot> acquire_slot_on(LoaderHandle loader);
+  // Waits for a slot on one of candidates. Null as soon as none of them accepts tasks, and after close().
+  Task<Slot> acquire_responsive_slot(std::vector<NodeName> candidates);
+  Task<Slot> acquire_slot_on(LoaderHandle loader) { return acquire_responsive_slot({get_name(loader)}); }
   // A slot on one of candidates that runs no task. Null if there is none, or if tasks wait for slots.
   Slot try_acquire_idle_slot(const std::vector<NodeName>& candidates);
 

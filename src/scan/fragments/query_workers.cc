@@ -6,6 +6,7 @@ namespace {
 // A fragment runs as long as its statement may. Probes and lease renewals find a worker that has failed.
 constexpr Duration kFragmentTimeout = 24h;
 constexpr Duration kNotificationTimeout = 3s;
+constexpr Duration kPageServerProbeTimeout = 3s;
 // The grace period is this share of the query's time so far, which bounds what a needless wait adds to it.
 constexpr int kGracePeriodDivisor = 4;
 constexpr Duration kMaximumGracePeriod = 15s;
@@ -45,7 +46,7 @@ bool QueryWorkers::is_usable(WorkerIndex worker) {
 
 bool QueryWorkers::accepts_fragments(WorkerIndex worker) {
   return is_usable(worker) && (worker == own_index_ || !links_[worker]->is_suspected()) &&
-         !disk_errors_.contains(worker);
+         !worker_errors_.contains(worker);
 }
 
 Result<std::vector<WorkerIndex>> QueryWorkers::list_accepting_workers() {
@@ -54,7 +55,7 @@ Result<std::vector<WorkerIndex>> QueryWorkers::list_accepting_workers() {
     if (const WorkerIndex worker = (own_index_ + offset) % get_count(); accepts_fragments(worker))
       workers.push_back(worker);
   }
-  if (workers.empty()) return disk_errors_.at(own_index_);
+  if (workers.empty()) return worker_errors_.at(own_index_);
   const auto is_slow = [this](WorkerIndex worker) { return slow_workers_.contains(worker); };
   if (!std::ranges::all_of(workers, is_slow)) std::erase_if(workers, is_slow);
   return workers;
@@ -86,9 +87,9 @@ Task<QueryWorkers::Completion> QueryWorkers::run_fragment(WorkerIndex worker, Ru
   }
   FragmentResult& result = completion.result;
   // With another holder, the error is from this worker's copy of the output, which no other worker can take over.
-  if (result.outcome == FragmentOutcome::kFailed && result.error.code == ErrorCode::kDiskFull &&
-      completion.holder == worker) {
-    disk_errors_.emplace(worker, result.error);
+  if (result.outcome == FragmentOutcome::kFailed && completion.holder == worker) {
+    if (!co_await is_worker_error(worker, result.error.code)) co_return completion;
+    worker_errors_.emplace(worker, result.error);
     result.outcome = FragmentOutcome::kDropped;
   }
   if (result.outcome != FragmentOutcome::kInputLost) co_return completion;
@@ -100,6 +101,16 @@ Task<QueryWorkers::Completion> QueryWorkers::run_fragment(WorkerIndex worker, Ru
   probe_worker(failed_worker);
   result.outcome = failed_worker == own_index_ ? FragmentOutcome::kFailed : FragmentOutcome::kDropped;
   co_return completion;
+}
+
+Task<bool> QueryWorkers::is_worker_error(WorkerIndex worker, ErrorCode code) const {
+  // Page servers report the errors of their disks with other codes.
+  if (code == ErrorCode::kDiskFull || code == ErrorCode::kIoError) co_return true;
+  if (worker == own_index_ || (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout)) co_return false;
+  const RenewReadLease probe;  // releases a lease that does not exist
+  const auto responses =
+      co_await services_.snapshots.get_page_client().renew_read_lease(probe, kPageServerProbeTimeout);
+  co_return std::ranges::all_of(responses, [](const auto& entry) { return entry.second.is_ok(); });
 }
 
 Task<QueryWorkers::Completion> QueryWorkers::run_remote_fragment(WorkerIndex worker, RunFragment request,

@@ -34,10 +34,10 @@ class QueryWorkers {
   Duration compute_grace_period() const;
   // A worker that has failed once is not used for the rest of the query. This worker is always usable.
   bool is_usable(WorkerIndex worker);
-  // Whether the worker is usable, is not suspected, and has not lacked the disk space for a fragment of this query.
+  // Whether the worker is usable, is not suspected, and has not had an error of its own in this query.
   bool accepts_fragments(WorkerIndex worker);
   // Those that accept fragments, starting from this worker, and without the slow ones unless all are. If there is none,
-  // the result is the error of a full disk.
+  // the result is this worker's error.
   Result<std::vector<WorkerIndex>> list_accepting_workers();
   // Call it if other workers have done most of the worker's share of a stage.
   void mark_slow_worker(WorkerIndex worker) { slow_workers_.insert(worker); }
@@ -48,7 +48,7 @@ class QueryWorkers {
 
   // A finished fragment's output is held by `holder`, which is this worker if the output is small or is_collected. The
   // outcome is never kInputLost: it is kDropped, and the worker at fault is no longer usable. It is also kDropped if
-  // the disk of `worker` is full, which then accepts no more fragments.
+  // the error is that of `worker` alone, which then accepts no more fragments.
   struct Completion {
     FragmentResult result;
     WorkerIndex holder = 0;
@@ -62,6 +62,8 @@ class QueryWorkers {
 
  private:
   Task<Completion> run_remote_fragment(WorkerIndex worker, RunFragment request, bool is_collected);
+  // Whether another worker would probably not get the error that a fragment got on `worker`.
+  Task<bool> is_worker_error(WorkerIndex worker, ErrorCode code) const;
   void release_on_worker(WorkerIndex worker, std::vector<FragmentId> ids) const;
   std::map<WorkerIndex, std::vector<FragmentId>> group_held_fragments() const;
 
@@ -70,7 +72,7 @@ class QueryWorkers {
   const TimePoint start_time_ = get_monotonic_time();
   std::vector<WorkerLink*> links_;
   std::vector<bool> has_failed_;
-  std::map<WorkerIndex, Error> disk_errors_;
+  std::map<WorkerIndex, Error> worker_errors_;
   std::set<WorkerIndex> slow_workers_;
   std::map<WorkerIndex, TimePoint> first_fragment_times_;
   size_t member_count_ = 0;

@@ -13,6 +13,9 @@ namespace {
 constexpr double kStragglerFactor = 1.5;
 constexpr Duration kStragglerMargin = 400ms;
 constexpr size_t kStragglerShareDivisor = 4;
+// However many are left, one that takes this much longer is overdue: the disk or the network of a whole host may stall.
+constexpr int kOverdueFactor = 3;
+constexpr Duration kOverdueMargin = 5s;
 constexpr Duration kMaximumCheckInterval = 500ms;
 // Keys move only if their fragment then ends earlier by kStragglerMargin, and by this share of its time so far.
 constexpr int kMinimumGainDivisor = 8;
@@ -27,6 +30,7 @@ struct Attempt {
   TimePoint start_time;
   TimePoint backup_time;  // when it, or its last backups, started
   Future<QueryWorkers::Completion> completion;
+  Duration overdue_backup_age{};  // its age when it last got a backup for being overdue
 
   // The remaining fields are for a shrinkable stage. Row counts are estimates.
   uint64_t row_count = 0;  // of items
@@ -65,9 +69,11 @@ class StageRun {
       stage_.discard_lost_outputs(workers_);
       if (!stage_.has_unfinished_items(get_item_count()) || has_lost_input()) co_return Ok{};
       SIDEDB_CO_TRY(workers_.check_crashes());
+      promote_backups();
       SIDEDB_CO_TRY(start_attempts(list_idle_items(), /*is_backup=*/false));
       probe_for_crashes();
       const bool is_balancing = balance_attempts();
+      back_up_overdue_attempts();
       const bool is_ending = has_few_attempts_left();
       if (is_ending) SIDEDB_CO_TRY(check_stragglers());
       co_await stage_.attempt_ended.wait_for(is_balancing || is_ending ? compute_check_interval()
@@ -225,25 +231,52 @@ class StageRun {
     return start_attempts(late_items, /*is_backup=*/true);
   }
 
-  bool has_backup(const Attempt& original) const {
+  // Only workers that have finished a fragment get these backups, because the others may have stalled too. That also
+  // holds for an earlier backup, so an attempt gets a further one each time its age has doubled.
+  void back_up_overdue_attempts() {
+    const TimePoint now = get_monotonic_time();
+    if (finished_count_ == 0) return;
+    const Duration overdue_age = slowest_duration_ * kOverdueFactor + kOverdueMargin;
+    for (Attempt& attempt : attempts_) {
+      if (attempt.is_backup || now - attempt.start_time < std::max(overdue_age, 2 * attempt.overdue_backup_age))
+        continue;
+      const std::vector<WorkerIndex> workers = list_idle_workers(stage_.used_workers);
+      if (workers.empty()) return;
+      attempt.overdue_backup_age = now - attempt.start_time;
+      for (const size_t item : attempt.items) items_[item].slow_worker = attempt.worker;
+      start_attempt(workers[get_environment().draw_random() % workers.size()], attempt.items, /*is_backup=*/true);
+    }
+  }
+
+  bool overlaps_attempt(const Attempt& attempt, bool is_backup) const {
     return std::ranges::any_of(attempts_, [&](const Attempt& other) {
-      return other.is_backup && std::ranges::find_first_of(other.items, original.items) != other.items.end();
+      return other.is_backup == is_backup &&
+             std::ranges::find_first_of(other.items, attempt.items) != other.items.end();
     });
+  }
+
+  bool has_backup(const Attempt& original) const { return overlaps_attempt(original, /*is_backup=*/true); }
+
+  // A backup whose original has been abandoned may need a backup itself.
+  void promote_backups() {
+    for (Attempt& attempt : attempts_) {
+      if (attempt.is_backup && !overlaps_attempt(attempt, /*is_backup=*/false)) attempt.is_backup = false;
+    }
   }
 
   static double compute_speed(uint64_t row_count, Duration duration) {
     return static_cast<double>(row_count) / std::chrono::duration<double>(duration + 1ms).count();
   }
 
-  // Those that have finished a fragment, and neither run nor await another.
-  std::vector<WorkerIndex> list_idle_workers() {
+  // Those of candidates that neither run nor await a fragment.
+  std::vector<WorkerIndex> list_idle_workers(const auto& candidates) {
     std::set<WorkerIndex> busy_workers;
     for (const Attempt& attempt : attempts_) {
       busy_workers.insert(attempt.worker);
       busy_workers.insert(attempt.receivers.begin(), attempt.receivers.end());
     }
     std::vector<WorkerIndex> workers;
-    for (const WorkerIndex worker : std::views::keys(speeds_)) {
+    for (const WorkerIndex worker : candidates) {
       if (!busy_workers.contains(worker) && workers_.accepts_fragments(worker)) workers.push_back(worker);
     }
     return workers;
@@ -274,7 +307,7 @@ class StageRun {
       if (attempt.row_count >= kMinimumMovedRowCount && !attempt.is_backup && !has_backup(attempt))
         attempts.push_back(&attempt);
     }
-    const std::vector<WorkerIndex> idle_workers = list_idle_workers();
+    const std::vector<WorkerIndex> idle_workers = list_idle_workers(std::views::keys(speeds_));
     if (attempts.empty() || idle_workers.empty()) return false;
     if (now < next_balancing_time_) return true;
     next_balancing_time_ = now + compute_check_interval();
