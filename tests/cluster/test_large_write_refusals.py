@@ -74,3 +74,12 @@ def test_insert_of_a_series_of_any_size(primary, budget_multiple):
     row_count = budget_multiple * ROW_BUDGET
     statement = f"INSERT INTO orders (id) SELECT -n FROM generate_series(1, {row_count}) n"
     assert_row_count_under_both_budgets(primary, statement, row_count)
+
+
+def test_update_whose_join_repeats_wide_targets_fits_in_memory(primary):
+    primary.execute("""CREATE TABLE documents (id int PRIMARY KEY, body text);
+        INSERT INTO documents SELECT n, lpad('', 100000) FROM generate_series(0, 9) n""")
+    with primary.transaction():
+        primary.execute("SET LOCAL sidedb.offload = off")
+        statement = "UPDATE documents SET body = '' FROM generate_series(1, 5000) n WHERE id = n % 10"
+        assert primary.execute(statement).rowcount == 10

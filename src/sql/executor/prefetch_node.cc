@@ -132,18 +132,43 @@ class TargetBufferNode : public PlanNode {
     if (context.calls_volatile_routines)
       co_return co_await input_->produce_rows(context, expected_row_count, consume_row);
     RowBuffer rows(layout_, context);
-    SIDEDB_CO_TRY(co_await rows.append_all_rows(*input_, context));
-    for (size_t i = 0; i < rows.get_row_count(); ++i) {
-      if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-      if (i % kMaximumBatchRows == 0 && i + 1 < rows.get_row_count()) prefetch_batch(context.get_engine(), rows, i);
-      rows.release_row_to_frame(i);
-      SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
-      if (flow == Flow::kStop) break;
-    }
+    uint64_t checked_bytes = context.session->settings.memory_bytes / kTargetMemoryDivisor;
+    // A join can repeat a wide target row many times, of which the consumer keeps only one.
+    const auto buffer_row = [&]() -> Task<Result<Flow>> {
+      SIDEDB_CO_TRY(rows.append_current_row());
+      if (rows.get_byte_count() < checked_bytes) co_return Flow::kContinue;
+      if (has_mostly_repeated_targets(rows)) co_return co_await produce_buffered_rows(context, rows, consume_row);
+      checked_bytes *= 2;
+      co_return Flow::kContinue;
+    };
+    SIDEDB_CO_TRY(co_await input_->produce_rows(context, kAllRows, buffer_row));
+    SIDEDB_CO_TRY(co_await produce_buffered_rows(context, rows, consume_row));
     co_return Ok{};
   }
 
  private:
+  static constexpr uint64_t kTargetMemoryDivisor = 16;  // of memory_bytes
+
+  // Empties rows.
+  Task<Result<Flow>> produce_buffered_rows(ExecutionContext& context, RowBuffer& rows, RowConsumer consume_row) const {
+    Flow flow = Flow::kContinue;
+    for (size_t i = 0; i < rows.get_row_count() && flow == Flow::kContinue; ++i) {
+      if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      if (i % kMaximumBatchRows == 0 && i + 1 < rows.get_row_count()) prefetch_batch(context.get_engine(), rows, i);
+      rows.release_row_to_frame(i);
+      SIDEDB_CO_ASSIGN(flow, co_await consume_row());
+    }
+    rows.clear_rows();
+    co_return flow;
+  }
+
+  bool has_mostly_repeated_targets(const RowBuffer& rows) const {
+    const DetachableSection section(rows.get_byte_count());
+    absl::flat_hash_set<std::string_view> keys;
+    for (size_t i = 0; i < rows.get_row_count(); ++i) keys.insert(rows.get_stored_row(i, target_).key);
+    return 2 * keys.size() <= rows.get_row_count();
+  }
+
   void prefetch_batch(EngineSession& engine, const RowBuffer& rows, size_t first_index) const {
     RowKeyList keys;
     for (size_t i = first_index; i < std::min(rows.get_row_count(), first_index + kMaximumBatchRows); ++i)

@@ -17,7 +17,8 @@ PlanNodePointer make_key_prefetch_node(PlanNodePointer input, FrameLayout layout
 PlanNodePointer make_lock_prefetch_node(PlanNodePointer input, FrameLayout layout,
                                         std::vector<const TableReference*> references);
 // The same for the target of an UPDATE or DELETE, but it reads all of input before its first row. A statement that
-// exceeds the row budget therefore neither takes a row lock nor waits for one.
+// exceeds the row budget therefore neither takes a row lock nor waits for one, unless repetitions of its targets fill
+// the buffer.
 PlanNodePointer make_target_buffer_node(PlanNodePointer input, FrameLayout layout, const TableReference& target);
 
 }  // namespace sidedb
