@@ -288,6 +288,31 @@ def test_change_of_metadata_does_not_block_writers(sessions, change):
     assert run_simple_query(writer, f"{SHORT_TIMEOUT} UPDATE cells SET value = 0").sqlstate is None
 
 
+def test_waiting_refresh_lets_its_reader_run_ddl(sessions, executor):
+    reader, refresher, _ = sessions
+    refresher.execute("CREATE MATERIALIZED VIEW copied_cells AS TABLE cells")
+    reader.execute("BEGIN; TABLE copied_cells")
+    pending = start_waiting_statement(executor, refresher, "REFRESH MATERIALIZED VIEW copied_cells")
+    reader.execute("TRUNCATE children; COMMIT")
+    pending.result()
+
+
+@pytest.mark.parametrize(
+    "connect",
+    [
+        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it replaces a map")),
+        "postgres",
+    ],
+    indirect=True,
+)
+def test_concurrent_refresh_waits_for_no_reader(sessions):
+    reader, refresher, _ = sessions
+    refresher.execute("CREATE MATERIALIZED VIEW copied_cells AS TABLE cells; CREATE UNIQUE INDEX ON copied_cells (id)")
+    reader.execute("BEGIN; TABLE copied_cells")
+    statement = f"{SHORT_TIMEOUT} REFRESH MATERIALIZED VIEW CONCURRENTLY copied_cells"
+    assert run_simple_query(refresher, statement).sqlstate is None
+
+
 def test_materialized_view_is_readable_while_its_refresh_runs(sessions, executor):
     holder, refresher, reader = sessions
     refresher.execute("""CREATE MATERIALIZED VIEW copied_cells AS TABLE cells;

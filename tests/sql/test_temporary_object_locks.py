@@ -12,9 +12,10 @@ ADDITIONS = [
     "CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'",
     "GRANT SELECT ON orders TO PUBLIC",
     "TRUNCATE orders",
+    "ALTER TABLE orders ADD note text",
     "CREATE TEMP TABLE scratch (id serial PRIMARY KEY)",
 ]
-CHANGES = ["ALTER TABLE orders ADD note text", "ALTER TYPE status ADD VALUE 'paid'", "DROP TYPE status CASCADE"]
+CHANGES = ["ALTER TABLE orders DROP note", "ALTER TYPE status ADD VALUE 'paid'", "DROP TYPE status CASCADE"]
 
 
 @pytest.fixture
@@ -43,7 +44,7 @@ def test_temporary_table_blocks_no_ddl(sessions, statements):
         other.execute(statement)
     holder.execute("INSERT INTO scratch (size) VALUES (2)")
     assert holder.execute("SELECT id, size FROM scratch ORDER BY id").fetchall() == [(1, 1), (2, 2)]
-    other.execute("BEGIN; ALTER TABLE orders ADD size int")
+    other.execute("BEGIN; ALTER TABLE orders RENAME id TO code")
     holder.execute("COMMIT")
     other.execute("COMMIT")
 

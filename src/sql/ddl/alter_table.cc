@@ -218,6 +218,7 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
     if (get_pass(command) != Pass::kIgnored) passes[get_pass(command)].push_back(&command);
     lock_mode = std::max(lock_mode, get_lock_mode(command));
   }
+  if (!passes.contains(Pass::kDrop) && !passes.contains(Pass::kChangeType)) context.keep_dependents();
   SIDEDB_CO_ASSIGN(const auto relation,
                    co_await context.lock_existing_relation(*statement.relation, statement.missing_ok != 0, lock_mode));
   if (!relation) co_return Ok{};

@@ -171,7 +171,7 @@ Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, Tabl
   };
   const auto choose_schema_mode = [&](const CatalogRelation& relation) {
     if (!relation) return SchemaLockMode::kAddition;
-    const bool keeps_dependents = mode < TableLockMode::kAccessExclusive || privileges == kTruncatePrivilege;
+    const bool keeps_dependents = keeps_dependents_ || mode < TableLockMode::kAccessExclusive;
     return choose_lock_mode(relation.get_qualified_name().schema_name,
                             keeps_dependents ? SchemaLockMode::kAddition : SchemaLockMode::kChange);
   };

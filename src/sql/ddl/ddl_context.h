@@ -79,6 +79,9 @@ class DdlContext {
 
   // For the actions of a commit, after which no query continues.
   void ignore_open_queries() { ignores_open_queries_ = true; }
+  // For a statement that needs no look at the dependents of its relations, so that lock_relation() takes only
+  // SchemaLockMode::kAddition. A mode below kAccessExclusive implies it.
+  void keep_dependents() { keeps_dependents_ = true; }
 
   // The qualified name of a relation to be created, in a schema in which the current user may do that.
   Result<QualifiedName> qualify_new_name(const PgQuery__RangeVar& name) const;
@@ -102,6 +105,7 @@ class DdlContext {
   SessionState& session_;
   bool is_in_block_;
   bool ignores_open_queries_ = false;
+  bool keeps_dependents_ = false;
   CatalogPointer relation_catalog_;  // keeps the last result of lock_relation() valid
 };
 

@@ -141,6 +141,7 @@ Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statemen
 }
 
 Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& statement) {
+  context.keep_dependents();
   std::vector<ObjectId> tables;
   for (const ParseNode* name : SIDEDB_NODE_LIST(statement, relations)) {
     SIDEDB_CO_ASSIGN(const ObjectId table, co_await context.lock_table(

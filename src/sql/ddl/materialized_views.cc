@@ -56,7 +56,7 @@ Task<Result<uint64_t>> populate_view(DdlContext& context, ObjectId id) {
   co_return row_count;
 }
 
-// Every refresh leaves the old rows readable while its query runs. These are only PostgreSQL's conditions.
+// These are only PostgreSQL's conditions: a refresh needs no unique index here.
 Status check_can_refresh_concurrently(const Table& table, const PgQuery__RefreshMatViewStmt& statement) {
   if (!table.is_populated)
     return Error{ErrorCode::kFeatureNotSupported,
@@ -101,9 +101,12 @@ Task<Result<ExecutionResult>> create_materialized_view(DdlContext& context, cons
 }
 
 Task<Status> refresh_materialized_view(DdlContext& context, const PgQuery__RefreshMatViewStmt& statement) {
+  context.keep_dependents();
+  // The weaker mode is raised after the query, and that wait for readers holds the schema lock.
+  const TableLockMode mode =
+      statement.concurrent != 0 ? TableLockMode::kWriteExclusive : TableLockMode::kAccessExclusive;
   SIDEDB_CO_ASSIGN(const CatalogRelation relation,
-                   co_await context.lock_existing_relation(*statement.relation, /*is_optional=*/false,
-                                                           TableLockMode::kWriteExclusive));
+                   co_await context.lock_existing_relation(*statement.relation, /*is_optional=*/false, mode));
   if (const Status status = check_materialized_view_type(relation, PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW); !status)
     co_return Error{ErrorCode::kFeatureNotSupported, status.get_error().message};
   Table table = *relation.table;
