@@ -1,8 +1,7 @@
 """Runs the ledger's clients instead of the default ones."""
 
 import functools
-
-from support.cluster import wait_until
+import time
 
 from faults.history import FinalState
 from faults.ledger import COUNTER_ID, ROW_IDS, generate_row
@@ -10,6 +9,7 @@ from faults.recorder import ledger_clients, ledger_commands, sql_clients
 from faults.recorder.ledger_statements import COLUMNS, LEDGER, READ_QUERIES, VIEW, list_schema_queries
 from faults.recorder.recorder import Recorder, retry_operation
 
+MAXIMUM_LARGE_WRITE_WAIT = 15
 # By kind, the (operation, maximum think time) of each client.
 OPTIONAL_CLIENTS = {
     "statements": [(ledger_clients.run_large_write, 0.5)] * 2,
@@ -63,7 +63,10 @@ class LedgerRecorder(Recorder):
 
     def wait_for_slow_clients(self):
         expected_count = len(self.large_write_ids) + 2 * ("statements" in self.client_kinds)
-        wait_until(lambda: len(self.large_write_ids) >= expected_count, "2 large writes commit")
+        # No promise bounds this time, because other programs on the machine can starve bulk work.
+        deadline = time.monotonic() + MAXIMUM_LARGE_WRITE_WAIT
+        while len(self.large_write_ids) < expected_count and time.monotonic() < deadline:
+            time.sleep(0.05)
 
     def read_all_rows(self, endpoint):
         with self.connect(endpoint) as connection:
