@@ -41,7 +41,7 @@ struct RaiseClusterVersion {
   ClusterVersion version;
 };
 
-// Creates a table or replaces its definition. Ids of new maps must exceed Catalog::last_object_id; each gets one shard
+// Creates a table or replaces its definition. Ids of new maps must be unused; each gets one shard
 // on initial_replicas. Maps of indexes that the definition no longer has are dropped. Open loads of the table abort.
 // A table with the same object id and another map id is replaced, and its sequences pass to this one. If a map belongs
 // to a staging table, the table takes it over and the staging table is dropped. A staging table's ids must exceed
@@ -228,6 +228,7 @@ struct PublishLoad {
   uint64_t manifest_hash = 0;
   Lsn seal_lsn;
   bool keeps_seals = false;  // set by the primary, which then checks these rows against the other loads itself
+  Lsn first_excluded_lsn;    // set by the primary; see ExcludingWrites
 };
 
 // kLoadAborted if the load is not open, whether it was aborted or published.

@@ -29,12 +29,22 @@ struct PublishedExtract {
   bool operator==(const PublishedExtract&) const = default;
 };
 
+// Large writes that no longer selected a row after a concurrent commit. The publish record then writes that row again,
+// unchanged, so it counts as later than the extracts between that commit and the publish.
+struct ExcludingWrites {
+  Lsn first_excluded_lsn;  // the earliest of those commits
+  Lsn first_publish_lsn;
+  Lsn last_publish_lsn;  // the same, unless several writes were combined to bound their number
+};
+
 struct TableExtracts {
   std::vector<PublishedExtract> extracts;  // by lower_lsn
   // These summarize the extracts that were evicted to bound that list.
   Lsn evicted_lsn;                 // their greatest position
   Lsn evicted_update_precedence;   // the greatest precedence of an update among them
   WrittenColumns evicted_columns;  // the columns that all of them wrote
+
+  std::vector<ExcludingWrites> excluding_writes;  // in log order
 };
 
 // A table of a keep-newer load with --since that release 0.3.0 has published.

@@ -78,6 +78,13 @@ std::vector<Cause> list_conflict_causes(const Table& table, const OpenLoad& load
   return list_later_update_causes(table, load, other.columns);
 }
 
+// Whether load would skip a row of writes that has not changed since its extract. AmbiguityPolicy::kKeep permits that.
+bool may_skip_excluded_row(const OpenLoad& load, const ExcludingWrites& writes) {
+  return load.begin.policy == ConflictPolicy::kKeepNewer && load.begin.ambiguity_policy != AmbiguityPolicy::kKeep &&
+         writes.first_excluded_lsn <= get_extract_position(load).upper_lsn &&
+         load.begin.since_lsn < writes.last_publish_lsn;
+}
+
 // An extract with two bounds stays until it expires, because the summary could not tell which loads it overlaps.
 void evict_earliest_extract(TableExtracts& table) {
   const auto evicted = std::ranges::find_if(table.extracts, is_exact, &PublishedExtract::position);
@@ -199,6 +206,11 @@ std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, cons
     for (const Cause cause : list_later_update_causes(definition, load, published.evicted_columns))
       conflicts.insert({cause, {add_offset(next.precedence, 1), published.evicted_update_precedence}});
   }
+  for (const ExcludingWrites& writes : published.excluding_writes) {
+    if (!may_skip_excluded_row(load, writes)) continue;
+    const Lsn first = std::max(writes.first_publish_lsn, add_offset(next.precedence, 1));
+    conflicts.insert({Cause::kExcludedRow, {first, writes.last_publish_lsn}});
+  }
   return {conflicts.begin(), conflicts.end()};
 }
 
@@ -224,15 +236,35 @@ void record_published_extract(Catalog& catalog, const OpenLoad& load) {
   }
 }
 
+void record_excluding_write(Catalog& catalog, MapId table, Lsn first_excluded_lsn) {
+  TableExtracts stored = copy_stored_extracts(catalog, table);
+  std::vector<ExcludingWrites>& writes = stored.excluding_writes;
+  writes.push_back({first_excluded_lsn, catalog.lsn, catalog.lsn});
+  for (auto& [id, load] : catalog.open_loads) {
+    if (std::ranges::count(load.begin.tables, table) > 0 && may_skip_excluded_row(load, writes.back()))
+      load.seal_lsn = {};
+  }
+  if (writes.size() > kMaximumExtractsPerTable) {
+    writes[1].first_excluded_lsn = std::min(writes[0].first_excluded_lsn, writes[1].first_excluded_lsn);
+    writes[1].first_publish_lsn = writes[0].first_publish_lsn;
+    writes.erase(writes.begin());
+  }
+  catalog.extracts[table] = std::make_shared<TableExtracts>(std::move(stored));
+}
+
 void expire_extracts(Catalog& catalog) {
   const auto is_expired = [&](Lsn lsn) { return add_offset(lsn, kPrecedencesPerPosition) < catalog.tombstone_horizon; };
   if (std::ranges::all_of(catalog.legacy_extracts, is_expired, &LegacyExtract::lsn)) catalog.legacy_extracts.clear();
   const auto previous_extracts = catalog.extracts;
   for (const auto& [table, previous] : previous_extracts) {
     TableExtracts kept = *previous;
-    const size_t expired_count = std::erase_if(
-        kept.extracts, [&](const PublishedExtract& extract) { return is_expired(extract.position.upper_lsn); });
-    if (!catalog.tables.contains(table) || (kept.extracts.empty() && is_expired(kept.evicted_lsn))) {
+    const size_t expired_count =
+        std::erase_if(kept.extracts,
+                      [&](const PublishedExtract& extract) { return is_expired(extract.position.upper_lsn); }) +
+        std::erase_if(kept.excluding_writes,
+                      [&](const ExcludingWrites& writes) { return is_expired(writes.last_publish_lsn); });
+    if (!catalog.tables.contains(table) ||
+        (kept.extracts.empty() && kept.excluding_writes.empty() && is_expired(kept.evicted_lsn))) {
       catalog.extracts.erase(table);
     } else if (expired_count > 0) {
       catalog.extracts[table] = std::make_shared<TableExtracts>(std::move(kept));

@@ -34,10 +34,11 @@ struct ExtractConflict {
     kUnorderedExtract,  // it is unknown which extract is later, or the stamps would say the opposite
     kIgnoredKey,        // a later update found no row for it, and left a tombstone instead of its values
     kLaterUpdate,       // its rows would also win for the columns that it did not write
+    kExcludedRow,       // a large write may have left it unchanged; see ExcludingWrites
   };
 
   Cause cause = Cause::kUnorderedExtract;
-  std::pair<Lsn, Lsn> precedences;  // a closed range, without a commit at its first position
+  std::pair<Lsn, Lsn> precedences;  // a closed range, without a commit at its first position except for kExcludedRow
 
   // nullopt if both rows and tombstones conflict.
   std::optional<VersionKind> get_conflicting_kind() const;
@@ -49,6 +50,9 @@ std::vector<ExtractConflict> list_extract_conflicts(const Catalog& catalog, cons
 
 // Adds load, which is being published, to Catalog::extracts, and invalidates the seals that it conflicts with.
 void record_published_extract(Catalog& catalog, const OpenLoad& load);
+
+// Adds the large write that is being published to Catalog::extracts, and invalidates the seals that it conflicts with.
+void record_excluding_write(Catalog& catalog, MapId table, Lsn first_excluded_lsn);
 
 // Erases the extracts that no load can be compared with: those of dropped tables, and before the tombstone horizon.
 void expire_extracts(Catalog& catalog);

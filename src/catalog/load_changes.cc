@@ -207,6 +207,7 @@ Status apply_load_change(Catalog& catalog, const PublishLoad& change) {
   for (const MapId table : change.tables) {
     for (const MapId map : catalog.find_table(table)->list_maps())
       edit_map(catalog, map).last_publish_lsn = catalog.lsn;
+    if (change.first_excluded_lsn) record_excluding_write(catalog, table, change.first_excluded_lsn);
     if (change.keeps_seals) continue;
     for (auto& [id, other] : catalog.open_loads) {
       if (other.begin.policy == ConflictPolicy::kFail && loads_table(other, table)) other.seal_lsn = {};

@@ -268,6 +268,7 @@ struct FindLoadConflict {
   Lsn lsn;
   std::optional<std::pair<Lsn, Lsn>> precedences;  // see find_first_common_key()
   std::optional<VersionKind> required_kind;
+  bool includes_first_commit = false;
 };
 
 }  // namespace sidedb

@@ -11,8 +11,7 @@ import psycopg
 import pytest
 from support.backups import run_restored_cluster
 from support.cluster import run_cluster, wait_until
-from support.known_bugs import check_result, mark_known_bug
-from support.loading import read_since_option, run_load, write_csv
+from support.loading import read_since_option, run_failing_load, run_load, write_csv
 from support.sql_results import run_simple_query
 
 ROW_COUNT = 3000
@@ -295,16 +294,41 @@ def test_a_backup_has_the_corrected_rows(cluster, other, tmp_path):
         check_all_read_paths(target, read_bookings(scan))
 
 
-@mark_known_bug("the correction of a row that a large write leaves out counts as a write of that row")
-def test_keep_newer_overwrites_a_row_that_a_large_write_left_out(cluster, other, tmp_path):
+def read_position_during_large_write(cluster, other, large_write, short_writes):
+    """Returns the --since options from before and after short_writes, which commit while large_write is sealed."""
     with ThreadPoolExecutor() as pool, cluster.connect_primary() as large, cluster.connect_primary() as holder:
         holder.execute("BEGIN; SELECT FROM bookings WHERE id = 2499 FOR UPDATE")
-        update = pool.submit(large.execute, UPDATE)
+        write = pool.submit(large.execute, large_write)
         wait_until(lambda: '"sealed"' in cluster.run_command("loads list", "--json").stdout, "the load is sealed")
-        other.execute("UPDATE bookings SET status = 'closed' WHERE id = 2004")
-        since_option = read_since_option(cluster)
+        earlier_option = read_since_option(cluster)
+        other.execute(short_writes)
+        later_option = read_since_option(cluster)
         holder.execute("COMMIT")
-        assert update.result().rowcount == 2498
-    path = write_csv(tmp_path / "extract.csv", [(2004, "loaded")], ("id", "note"))
-    run_load(cluster, "--table=bookings", "--mode=update", "--on-conflict=keep-newer", since_option, path)
-    check_result(other.execute("SELECT note FROM bookings WHERE id = 2004").fetchone(), ("loaded",))
+        assert write.result().rowcount == 2498
+    return earlier_option, later_option
+
+
+@pytest.mark.parametrize("large_write", [UPDATE, DELETE])
+@pytest.mark.parametrize(
+    "short_write", ["UPDATE bookings SET status = 'closed' WHERE id = 2004", "DELETE FROM bookings WHERE id = 2004"]
+)
+def test_keep_newer_does_not_skip_a_row_that_a_large_write_left_out(cluster, other, tmp_path, large_write, short_write):
+    earlier_option, later_option = read_position_during_large_write(cluster, other, large_write, short_write)
+
+    def list_load_arguments(keys, *options):
+        rows = [(key, 1, "done", 1, 1, "loaded") for key in keys]
+        path = write_csv(tmp_path / "extract.csv", rows, ("id", "port", "status", "price", "cap", "note"))
+        return ["--table=bookings", "--on-conflict=keep-newer", *options, path]
+
+    def list_loaded_keys():
+        return other.execute("SELECT id FROM bookings WHERE note = 'loaded' ORDER BY id").fetchall()
+
+    assert "a large write" in run_failing_load(cluster, *list_load_arguments([2004, 2600], later_option))
+    assert list_loaded_keys() == []
+    # The large write has changed row 2003, so that is rightly kept. So is row 2004 for an extract before its commit.
+    run_load(cluster, *list_load_arguments([2004, 2600], earlier_option))
+    run_load(cluster, *list_load_arguments([2003, 2601], later_option))
+    run_load(cluster, *list_load_arguments([2004, 2602], later_option, "--on-ambiguous=keep"))
+    assert list_loaded_keys() == [(2600,), (2601,), (2602,)]
+    run_load(cluster, *list_load_arguments([2004], read_since_option(cluster)))
+    assert (2004,) in list_loaded_keys()

@@ -29,6 +29,15 @@ Error make_extract_error(const Table& table, const OpenLoad& load, const Extract
         table.name);
     return error;
   }
+  if (conflict.cause == ExtractConflict::Cause::kExcludedRow) {
+    return {ErrorCode::kInvalidParameterValue,
+            fmt::format("this extract was taken while a large write of table \"{}\" ran, and it is unknown whether "
+                        "that write changed some of its rows",
+                        table.name),
+            fmt::format("This extract has position {}, and the write was committed by position {}.", load.extract_lsn,
+                        conflict.precedences.second),
+            "Nothing was loaded. Take a new extract, or pass --on-ambiguous keep to leave those rows as they are."};
+  }
   Error error = conflict.cause == ExtractConflict::Cause::kUnorderedExtract
                     ? make_error(ErrorCode::kInvalidParameterValue,
                                  "a published extract of table \"{}\" has some of the same keys, and this one cannot "
@@ -52,6 +61,7 @@ Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> con
   if (extract_conflict) {
     request.precedences = extract_conflict->precedences;
     request.required_kind = extract_conflict->get_conflicting_kind();
+    request.includes_first_commit = extract_conflict->cause == ExtractConflict::Cause::kExcludedRow;
   }
   if (load.begin.snapshot_lsn) request.precedences = {load.begin.snapshot_lsn, request.lsn};
   const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(request);
@@ -169,7 +179,7 @@ Error make_concurrent_write_error(const Table& table) {
 Error add_policy_explanation(Error error) {
   error.hint =
       "Nothing was loaded. --on-conflict replace overwrites existing rows; --on-conflict keep-newer overwrites only "
-      "those that have not changed since --since (default: the start of the command).";
+      "those that have not changed since --since.";
   return error;
 }
 

@@ -6,7 +6,6 @@ namespace sidedb {
 namespace {
 
 Task<Status> describe_time(LoadContext& context, int64_t time, BeginLoad& begin) {
-  const AmbiguityPolicy ambiguity_policy = context.options.ambiguity_policy;
   SIDEDB_CO_ASSIGN(const LsnBounds bounds, co_await context.resources.clients.find_lsn_at_time(time));
   begin.has_explicit_time = true;
   begin.since_unix_microseconds = time;
@@ -15,13 +14,12 @@ Task<Status> describe_time(LoadContext& context, int64_t time, BeginLoad& begin)
   if (bounds.upper <= begin.since_lsn) co_return Ok{};
 
   if (!bounds.is_between_records) {
-    if (ambiguity_policy == AmbiguityPolicy::kRefuse)
+    if (begin.ambiguity_policy == AmbiguityPolicy::kRefuse)
       co_return make_ambiguous_since_error(begin.since_lsn, bounds.upper);
     // The clock may have shown this time twice, so it cannot order two extracts.
     begin.since_unix_microseconds = kTimeOfLsnExtract;
   }
   begin.since_upper_lsn = bounds.upper;
-  begin.ambiguity_policy = ambiguity_policy;
   co_return Ok{};
 }
 
@@ -30,6 +28,7 @@ Task<Status> describe_time(LoadContext& context, int64_t time, BeginLoad& begin)
 Task<Status> describe_extract(LoadContext& context, BeginLoad& begin) {
   const LoadOptions& options = context.options;
   if (options.policy != ConflictPolicy::kKeepNewer || !options.reverted_label.empty()) co_return Ok{};
+  begin.ambiguity_policy = options.ambiguity_policy;
   if (options.mode == LoadMode::kUpdate) {
     for (const PlannedTable& planned : context.plan.tables) {
       std::vector<ColumnId>& columns = begin.updated_columns[planned.table->id];

@@ -92,7 +92,8 @@ Task<Result<std::optional<KeyedVersion>>> ScanService::find_load_conflict(FindLo
     SIDEDB_CO_ASSIGN(const RunPointer run,
                      prepared_loads_.make_staged_run(snapshot.get_catalog(), request.load, request.map, range));
     Result<std::optional<KeyedVersion>> conflict = co_await run_blocking(pool_, [&] {
-      return find_first_common_key(*contents, run, range, request.lsn, request.precedences, request.required_kind);
+      return find_first_common_key(*contents, run, range, request.lsn, request.precedences, request.required_kind,
+                                   request.includes_first_commit);
     });
     if (!conflict) co_return store_.report_read_error(conflict.get_error());
     if (*conflict) {

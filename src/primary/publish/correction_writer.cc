@@ -37,7 +37,8 @@ Result<bool> CorrectionWriter::collect_last_mutations() {
   return true;
 }
 
-Result<Lsn> CorrectionWriter::append_publish(const PublishLoad& publish) {
+Result<Lsn> CorrectionWriter::append_publish(PublishLoad publish) {
+  publish.first_excluded_lsn = corrector_->get_first_excluded_lsn();
   const std::vector<CatalogChange> changes{publish};
   std::string record;
   begin_log_record(record, changes);

@@ -18,7 +18,7 @@ class CorrectionWriter {
   // Returns false if the remaining mutations are too many for a hold. Otherwise append_publish() may follow without a
   // suspension.
   Result<bool> collect_last_mutations();
-  Result<Lsn> append_publish(const PublishLoad& publish);
+  Result<Lsn> append_publish(PublishLoad publish);
   std::shared_ptr<const CorrectedRows> get_corrected_rows() const { return corrector_->get_corrected_rows(); }
 
  private:

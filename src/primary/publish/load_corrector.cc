@@ -62,6 +62,7 @@ void LoadCorrector::record_write(const std::string& key, const RowPointer& row) 
     memory_bytes_ += key.size() + kChangedRowOverheadBytes;
   }
   replace_row(changed.current, row);
+  changed.commit_lsn = collected_lsn_;
   changed.was_deleted |= !row;
   if (changed.membership == ChangedRow::Membership::kLoaded) mark_as_pending(*entry);
 }
@@ -234,7 +235,10 @@ Status LoadCorrector::append_correction(std::string& output, Entry& entry) {
   const RowPointer row = outcome.is_selected ? outcome.row : changed.current;
   const bool is_load_correct =
       changed.current && changed.loaded ? row && *row == update_row_columns(*changed.current, *changed.loaded) : !row;
-  if (is_load_correct && !corrected_rows_->rows.contains(key)) return Ok{};
+  // An excluded row always gets a mutation, by whose stamp a keep-newer load tells it from the rows of this load.
+  if (outcome.is_selected && is_load_correct && !corrected_rows_->rows.contains(key)) return Ok{};
+  if (!outcome.is_selected && (!first_excluded_lsn_ || changed.commit_lsn < first_excluded_lsn_))
+    first_excluded_lsn_ = changed.commit_lsn;
   replace_row(corrected_rows_->rows[key], row);
   append_mutation(output, {recheck_->get_table().id, row ? VersionKind::kRow : VersionKind::kTombstone, key, *row});
   if (!outcome.row) return Ok{};

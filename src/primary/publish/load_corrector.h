@@ -45,6 +45,8 @@ class LoadCorrector {
   Status append_mutations(std::string& output, size_t maximum_bytes);
   // The rows of the mutations so far.
   const std::shared_ptr<CorrectedRows>& get_corrected_rows() const { return corrected_rows_; }
+  // The earliest commit whose row a mutation so far repeats, because the statement no longer selects it; or null.
+  Lsn get_first_excluded_lsn() const { return first_excluded_lsn_; }
 
  private:
   struct ChangedRow {
@@ -54,6 +56,7 @@ class LoadCorrector {
     bool is_pending = false;
     bool was_deleted = false;  // a later row of the key is not the one that the statement selected
     bool is_excluded = false;
+    Lsn commit_lsn;  // of current
     RowPointer current;
     RowPointer loaded;
     RowPointer at_snapshot;  // only unless RowRecheck::can_evaluate()
@@ -79,6 +82,7 @@ class LoadCorrector {
   const Lsn snapshot_lsn_;
   const LockOwnerPointer history_owner_;  // keeps the snapshot's rows, and the key changes since
   Lsn collected_lsn_;
+  Lsn first_excluded_lsn_;
   Semaphore probe_mutex_{1};
   LoadId probed_load_;
   Status status_ = Ok{};  // an error is final

@@ -299,7 +299,8 @@ Result<PagePointer> read_uncached_page(const Segment& segment, size_t index) {
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
                                                           const KeyRange& range, Lsn lsn,
                                                           std::optional<std::pair<Lsn, Lsn>> precedences,
-                                                          std::optional<VersionKind> required_kind) {
+                                                          std::optional<VersionKind> required_kind,
+                                                          bool includes_first_commit) {
   const ReadaheadPageLoader load_page;
   // A load of new keys mostly lies outside the keys of the view, where it need not be read.
   const std::optional<KeyRange> occupied_range = find_occupied_range(view, intersect_ranges(range, view.range));
@@ -313,9 +314,9 @@ Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view,
     SIDEDB_TRY(lookup.search_view(view));
     const auto [kind, stamp] = lookup.get_winner().header;
     if (required_kind && kind != *required_kind) continue;
-    if (precedences
-            ? stamp > VersionStamp{precedences->first, precedences->first} && stamp.precedence <= precedences->second
-            : kind == VersionKind::kRow) {
+    if (precedences ? stamp > VersionStamp{precedences->first, includes_first_commit ? Lsn() : precedences->first} &&
+                          stamp.precedence <= precedences->second
+                    : kind == VersionKind::kRow) {
       SIDEDB_ASSIGN(RowVersion version, cursor->get_versions().front().read_version());
       return KeyedVersion{cursor->get_key(), std::move(version)};
     }

@@ -111,11 +111,13 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
 
 // Returns the row of `load` with the least key in range that also exists in the view at lsn. With
 // precedences, a key exists if the precedence of its winning row or tombstone is inside that closed range, unless it
-// was committed at the range's first position, or that version is not of required_kind.
+// was committed at the range's first position and includes_first_commit is false, or that version is not of
+// required_kind.
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
                                                           const KeyRange& range, Lsn lsn,
                                                           std::optional<std::pair<Lsn, Lsn>> precedences = {},
-                                                          std::optional<VersionKind> required_kind = {});
+                                                          std::optional<VersionKind> required_kind = {},
+                                                          bool includes_first_commit = false);
 
 // ---- Estimates from metadata: these never block ----
 

@@ -82,6 +82,39 @@ ExtractPosition make_position_at(int64_t time, bool is_lsn) {
   return time >= 25 && time < 45 ? ExtractPosition{Lsn(200), Lsn(400), time} : ExtractPosition{lsn, lsn, time};
 }
 
+class ExcludingWriteTest : public ExtractOrderTest {
+ protected:
+  // Returns the position of the publish.
+  Lsn publish_excluding_write(Lsn excluded_lsn) {
+    apply_change(BeginLoad{
+        .label = std::to_string(catalog_->lsn.value), .tables = {kExtractedTable}, .policy = ConflictPolicy::kReplace});
+    const LoadId load(catalog_->lsn.value);
+    apply_change(SealLoad{load, 77, catalog_->lsn});
+    apply_change(PublishLoad{load, {kExtractedTable}, 77, catalog_->lsn, false, excluded_lsn});
+    return catalog_->lsn;
+  }
+};
+
+TEST_F(ExcludingWriteTest, InvalidatesOnlyTheSealsOfExtractsAfterTheExcludedCommit) {
+  const LoadId earlier_load = begin_load({Lsn(400), Lsn(400)});
+  const LoadId later_load = begin_load({Lsn(500), Lsn(500)});
+  EXPECT_TRUE(seal_load(earlier_load).empty());
+  EXPECT_TRUE(seal_load(later_load).empty());
+  const Lsn publish_lsn = publish_excluding_write(Lsn(500));
+  EXPECT_TRUE(get_load(earlier_load).seal_lsn);
+  EXPECT_FALSE(get_load(later_load).seal_lsn);
+  EXPECT_EQ(seal_load(later_load), (std::vector<ExtractConflict>{{Cause::kExcludedRow, {publish_lsn, publish_lsn}}}));
+  EXPECT_TRUE(seal_load(begin_load({publish_lsn, publish_lsn})).empty());
+}
+
+TEST_F(ExcludingWriteTest, StillConflictsAfterItWasCombinedWithLaterOnes) {
+  const Lsn first_publish_lsn = publish_excluding_write(Lsn(500));
+  for (int i = 0; i < 200; ++i) publish_excluding_write(catalog_->lsn);
+  EXPECT_EQ(catalog_->extracts.at(kExtractedTable)->excluding_writes.size(), 128);
+  EXPECT_TRUE(covers_precedence(seal_load(begin_load({Lsn(500), Lsn(500)})), first_publish_lsn));
+  EXPECT_TRUE(seal_load(begin_load({Lsn(400), Lsn(400)})).empty());
+}
+
 TEST_F(ExtractOrderTest, TheLatestPublishedExtractOfAKeyWinsInEveryInterleaving) {
   struct ModelLoad {
     LoadId id;
