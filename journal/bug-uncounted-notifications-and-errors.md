@@ -14,7 +14,7 @@ inside an `EXCEPTION` clause.
 | The array of `FOREACH`, and the arguments of `USING` and of an SQL function | Nothing | Session memory |
 | The parse trees of `DO` and `EXECUTE` | Nothing | Session memory, checked before each statement is parsed |
 | The backlogs of all listeners | 1 GiB, whatever the budget. Beyond it, whichever listener got the next large commit was closed | Half of `memory_bytes`. The large backlogs that have waited longest are discarded at once |
-| A listener's backlog at the end of its transaction | Copied whole into its output, up to 64 MiB for each listener | Written in parts of 64 KiB |
+| A listener's backlog at the end of its transaction | Copied whole into its output, up to 64 MiB for each listener | Written in parts of 16 KiB |
 
 **Wrong guess.** I expected `53200` for the notices, but the connection was closed: the client needed more than 0.4 s to read 256 MiB, and so counted as not reading. A session that reads 10 MiB/s now stays.
 

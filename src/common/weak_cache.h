@@ -24,14 +24,15 @@ class WeakCache {
     if (std::shared_ptr<Value> value = find_value(key)) return value;
     std::shared_ptr<Value> created = create_value();
     const std::scoped_lock lock(mutex_);
-    if (entries_.size() >= 2 * retained_count_) {
-      std::erase_if(entries_, [](const auto& entry) { return entry.second.expired(); });
-      retained_count_ = entries_.size();
-    }
-    std::weak_ptr<Value>& entry = entries_[key];
+    std::weak_ptr<Value>& entry = find_or_add_entry(key);
     if (std::shared_ptr<Value> value = entry.lock()) return value;
     entry = created;
     return created;
+  }
+
+  void replace_value(const Key& key, const std::shared_ptr<Value>& value) {
+    const std::scoped_lock lock(mutex_);
+    find_or_add_entry(key) = value;
   }
 
   // Later users of key get another object than value.
@@ -42,6 +43,15 @@ class WeakCache {
   }
 
  private:
+  // Requires mutex_.
+  std::weak_ptr<Value>& find_or_add_entry(const Key& key) {
+    if (entries_.size() >= 2 * retained_count_) {
+      std::erase_if(entries_, [](const auto& entry) { return entry.second.expired(); });
+      retained_count_ = entries_.size();
+    }
+    return entries_[key];
+  }
+
   mutable std::mutex mutex_;
   std::map<Key, std::weak_ptr<Value>> entries_;
   size_t retained_count_ = 0;  // after the last removal of expired entries

@@ -6,6 +6,7 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kClientCheckInterval = 200ms;
+constexpr uint64_t kChecksPerStatementCount = 5;
 // A client that reads this much in each interval will soon have freed the memory of its output.
 constexpr uint64_t kMinimumReadBytesPerCheck = uint64_t{2} << 20;
 
@@ -136,7 +137,10 @@ void Connection::check_client() {
   if (std::exchange(checked_progress_count_, progress_count) != progress_count || !processor_->is_waiting_for_input()) {
     last_progress_time_ = get_monotonic_time();
   }
-  if (processor_->is_waiting_for_input()) handler_->release_outdated_state();
+  if (processor_->is_waiting_for_input()) {
+    handler_->release_outdated_state();
+    if (++idle_check_count_ % kChecksPerStatementCount == 0) portals_.charge_uncounted_statements();
+  }
   if (processor_->get_monitor().is_running()) channel_.start_background_read();
   if (const Status status = check_timeouts(); !status) terminate(status.get_error());
   if (const Status status = handler_->check_may_continue(); !status) terminate(status.get_error());

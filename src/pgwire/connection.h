@@ -68,6 +68,7 @@ class Connection final : public SessionContext {
   std::optional<QueryProcessor> processor_;
   ScopedTimer check_timer_;
   uint64_t checked_progress_count_ = 0;
+  uint64_t idle_check_count_ = 0;
   uint64_t checked_output_bytes_ = 0;
   bool was_revoked_ = false;                             // at the previous check_client()
   TimePoint last_progress_time_ = get_monotonic_time();  // as seen by check_client()

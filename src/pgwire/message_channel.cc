@@ -9,8 +9,15 @@
 namespace sidedb {
 namespace {
 
+constexpr size_t kMaximumTransferBytes = 256 << 10;  // of one read or write
 // A buffer that one large message has grown beyond this size is freed afterwards.
 constexpr size_t kRetainedBufferBytes = 256 << 10;
+// A session needs several times the size of its message. These limits apply while MemoryAccount::is_pool_busy().
+constexpr AdmissionLimits kLargeMessageLimits{.permits_per_loop = 32, .permit_timeout = 250ms};
+// This much of the size that a header declares counts as session memory before it has arrived.
+constexpr size_t kMaximumReservedInputBytes = 1 << 20;
+// A larger output buffer counts as session memory, and is freed before the session waits for input.
+constexpr size_t kRetainedOutputBytes = 32 << 10;
 constexpr size_t kMaximumBackgroundInputBytes = 256 << 10;
 // Clients print a notice, so only a COPY that has consumed no input for this long sends one.
 constexpr Duration kCopyProbeInterval = 5s;
@@ -37,7 +44,9 @@ Task<Status> MessageChannel::read_input(size_t minimum_space_bytes) {
       co_return make_error(ErrorCode::kProtocolViolation, "invalid message length {}: the maximum is {} bytes", size,
                            maximum_message_bytes_);
     }
+    if (size > kInputBufferBytes && input_memory_.get_size_bytes() == 0) co_await admit_large_message(size);
   }
+  shrink_output_buffer(kRetainedOutputBytes);
   is_reading_ = true;
   const absl::Cleanup end_read = [this] { is_reading_ = false; };
   // The input that has arrived may be the client's last before it waits for a response.
@@ -51,7 +60,7 @@ Task<Status> MessageChannel::read_input(size_t minimum_space_bytes) {
   size_t size = background_input_.copy(space.data(), space.size());
   background_input_.erase(0, size);  // a pending read may have added more during prepare_input_space()
   if (size == 0) {
-    SIDEDB_CO_ASSIGN(size, co_await stream_->read_some(space.first(std::min(space.size(), kRetainedBufferBytes))));
+    SIDEDB_CO_ASSIGN(size, co_await stream_->read_some(space.first(std::min(space.size(), kMaximumTransferBytes))));
   }
   unread_input_ = {input_buffer_.data(), unread_input_.size() + size};
   read_offset_ += size;
@@ -60,7 +69,14 @@ Task<Status> MessageChannel::read_input(size_t minimum_space_bytes) {
   co_return Ok{};
 }
 
+Task<> MessageChannel::admit_large_message(size_t size_bytes) {
+  if (memory_.is_pool_busy())
+    co_await input_ticket_.emplace(kLargeMessageLimits).wait_for_permit([this] { return is_closed_; });
+  std::ignore = input_memory_.set_bytes(memory_, std::min(size_bytes, kMaximumReservedInputBytes));
+}
+
 Task<bool> MessageChannel::wait_for_input() {
+  shrink_output_buffer(kRetainedOutputBytes);
   if (background_input_.empty() && !is_closed_ && !is_wakeup_requested_) {
     input_event_.emplace();
     start_background_read();
@@ -86,7 +102,10 @@ Result<std::span<char>> MessageChannel::prepare_input_space(size_t minimum_size)
     const size_t message_size =
         unread_size < kMessageHeaderBytes ? 0 : get_message_size({input_buffer_.data(), unread_size});
     const size_t size = std::max(required_size, std::min(2 * input_buffer_.size(), message_size + kInputBufferBytes));
-    if (const Status status = size > kInputBufferBytes ? input_memory_.set_bytes(memory_, size) : Ok{}; !status) {
+    if (const Status status = size > kInputBufferBytes
+                                  ? input_memory_.set_bytes(memory_, std::max(size, input_memory_.get_size_bytes()))
+                                  : Ok{};
+        !status) {
       refused_message_bytes_ = message_size;
       input_buffer_ = std::vector<char>();
       unread_input_ = {};
@@ -95,9 +114,11 @@ Result<std::span<char>> MessageChannel::prepare_input_space(size_t minimum_size)
     }
     input_buffer_.reserve(size);
     input_buffer_.resize(size);
-  } else if (input_buffer_.size() > kRetainedBufferBytes && required_size <= kInputBufferBytes) {
+  } else if (input_buffer_.size() > (unread_size == 0 ? kInputBufferBytes : kRetainedBufferBytes) &&
+             required_size <= kInputBufferBytes) {
     input_buffer_.resize(kInputBufferBytes);
     input_buffer_.shrink_to_fit();
+    input_ticket_.reset();
     input_memory_.release_bytes();
   }
   unread_input_ = {input_buffer_.data(), unread_size};
@@ -105,30 +126,31 @@ Result<std::span<char>> MessageChannel::prepare_input_space(size_t minimum_size)
 }
 
 void MessageChannel::charge_output() {
-  if (output_.capacity() > kRetainedBufferBytes) std::ignore = output_memory_.set_bytes(memory_, output_.capacity());
+  if (output_.capacity() > kRetainedOutputBytes) std::ignore = output_memory_.set_bytes(memory_, output_.capacity());
 }
 
 Task<Status> MessageChannel::write_output() {
   if (is_closed_) co_return make_closed_error();
   is_writing_ = true;
-  // If this revokes the account, the connection ends unless the client reads the output soon.
-  charge_output();
   if (is_writing_in_background()) co_await *background_write_;
   if (probe_write_) co_await *probe_write_;
-  Status status = co_await stream_->write(std::string_view(output_).substr(0, kRetainedBufferBytes));
-  for (size_t offset = kRetainedBufferBytes; status && offset < output_.size(); offset += kRetainedBufferBytes) {
+  Status status = co_await stream_->write(std::string_view(output_).substr(0, kMaximumTransferBytes));
+  for (size_t offset = kMaximumTransferBytes; status && offset < output_.size(); offset += kMaximumTransferBytes) {
     co_await yield_to_foreground();  // writes to a fast client never suspend
-    status = co_await stream_->write(std::string_view(output_).substr(offset, kRetainedBufferBytes));
-    written_large_output_bytes_ += kRetainedBufferBytes;
+    status = co_await stream_->write(std::string_view(output_).substr(offset, kMaximumTransferBytes));
+    written_large_output_bytes_ += kMaximumTransferBytes;
   }
   is_writing_ = false;
   if (!status) close();
   output_.clear();
-  if (output_.capacity() > kRetainedBufferBytes) {
-    output_.shrink_to_fit();
-    output_memory_.release_bytes();
-  }
+  shrink_output_buffer(kRetainedBufferBytes);
   co_return status;
+}
+
+void MessageChannel::shrink_output_buffer(size_t retained_bytes) {
+  if (output_.capacity() <= retained_bytes || !output_.empty()) return;
+  output_.shrink_to_fit();
+  output_memory_.release_bytes();
 }
 
 void MessageChannel::write_output_in_background(Task<Status> wait) {
@@ -211,7 +233,7 @@ Task<Ok> MessageChannel::send_error_and_close(Error fatal_error) {
 
 Task<> MessageChannel::discard_refused_message() {
   if (background_read_) co_await *background_read_;
-  std::vector<char> buffer(kRetainedBufferBytes);
+  std::vector<char> buffer(kMaximumTransferBytes);
   // The margin is for the messages that follow in the same request.
   for (size_t discarded_bytes = 0; discarded_bytes < refused_message_bytes_ + buffer.size();) {
     discard_deadline_ = get_monotonic_time() + kDiscardTimeout;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "pgwire/frontend_messages.h"
-#include "runtime/future.h"
+#include "runtime/admission_ticket.h"
 #include "runtime/memory_account.h"
 
 namespace sidedb {
@@ -29,7 +29,8 @@ class MessageChannel {
   // Holds only whole messages whenever the connection is suspended.
   std::string& get_output() { return output_; }
   bool is_output_full() const { return output_.size() >= kOutputBufferBytes; }
-  // Counts a large output as session memory until it is written.
+  // Counts a large output as session memory. If that revokes the account, the connection ends unless the client reads
+  // the output soon.
   void charge_output();
   Task<Status> write_output();
   // Of the outputs that count as session memory.
@@ -60,6 +61,9 @@ class MessageChannel {
 
   // Moves the unread input to the start of the buffer, and returns the free space, which is at least minimum_size.
   Result<std::span<char>> prepare_input_space(size_t minimum_size);
+  Task<> admit_large_message(size_t size_bytes);
+  // Frees an empty buffer of more than retained_bytes.
+  void shrink_output_buffer(size_t retained_bytes);
   Task<Ok> read_in_background();
   Task<Ok> write_in_background();
   bool is_writing_in_background() const { return background_write_ && !background_write_->is_ready(); }
@@ -75,6 +79,7 @@ class MessageChannel {
   const size_t maximum_message_bytes_;
   MemoryAccount& memory_;
   MemoryCharge input_memory_;
+  std::optional<AdmissionTicket> input_ticket_;  // while input_buffer_ is large
   MemoryCharge output_memory_;
   std::vector<char> input_buffer_;
   std::string_view unread_input_;  // within input_buffer_

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaximumStatementCount = 65'536;
 constexpr size_t kMaximumPortalCount = 1024;
+constexpr size_t kBytesPerName = 192;  // a slot of a half-full table
 
 Status bind_parameters(const BindMessage& message, std::span<const TypeId> types, TimeZone time_zone,
                        std::vector<Value>& values) {
@@ -69,7 +70,7 @@ Status PortalStore::add_statement(std::string_view name, WireStatementPointer st
   StoredStatement stored(std::move(statement));
   stored.shown_text = shown_text;
   SIDEDB_TRY(stored.memory.add_bytes(control_.get_memory(), std::exchange(stored.statement->uncounted_bytes, 0)));
-  SIDEDB_TRY(stored.name_memory.add_bytes(control_.get_memory(), name.size() + shown_text.size()));
+  SIDEDB_TRY(stored.name_memory.add_bytes(control_.get_memory(), kBytesPerName + name.size() + shown_text.size()));
   statements_.emplace(name, std::move(stored));
   if (records_changes_) changed_names_.emplace_back(name);
   return Ok{};
@@ -84,6 +85,13 @@ void PortalStore::close_all_statements() {
     for (const auto& [name, statement] : statements_) changed_names_.push_back(name);
   }
   statements_.clear();
+}
+
+void PortalStore::charge_uncounted_statements() {
+  for (auto& [name, stored] : statements_) {
+    if (stored.statement->uncounted_bytes > 0)
+      std::ignore = stored.memory.add_bytes(control_.get_memory(), std::exchange(stored.statement->uncounted_bytes, 0));
+  }
 }
 
 bool PortalStore::has_held_cursor() const {
@@ -133,7 +141,7 @@ Result<BoundPortal*> PortalStore::allocate_portal(std::string_view name) {
                       kMaximumPortalCount);
   }
   MemoryCharge name_memory;
-  SIDEDB_TRY(name_memory.add_bytes(control_.get_memory(), name.size()));
+  SIDEDB_TRY(name_memory.add_bytes(control_.get_memory(), sizeof(BoundPortal) + name.size()));
   BoundPortal& bound = named_portals_[std::string(name)];
   bound.name_memory = std::move(name_memory);
   bound.number = ++last_portal_number_;

@@ -39,6 +39,8 @@ class PortalStore {
   // The portals of a closed statement stay open.
   void close_statement(std::string_view name);
   void close_all_statements();
+  // Counts the shared statements whose bytes another session has returned.
+  void charge_uncounted_statements();
   void start_recording_changes() { records_changes_ = true; }
   // Of the statements that were added or closed since the last call.
   absl::InlinedVector<std::string, 2> take_changed_statement_names() { return std::exchange(changed_names_, {}); }

@@ -19,9 +19,9 @@ constexpr char kReadyForQuery = 'Z';
 constexpr size_t kMaximumPrefetchCount = 64;
 constexpr size_t kTypicalPipelineLength = 8;
 // Thousands of listeners can have the same notifications, so each buffers only a part of them.
-constexpr uint64_t kNotificationChunkBytes = uint64_t{64} << 10;
+constexpr uint64_t kNotificationChunkBytes = uint64_t{16} << 10;
 // Covers a full backlog. The limit keeps a continuous stream from delaying ReadyForQuery forever.
-constexpr size_t kMaximumChunksBeforeReady = 1024;
+constexpr size_t kMaximumChunksBeforeReady = 4096;
 
 // Ends at a character boundary.
 std::string_view truncate_shown_text(std::string_view text) {
@@ -138,7 +138,7 @@ Task<Status> QueryProcessor::write_notification_backlog() {
   if (handler_.get_transaction_status() != TransactionStatus::kIdle) co_return Ok{};
   for (size_t i = 0; i < kMaximumChunksBeforeReady; ++i) {
     if (!handler_.append_notifications(channel_.get_output(), kNotificationChunkBytes)) break;
-    if (channel_.is_output_full()) SIDEDB_CO_TRY(co_await flush_partial_replies());
+    SIDEDB_CO_TRY(co_await flush_partial_replies());
     co_await yield_to_foreground();
   }
   co_return Ok{};
@@ -273,6 +273,7 @@ Task<Status> QueryProcessor::flush_partial_replies() {
 Task<Status> QueryProcessor::write_replies() {
   if (reporter_ != nullptr) report_progress();
   if (channel_.get_output().empty()) co_return Ok{};
+  channel_.charge_output();
   if (!channel_.is_closed()) {
     if (const Status status = co_await handler_.wait_before_write(); !status) {
       channel_.close();

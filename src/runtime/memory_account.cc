@@ -6,8 +6,9 @@ namespace sidedb {
 namespace {
 
 // Revoked accounts need time to release their bytes. Meanwhile larger accounts may exceed the capacity by this
-// fraction of it, and smaller ones are not affected.
+// fraction of it, and smaller ones are affected only if they exceed it among themselves.
 constexpr uint64_t kOverdraftDivisor = 4;
+constexpr uint64_t kBusyDivisor = 8;
 constexpr uint64_t kSmallAccountBytes = uint64_t{1} << 20;
 
 }  // namespace
@@ -20,6 +21,8 @@ bool MemoryAccount::confirm_revocation() {
   pool_.end_revocation_if_resolved(*this);
   return is_revoked();
 }
+
+bool MemoryAccount::is_pool_busy() const { return pool_.get_size_bytes() > pool_.capacity_bytes_ / kBusyDivisor; }
 
 Error MemoryAccount::make_revocation_error() const {
   const std::scoped_lock lock(pool_.mutex_);
@@ -51,15 +54,17 @@ void MemoryPool::set_account_size(MemoryAccount& account, uint64_t size_bytes) {
   const std::scoped_lock lock(mutex_);
   const uint64_t previous_bytes = std::exchange(account.reported_bytes_, size_bytes);
   total_bytes_ += size_bytes - previous_bytes;
+  if (previous_bytes <= kSmallAccountBytes) small_account_bytes_ -= previous_bytes;
+  if (size_bytes <= kSmallAccountBytes) small_account_bytes_ += size_bytes;
   if (account.is_revoked()) revoked_bytes_ += size_bytes - previous_bytes;
   if (previous_bytes == 0) accounts_.push_back(account);
   if (size_bytes == 0) accounts_.erase(accounts_.iterator_to(account));
   if (size_bytes < previous_bytes) return end_revocation_if_resolved(account);
   while (total_bytes_ - revoked_bytes_ > capacity_bytes_)
     revoke_account(find_largest_unrevoked_account(), capacity_bytes_);
-  const bool exceeds_overdraft =
-      total_bytes_ - std::min(total_bytes_, capacity_bytes_) > capacity_bytes_ / kOverdraftDivisor;
-  if (exceeds_overdraft && size_bytes > kSmallAccountBytes && !account.is_revoked())
+  const uint64_t counted_bytes = size_bytes > kSmallAccountBytes ? total_bytes_ : small_account_bytes_;
+  if (counted_bytes - std::min(counted_bytes, capacity_bytes_) > capacity_bytes_ / kOverdraftDivisor &&
+      !account.is_revoked())
     revoke_account(account, capacity_bytes_);
 }
 

@@ -44,6 +44,8 @@ class MemoryAccount : public boost::intrusive::list_base_hook<> {
   // kOutOfMemory if the account is revoked.
   Status check_status() const { return is_revoked() ? Status(make_revocation_error()) : Ok{}; }
   Error make_revocation_error() const;
+  // Whether so much of the pool is in use that a burst of new work should be queued.
+  bool is_pool_busy() const;
 
  private:
   friend MemoryPool;
@@ -82,7 +84,8 @@ class MemoryPool {
   mutable std::mutex mutex_;
   boost::intrusive::list<MemoryAccount> accounts_;  // those that have reported bytes
   uint64_t total_bytes_ = 0;
-  uint64_t revoked_bytes_ = 0;  // the part of total_bytes_ that revoked accounts hold
+  uint64_t revoked_bytes_ = 0;        // the part of total_bytes_ that revoked accounts hold
+  uint64_t small_account_bytes_ = 0;  // the part that small accounts hold
 };
 
 // Bytes of an account that are returned when the object is destroyed. The account outlives it.

@@ -189,6 +189,51 @@ def test_idle_sessions_release_replaced_definitions(start_cluster, connect):
         add_idle_sessions(30)
 
 
+@requires_own_allocator
+def test_sessions_share_the_constraints_of_a_table(start_cluster, connect):
+    cluster = start_cluster(f"primary.memory_bytes={BUDGET_BYTES}")
+    columns = ", ".join(f"c{index} int CHECK (c{index} BETWEEN 0 AND 100)" for index in range(200))
+    connect(cluster).execute(";".join(f"CREATE TABLE t{index} ({columns})" for index in range(5)))
+    with check_memory_growth(cluster, "primary-1"):
+        for _ in range(200):
+            connect(cluster).execute(";".join(f"INSERT INTO t{index} (c0) VALUES (1)" for index in range(5)))
+
+
+@requires_own_allocator
+def test_idle_sessions_keep_no_message_buffers(start_cluster, connect):
+    cluster = start_cluster(f"primary.memory_bytes={BUDGET_BYTES}")
+    sessions = [connect(cluster) for _ in range(600)]
+    text = "x" * 120_000
+    with check_memory_growth(cluster, "primary-1"):
+        for session in sessions:
+            assert session.execute("SELECT %s::text", [text]).fetchone() == (text,)
+    assert all(session.execute("SELECT 1").fetchone() == (1,) for session in sessions)
+
+
+def test_shared_statement_counts_after_its_first_name_is_closed(start_cluster, connect):
+    cluster = start_cluster()
+    session = connect(cluster)
+    for index in range(100):
+        query = f"SELECT $1::int + {index}, {', '.join(['$1 + 1'] * 200)}".encode()
+        session.pgconn.prepare(b"first", query)
+        session.pgconn.prepare(b"second_%d" % index, query)
+        session.execute("DEALLOCATE first")
+    wait_until(
+        lambda: cluster.get_node("primary-1")["metrics"]["session_memory_bytes"] > BUDGET_BYTES,
+        f"session_memory_bytes exceeds {BUDGET_BYTES}",
+    )
+
+
+@requires_own_allocator
+def test_burst_of_session_listings_shares_its_results(start_cluster, connect):
+    cluster = start_cluster()
+    sessions = [connect(cluster) for _ in range(600)]
+    with check_memory_growth(cluster, "primary-1"):
+        for session in sessions:
+            session.pgconn.send_query(b"SELECT pg_blocking_pids(pg_backend_pid()) -- " + b"x" * 1000)
+        assert {session.pgconn.get_result().error_message for session in sessions} == {b""}
+
+
 def test_burst_of_catalog_queries_succeeds(start_cluster, connect):
     cluster = start_cluster(f"primary.memory_bytes={4 * BUDGET_BYTES}")
     connect(cluster).execute("CREATE TABLE bookings (id serial PRIMARY KEY, port text, price numeric)")

@@ -1,6 +1,10 @@
 #include "pgwire/activity/cluster_sessions.h"
 
+#include <absl/base/no_destructor.h>
+
+#include "common/weak_cache.h"
 #include "runtime/shared_channel.h"
+#include "runtime/synchronization.h"
 
 namespace sidedb {
 namespace {
@@ -29,20 +33,7 @@ auto call_endpoint_nodes(std::span<const NodeConfig* const> nodes, const Request
   return wait_for_all(std::move(calls));
 }
 
-}  // namespace
-
-Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, CountSessions request) {
-  const auto responses = co_await call_endpoint_nodes(list_endpoint_nodes(cluster), request, kCountTimeout);
-  SessionCounts counts;
-  for (const Result<SessionCounts>& response : responses) {
-    if (!response) continue;
-    counts.role_count += response->role_count;
-    counts.database_count += response->database_count;
-  }
-  co_return counts;
-}
-
-Task<ClusterSessions> list_cluster_sessions(const ClusterConfig& cluster) {
+Task<ClusterSessions> fetch_cluster_sessions(const ClusterConfig& cluster) {
   ClusterSessions result;
   const std::vector<const NodeConfig*> gateways = cluster.list_nodes(Role::kGateway);
   const std::vector<Status> resumptions = co_await call_endpoint_nodes(gateways, ResumeSessions{}, kListTimeout);
@@ -58,6 +49,39 @@ Task<ClusterSessions> list_cluster_sessions(const ClusterConfig& cluster) {
       result.sessions.emplace_back(std::move(session)).node = nodes[index]->name;
   }
   co_return result;
+}
+
+// The callers of one event loop share the first fetch that starts after their call.
+struct SharedListing {
+  Semaphore mutex{1};
+  uint64_t fetch_count = 0;
+  std::shared_ptr<const ClusterSessions> result;
+};
+
+}  // namespace
+
+Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, CountSessions request) {
+  const auto responses = co_await call_endpoint_nodes(list_endpoint_nodes(cluster), request, kCountTimeout);
+  SessionCounts counts;
+  for (const Result<SessionCounts>& response : responses) {
+    if (!response) continue;
+    counts.role_count += response->role_count;
+    counts.database_count += response->database_count;
+  }
+  co_return counts;
+}
+
+Task<std::shared_ptr<const ClusterSessions>> list_cluster_sessions(const ClusterConfig& cluster) {
+  static absl::NoDestructor<WeakCache<const EventLoop*, SharedListing>> listings;
+  const auto listing =
+      listings->find_or_create_value(&get_current_loop(), [] { return std::make_shared<SharedListing>(); });
+  const uint64_t earlier_fetch_count = listing->fetch_count;
+  const Semaphore::Permit permit = co_await listing->mutex.acquire();
+  if (listing->fetch_count == earlier_fetch_count) {
+    ++listing->fetch_count;
+    listing->result = std::make_shared<const ClusterSessions>(co_await fetch_cluster_sessions(cluster));
+  }
+  co_return listing->result;
 }
 
 Task<Result<bool>> signal_session(const ClusterConfig& cluster, const SessionActivity& session, bool terminates) {

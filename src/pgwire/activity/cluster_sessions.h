@@ -12,7 +12,7 @@ struct ClusterSessions {
   std::vector<NodeName> silent_nodes;  // they may run, and have sessions too
 };
 
-Task<ClusterSessions> list_cluster_sessions(const ClusterConfig& cluster);
+Task<std::shared_ptr<const ClusterSessions>> list_cluster_sessions(const ClusterConfig& cluster);
 
 // Over the nodes that respond promptly.
 Task<SessionCounts> count_cluster_sessions(const ClusterConfig& cluster, CountSessions request);

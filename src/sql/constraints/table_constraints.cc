@@ -1,7 +1,10 @@
 #include "sql/constraints/table_constraints.h"
 
+#include <absl/base/no_destructor.h>
+
 #include <algorithm>
 
+#include "common/weak_cache.h"
 #include "sql/access/access_checks.h"
 #include "sql/binder/stored_definitions.h"
 #include "sql/constraints/foreign_key_queue.h"
@@ -27,14 +30,28 @@ bool has_constraints(const Table& table) {
 Result<std::shared_ptr<const TableConstraints>> TableConstraints::get_instance(
     SessionState& session, const std::shared_ptr<const Table>& table) {
   auto& cache = session.table_constraints;
-  if (const auto found = cache.find(table->id);
-      found != cache.end() && &found->second->get_table() == table.get() &&
-      found->second->expressions_.get_plan().has_current_user_objects(*session.engine.get_catalog())) {
+  const auto is_current = [&](const TableConstraints& constraints) {
+    return &constraints.get_table() == table.get() &&
+           constraints.expressions_.get_plan().has_current_user_objects(*session.engine.get_catalog());
+  };
+  if (const auto found = cache.find(table->id); found != cache.end() && is_current(*found->second))
     return found->second;
+  static absl::NoDestructor<WeakCache<std::pair<const Executor*, const Table*>, const TableConstraints>> instances;
+  const std::pair key(Executor::current, table.get());
+  std::shared_ptr<const TableConstraints> constraints = instances->find_value(key);
+  if (!constraints || !is_current(*constraints)) {
+    SIDEDB_ASSIGN(constraints, create_instance(*session.engine.get_catalog(), table));
+    instances->replace_value(key, constraints);
   }
+  if (cache.size() >= kMaximumCachedTables) cache.erase(cache.begin());
+  return cache[table->id] = std::move(constraints);
+}
+
+Result<std::shared_ptr<const TableConstraints>> TableConstraints::create_instance(
+    const Catalog& catalog, const std::shared_ptr<const Table>& table) {
   auto constraints = std::make_shared<TableConstraints>(table);
   for (const CheckConstraint& check : table->checks) {
-    Result<ExpressionPointer> condition = constraints->expressions_.bind_check(*session.engine.get_catalog(), check);
+    Result<ExpressionPointer> condition = constraints->expressions_.bind_check(catalog, check);
     if (!condition) {
       return make_stored_definition_error(
           condition.get_error(), "constraint", check.name,
@@ -42,8 +59,7 @@ Result<std::shared_ptr<const TableConstraints>> TableConstraints::get_instance(
     }
     constraints->checks_.push_back(*std::move(condition));
   }
-  if (cache.size() >= kMaximumCachedTables) cache.erase(cache.begin());
-  return cache[table->id] = std::move(constraints);
+  return constraints;
 }
 
 TableConstraints::TableConstraints(const std::shared_ptr<const Table>& table) : expressions_(table) {

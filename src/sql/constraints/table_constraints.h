@@ -11,7 +11,7 @@ bool has_constraints(const Table& table);
 
 class TableTriggers;
 
-// Immutable. It belongs to one session.
+// Immutable. The sessions of one event loop share it.
 class TableConstraints {
  public:
   // From the session's cache, unless the definition is new.
@@ -55,6 +55,8 @@ class TableConstraints {
     bool must_be_unique = false;
   };
 
+  static Result<std::shared_ptr<const TableConstraints>> create_instance(const Catalog& catalog,
+                                                                         const std::shared_ptr<const Table>& table);
   Result<IndexValue> compute_index_value(const MaintainedIndex& index, const RowPointer& row) const;
   Task<Result<KeyedRow>> find_row_with_value(ExecutionContext& context, const MaintainedIndex& index,
                                              const std::string& prefix, std::string_view ignored_key = {}) const;

@@ -51,7 +51,7 @@ Status check_database_option(const Catalog& catalog, const PgQuery__DefElem& opt
 Task<size_t> count_database_sessions(const DdlContext& context, std::string name) {
   const StartupRequest& request = context.get_session().connection.get_startup_request();
   if (request.cluster == nullptr) co_return request.database == name ? 1 : 0;
-  const ClusterSessions cluster = co_await list_cluster_sessions(*request.cluster);
+  const ClusterSessions cluster = *co_await list_cluster_sessions(*request.cluster);
   co_return std::ranges::count(cluster.sessions, name, &SessionActivity::database);
 }
 

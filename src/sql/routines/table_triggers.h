@@ -31,7 +31,7 @@ struct TriggerQueue {
 
 bool has_enabled_triggers(const Table& table);
 
-// It belongs to one session. assigned_columns are the indexes of the columns that an UPDATE names.
+// It belongs to one event loop. assigned_columns are the indexes of the columns that an UPDATE names.
 class TableTriggers : public std::enable_shared_from_this<TableTriggers> {
  public:
   using ColumnSet = std::set<size_t>;

@@ -12,13 +12,17 @@ namespace {
 // A statement sees one state of the sessions, however many rows it has.
 Task<Result<const std::vector<SessionActivity>*>> read_sessions(ExecutionContext& context) {
   static constexpr char kStateKey = 0;
-  auto& state = context.get_node_state<std::optional<ClusterSessions>>(&kStateKey);
+  auto& state = context.get_node_state<std::shared_ptr<const ClusterSessions>>(&kStateKey);
   if (state) co_return &state->sessions;
   SessionContext& connection = context.session->connection;
   const ClusterConfig* cluster = connection.get_startup_request().cluster;
   if (cluster == nullptr)
     co_return make_error(ErrorCode::kFeatureNotSupported, "an offloaded statement cannot list sessions");
   state = co_await list_cluster_sessions(*cluster);
+  uint64_t size_bytes = 0;
+  for (const SessionActivity& session : state->sessions)
+    size_bytes += sizeof session + session.query.size() + std::span(session.locks).size_bytes();
+  SIDEDB_CO_TRY(context.count_buffered_bytes(size_bytes));
   if (!state->silent_nodes.empty()) {
     connection.send_notice(Severity::kWarning,
                            make_error(ErrorCode::kWarning, "the sessions of nodes that do not answer are omitted: {}",

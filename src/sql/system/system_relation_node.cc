@@ -1,13 +1,25 @@
 #include "sql/system/system_relation_node.h"
 
+#include "runtime/admission_ticket.h"
 #include "sql/executor/materialization.h"
 #include "sql/expression/evaluator.h"
-#include "sql/system/catalog_admission.h"
 #include "sql/system/relation_sizes.h"
 #include "sql/system/system_catalog.h"
 
 namespace sidedb {
 namespace {
+
+// Each statement buffers rows for all objects of the catalog.
+constexpr AdmissionLimits kCatalogStatementLimits{.permits_per_loop = 4, .permit_timeout = 500ms};
+
+Task<Status> admit_catalog_statement(ExecutionContext& context) {
+  const SessionState& session = *context.session;
+  auto& ticket = context.get_node_state<std::optional<AdmissionTicket>>(&kCatalogStatementLimits);
+  // The statements of a routine would queue again for each row of a caller that has a permit.
+  if (ticket || session.call_depth > 0) co_return Ok{};
+  co_await ticket.emplace(kCatalogStatementLimits).wait_for_permit([&] { return session.interruption.has_value(); });
+  co_return session.interruption ? Status(*session.interruption) : Ok{};
+}
 
 class SystemRelationNode : public PlanNode {
  public:

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 namespace sidedb {
 namespace {
 
@@ -40,6 +42,16 @@ TEST_F(MemoryAccountTest, OnlySmallAccountsGrowWhileRevokedOnesExceedTheOverdraf
   EXPECT_TRUE(add_bytes(1, 20 * kMebibyte));
   EXPECT_FALSE(add_bytes(1, 20 * kMebibyte));
   EXPECT_TRUE(add_bytes(2, kMebibyte));
+}
+
+TEST(MemoryPoolTest, SmallAccountsDoNotGrowBeyondTheirOwnOverdraft) {
+  MemoryPool pool(8 * kMebibyte);
+  std::deque<MemoryAccount> accounts;
+  while (accounts.empty() || !accounts.back().is_revoked()) {
+    ASSERT_LT(accounts.size(), 100);
+    accounts.emplace_back(pool).add_bytes(kMebibyte / 2);
+  }
+  EXPECT_EQ(accounts.size(), 21);
 }
 
 TEST_F(MemoryAccountTest, ARevocationEndsWhenOthersHaveMadeRoom) {

@@ -1,0 +1,20 @@
+# Constraints, message buffers and session listings grew with the connections
+
+**Found** by a model, with 5,000 connections on a primary with the default budgets. Three of 16 workloads passed the cap of 1,500 MiB, and the other two causes were read in the code.
+
+| Workload | Cause | Fix |
+| --- | --- | --- |
+| Each connection inserts into 40 tables with 15 checks | Each session kept its own bound checks, indexes and triggers of 64 tables, without a charge | The sessions of an event loop share them |
+| Each sends and receives 120 KB at once | An output of up to 256 KiB had no charge, and stayed allocated. Accounts below 1 MiB could grow without limit while revoked ones waited for their write | Outputs above 32 KiB count, and both buffers are freed before a session waits for input. Small accounts have an overdraft limit of their own. Once an eighth of the pool is in use, large messages queue in their sockets |
+| Each calls `pg_blocking_pids()` | Each call fetched its own list of all sessions | The callers of a loop share the first fetch that starts after their call, and the list counts as their memory |
+| A shared prepared statement outlives the name that was charged for it | The bytes were returned, and nobody took them | An idle session takes them within a second |
+| Many prepared statements with short names | Their table entries had no charge | They count |
+
+**Wrong guesses.** Large messages first waited only while the pool was exceeded. All 5,000 passed that check before any had grown its buffer, so 4,129 failed, and the peak was 1,414 MiB. A message now reserves its declared size, up to 1 MiB.
+The first overdraft limit for small accounts compared the total of all accounts. One statement that allocated far beyond the budget would then have failed unrelated small ones.
+
+**Cost.** A result or message above 32 KiB allocates its buffer again. A trigger's `WHEN` condition is planned again when sessions with different search paths or time zones alternate on one loop.
+A listing can wait for the end of an earlier one.
+
+**Tests.** `test_sessions_share_the_constraints_of_a_table`, `test_idle_sessions_keep_no_message_buffers`, `test_burst_of_session_listings_shares_its_results`,
+`test_shared_statement_counts_after_its_first_name_is_closed` and `MemoryPoolTest.SmallAccountsDoNotGrowBeyondTheirOwnOverdraft`.
