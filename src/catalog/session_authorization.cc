@@ -78,6 +78,7 @@ Status SessionAuthorization::bind_current_user(std::string_view role_name) {
 const std::string& SessionAuthorization::get_user_name(RoleId role, const std::string& bound_name) const {
   const auto found = access_->roles.find(role);
   // In a cluster without authentication, any unknown name stands for the administrator.
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): bound_name is a member.
   return found == access_->roles.end() || role == kAdministratorRole ? bound_name : found->second.name;
 }
 

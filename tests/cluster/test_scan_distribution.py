@@ -354,7 +354,11 @@ def test_lost_output_is_computed_again(cluster, scan, key):
                     >= 2 * WORKER_COUNT - 1
                 ):
                     victim = next(
-                        (name for name in others if metrics[name]["active_fragments"] > metrics[name]["connections"]),
+                        (
+                            name
+                            for name in others
+                            if metrics[name]["active_fragments"] and not metrics[name]["connections"]
+                        ),
                         None,
                     )
             with restart_afterwards(cluster, victim) if victim else contextlib.nullcontext() as process_id:
