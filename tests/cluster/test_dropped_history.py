@@ -7,6 +7,7 @@ import time
 import pytest
 from psycopg import errors
 from support.cluster import wait_until
+from support.known_bugs import WrongResultError, check_result
 from support.loading import write_csv
 
 ROW_COUNT = 300
@@ -116,6 +117,22 @@ def test_snapshot_of_a_table_that_loaders_rewrote_survives_a_move_and_a_drop(cre
         cluster.run_command("node drain", holder)
         writer.execute("DROP TABLE rewritten")
         assert reader.execute("SELECT count(id) FROM rewritten").fetchone() == (row_count,)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongResultError, reason="a window on all tables follows temporary ones too")
+def test_window_keeps_no_dropped_temporary_table(create_cluster):
+    settings = ["minimum_history_ms=200", "read_lease_ms=2000"]
+    cluster = create_cluster("--standbys=0", "--page-servers=1", settings=settings)
+    cluster.run_command("holds create", "--window=1h", "history")
+    with cluster.connect_primary() as writer:
+        writer.execute("CREATE TEMP TABLE staging (id int)")
+        writer.execute("DROP TABLE staging")
+        (lsn,) = writer.execute("SELECT sidedb_current_lsn()").fetchone()
+    wait_until(
+        lambda: cluster.get_node("page-1")["metrics"].get("history_horizon_lsn", 0) >= lsn,
+        "the horizon passes the drop",
+    )
+    check_result(cluster.get_node("page-1")["metrics"]["replica_count"], 0)
 
 
 def test_snapshots_keep_only_the_dropped_replicas_that_they_can_read(create_cluster):
