@@ -16,6 +16,7 @@ that already served `string_agg`: sort by the hash of the keys, and aggregate a 
 | Allocate the strings in the hash table's arena | A replaced maximum is never freed there, and the arena does not spill either |
 | Sort for every statement with such an aggregate that runs out of memory | Nearly every report has a numeric sum, and the sorted plan runs on one worker |
 
-**Cost.** A grouping whose states exceed the budget runs twice, the second time on one worker. With several grouping sets or after its first row it can give `53200`.
+**Cost.** A grouping whose states exceed the budget runs twice, the second time on one worker. The sort needs memory too: 400,000 strings
+of 2 KB succeed with a budget of 160 MiB, or 192 MiB under `ROLLUP`, and give `53200` with 128 MiB, where the old code exceeded the budget instead.
 
 **Test.** `test_string_states_stay_within_the_budget` in `tests/cluster/test_scan_memory_budget.py`.

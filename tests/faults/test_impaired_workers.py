@@ -74,6 +74,18 @@ def test_distributed_query_succeeds_with_one_working_disk(create_cluster, tmp_pa
         wait_until(run_query_and_count_abandoned_fragments, "a worker with a failing disk has received a fragment")
 
 
+def test_large_update_succeeds_with_one_working_disk(create_cluster, tmp_path, monkeypatch):
+    row_count = 20_000
+    update_count = 8  # the worker of each is random
+    statement = f"""CREATE TABLE items (id int PRIMARY KEY, n int);
+        INSERT INTO items SELECT generate_series(1, {row_count}), 0"""
+    cluster = start_cluster_with_spill_fault(create_cluster, tmp_path, monkeypatch, 3, "error", statement)
+    with cluster.connect_primary(options="-c sidedb.statement_row_budget=1000") as primary:
+        for _ in range(update_count):
+            assert primary.execute("UPDATE items SET n = n + 1").rowcount == row_count
+        assert primary.execute("SELECT min(n), max(n) FROM items").fetchone() == (update_count, update_count)
+
+
 @mark_known_bug("a stage waits if all its fragments are on workers whose disks hang", psycopg.errors.QueryCanceled)
 def test_single_fragment_leaves_a_stalled_worker(create_cluster, tmp_path, monkeypatch):
     # Each table is one unit, which either worker may get.

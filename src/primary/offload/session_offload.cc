@@ -194,12 +194,12 @@ template <typename Request>
 Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request& request,
                                                                          WorkerConnection& connection) {
   // A statement that fits on no disk must not fill each of them in turn.
-  constexpr size_t kMaximumFullWorkerCount = 3;
+  constexpr size_t kMaximumDiskErrorCount = 3;
   auto workers = session_.shared_.bulk_ddl_client->get_cluster().list_active_nodes(Role::kScanWorker);
   Error failure{ErrorCode::kUnavailable, "the cluster has none"};
-  size_t full_worker_count = 0;
+  size_t disk_error_count = 0;
   CrashedWorkers crashed_workers;
-  for (size_t i = 0; i < workers.size() && full_worker_count < kMaximumFullWorkerCount; ++i) {
+  for (size_t i = 0; i < workers.size() && disk_error_count < kMaximumDiskErrorCount; ++i) {
     // In random order, because neighbors often share a machine and its disk.
     std::swap(workers[i], workers[i + get_environment().draw_random() % (workers.size() - i)]);
     const NodeConfig& worker = *workers[i];
@@ -211,12 +211,13 @@ Task<Result<typename Request::Response>> SessionOffload::call_any_worker(Request
     }
     auto result = co_await wait_for_worker(*connection, connection->start_call(request), &crashed_workers);
     if (result) co_return result;
-    if (has_reason(result.get_error(), kSpillDiskFull)) {
-      ++full_worker_count;
+    // Page servers report the errors of their disks with other codes.
+    if (has_reason(result.get_error(), kSpillDiskFull) || result.has_error(ErrorCode::kIoError)) {
+      ++disk_error_count;
       failure = result.get_error();
     } else if (!is_node_failure(result.get_error())) {
       co_return result;
-    } else if (full_worker_count == 0) {
+    } else if (disk_error_count == 0) {
       failure.message = fmt::format("{} is unavailable: {}", worker.name, result.get_error().message);
     }
   }
