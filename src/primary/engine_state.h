@@ -47,6 +47,7 @@ struct SharedState {
   static constexpr uint64_t kMaximumStatementLoads = 48;
   MemoryQuota statement_loads{kMaximumStatementLoads};
   Semaphore part_permits{1};  // for CommitPartWriter
+  std::mutex staging_mutex;   // held from reading Catalog::last_staging_map until the append that raises it
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
   NotificationHub notifications{settings.memory_bytes};

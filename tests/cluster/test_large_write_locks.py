@@ -1,6 +1,7 @@
 """A large write waits like any statement of its session, and blocks no other."""
 
 import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -151,3 +152,20 @@ def test_uncommitted_large_writes_of_one_role_leave_room_for_others(cluster, adm
             sqlstates = list(executor.map(begin_large_write, range(49)))
         assert [sqlstate for sqlstate in sqlstates if sqlstate] == ["53000"]
         assert administrator.execute(LARGE_UPDATE).rowcount == 3000
+
+
+def test_concurrent_large_temporary_tables_keep_their_own_rows(cluster, pool, sessions):
+    session_count = 4
+    barrier = threading.Barrier(session_count, timeout=120)
+
+    def copy_accounts(marker):
+        with cluster.connect_primary() as session:
+            outcomes = []
+            for index in range(15):
+                barrier.wait()
+                creation = f"CREATE TEMP TABLE copy_{index} AS SELECT {marker} AS marker FROM accounts WHERE id <= 501"
+                outcome = run_simple_query(session, f"{creation}; SELECT sum(marker) FROM copy_{index}")
+                outcomes.append(outcome.sqlstate or int(outcome.rows[0][0]))
+            return set(outcomes)
+
+    assert list(pool.map(copy_accounts, range(session_count))) == [{501 * marker} for marker in range(session_count)]

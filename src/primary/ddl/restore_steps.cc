@@ -115,6 +115,7 @@ Task<Result<ProposalResult>> append_restore_step(SharedState& shared, LoopState&
     for (const auto& [id, last_value] : step->last_values)
       SIDEDB_CO_TRY(co_await session.lock_table(get_lock_id(id), TableLockMode::kRowExclusive, LockWaitPolicy::kWait));
   }
+  const std::scoped_lock lock(shared.staging_mutex);
   const auto removal_guard = shared.sequencer.defer_server_removals();
   const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
   SIDEDB_CO_ASSIGN(

@@ -101,6 +101,7 @@ Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
 bool SessionBulkDdl::has_loaders() const { return shared_.bulk_ddl_client->has_loaders(); }
 
 Result<StagingTablePointer> SessionBulkDdl::create_staging_table(ObjectId table, Table definition) {
+  const std::scoped_lock lock(shared_.staging_mutex);
   const auto removal_guard = shared_.sequencer.defer_server_removals();
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
   definition = assign_staging_maps(*catalog, std::move(definition));
