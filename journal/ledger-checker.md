@@ -17,6 +17,7 @@ running write only when some operation ends. A history of 3,400 operations takes
 - **Snapshots belong to paths.** The first version let a statement take its snapshot from any visited state. With two unknown statements that gave 5,634 selections, and the check had not ended after 8 minutes.
 - **An unknown outcome gets an end.** The client terminates its former session and commits a transaction. The write must not appear after that, which a load that outlives its primary would.
 - **Large statements rarely commit during faults.** In the first run 13 of 67 did, so the injector now waits for two before most rounds.
+- **One false alarm.** A `DELETE` within the budget removed a row that a revert had replaced after its snapshot. The model took the new origin for another row, but a load updates the rows that it replaces.
 - Within the budget, `READ COMMITTED` rechecks a row when it locks it, and the model at the commit. A row that leaves the predicate and returns in between could be a false alarm. None was seen.
 
 CI runs only the falsified histories. The shortest run with faults takes a minute.

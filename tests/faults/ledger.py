@@ -38,6 +38,16 @@ def select_rows(write, rows):
     return frozenset(row for row in rows if matches_predicate(write, row))
 
 
+def follow_replaced_rows(write, selections, old_state, new_state):
+    """Returns the selections of the statement write after a load or a revert, which updates the rows that it replaces
+    although it gives them another origin."""
+    if write.kind == "insert" or write.isolation != "READ COMMITTED":
+        return selections
+    new_rows = {row[0]: row for row in new_state.rows}
+    successors = {row[1]: new_rows[row[0]] for row in old_state.rows if row[0] in new_rows}
+    return {frozenset(successors[row[1]] for row in rows if row[1] in successors) for rows in selections}
+
+
 def update_row(write, row):
     """Returns None for a deletion. No two updates commute."""
     row_id, origin, grade, amount = row

@@ -466,6 +466,13 @@ def test_a_revert_restores_exactly_the_keys_that_its_load_wrote_last():
         assert list_ledger_rules(*records, make_ledger_read(7, *rows)) == ["wrong ledger rows"]
 
 
+@pytest.mark.parametrize(("row_count", "expected_rules"), [(2, []), (1, ["no order of ledger writes"])])
+def test_a_statement_follows_a_row_that_a_load_replaces(row_count, expected_rules):
+    load = make_ledger_write(8, "upsert load", 3, 4, changes=[((1,), generate_row(1, 8))])
+    deletion = make_statement("delete", row_count, snapshot_rows=LEDGER_ROWS, commit_start=5)
+    assert list_ledger_rules(load, deletion) == expected_rules
+
+
 def test_keep_newer_keeps_the_rows_of_a_large_write():
     changes = [((1,), None), ((3,), None)]
     records = [

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from faults.checker.outcomes import FORBIDDEN_SQLSTATE_PREFIXES
 from faults.history import LedgerRead, LedgerWrite, Violation, select_records
-from faults.ledger import STATEMENT_KINDS, State, list_write_results, select_rows
+from faults.ledger import STATEMENT_KINDS, State, follow_replaced_rows, list_write_results, select_rows
 
 PRINTED_ROW_COUNT = 6
 
@@ -37,13 +37,10 @@ class OrderSearch:
         self.committing_writes = {}  # by index
         self.compared_rows = {}  # by index of a running read, the rows of each state that it was compared with
 
-    def select_statement_rows(self, index, state):
-        write = self.operations[index]
-        return {select_rows(write, write.snapshot_rows or state.rows)}
-
     def start_statement(self, index):
+        write = self.operations[index]
         for node, selections in self.nodes.items():
-            selections[index] = self.select_statement_rows(index, node.state)
+            selections[index] = {select_rows(write, write.snapshot_rows or node.state.rows)}
 
     def start_commit(self, index):
         self.committing_writes[index] = self.operations[index]
@@ -61,9 +58,16 @@ class OrderSearch:
     def list_successors(self, node, selections):
         """Yields each with its selections."""
         for index in self.committing_writes.keys() - node.included_indexes:
-            for state in list_write_results(node.state, self.committing_writes[index], selections.get(index)):
-                other_indexes = selections.keys() - {index}
-                next_selections = {i: selections[i] | self.select_statement_rows(i, state) for i in other_indexes}
+            write = self.committing_writes[index]
+            for state in list_write_results(node.state, write, selections.get(index)):
+                next_selections = {}
+                for i in selections.keys() - {index}:
+                    statement, values = self.operations[i], selections[i]
+                    if write.kind.endswith(("load", "revert")):
+                        values = follow_replaced_rows(statement, values, node.state, state)
+                    next_selections[i] = (
+                        values if statement.snapshot_rows else values | {select_rows(statement, state.rows)}
+                    )
                 yield self.create_node(state, node.included_indexes | {index}), next_selections
 
     def end_operation(self, index):
