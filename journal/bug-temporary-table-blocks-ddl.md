@@ -18,7 +18,8 @@ A stress run of six sessions with temporary tables beside two with permanent DDL
 for a third transaction's DDL, which waited for the first one's table lock. Such a statement now passes waiters that cannot be granted yet.
 
 A model tester then got `40P01` from two transactions that each had a temporary table with an enum and added a column to a table of their own. `ALTER TABLE` now takes the
-stronger mode only if it drops or converts something, because its other subcommands never look at dependents.
+stronger mode only if it drops or converts something, because its other subcommands never look at dependents. The same tester showed that `LIKE` and a temporary view had relied on the
+schema lock to keep their source unchanged, so they now lock it.
 
 **Rejected.** Rolling back a holder after another has waited for a second: two ordinary jobs with temporary tables would end each other. Holding the old lock only during
 each statement and the commit: a long `CREATE TEMP TABLE AS` would still block, and a commit would wait for a migration while it holds row locks.

@@ -123,3 +123,10 @@ def test_temporary_copy_waits_for_truncation_of_its_source(sessions, executor):
     other.execute("COMMIT")
     pending.result()
     assert copier.execute("TABLE scratch").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("creation", ["TABLE scratch (LIKE orders)", "VIEW scratch AS SELECT * FROM orders"])
+def test_temporary_relation_locks_its_source(sessions, creation):
+    holder, other = sessions
+    holder.execute(f"BEGIN; CREATE TEMP {creation}")
+    assert run_simple_query(other, "ALTER TABLE orders ADD note text").sqlstate == "55P03"

@@ -8,6 +8,7 @@
 #include "sql/ddl/temporary_objects.h"
 #include "sql/ddl/user_object_statements.h"
 #include "sql/routines/routine_execution.h"
+#include "sql/session/uncommitted_ddl.h"
 #include "sql/system/user_object_names.h"
 
 namespace sidedb {
@@ -179,6 +180,16 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node, std::st
   }
 }
 
+// The schema lock of such a statement admits DDL on the relations whose definitions it reads.
+bool creates_temporary_relation(const DdlContext& context, const ParseNode& node) {
+  const PgQuery__RangeVar* name = nullptr;
+  if (node.node_case == PG_QUERY__NODE__NODE_CREATE_STMT) name = node.create_stmt->relation;
+  if (node.node_case == PG_QUERY__NODE__NODE_VIEW_STMT) name = node.view_stmt->view;
+  return name != nullptr &&
+         (*name->relpersistence == 't' || context.choose_lock_mode(name->schemaname, SchemaLockMode::kAddition) ==
+                                              SchemaLockMode::kTemporaryDependencies);
+}
+
 // At the end of a DDL statement, releases the modes of the schema lock that its changes do not need. Any role can run a
 // statement that changes nothing or creates a temporary table, which must not block the others.
 class SchemaLockScope {
@@ -234,6 +245,7 @@ Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const
   }
   SIDEDB_CO_ASSIGN(Command command, make_command(context, statement, tree.get_statement_text(0)));
   if (command.is_write) SIDEDB_CO_TRY(session.check_writable(command.tag));
+  if (creates_temporary_relation(context, statement)) SIDEDB_CO_TRY(co_await lock_named_relations(session, tree));
   const Status status = co_await std::move(command.task);
   if (!status) co_return print_user_type_names(*context.get_catalog(), context.get_search_path(), status.get_error());
   co_return ExecutionResult{command.tag};

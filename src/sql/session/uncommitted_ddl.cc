@@ -18,6 +18,8 @@ const PgQuery__RangeVar* find_relation_name(const ParseNode& node) {
       return node.delete_stmt->relation;
     case PG_QUERY__NODE__NODE_MERGE_STMT:
       return node.merge_stmt->relation;
+    case PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE:
+      return node.table_like_clause->relation;
     default:
       return nullptr;
   }
