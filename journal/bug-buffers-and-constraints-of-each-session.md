@@ -13,6 +13,13 @@
 **Wrong guesses.** Large messages first waited only while the pool was exceeded. All 5,000 passed that check before any had grown its buffer, so 4,129 failed, and the peak was 1,414 MiB. A message now reserves its declared size, up to 1 MiB.
 The first overdraft limit for small accounts compared the total of all accounts. One statement that allocated far beyond the budget would then have failed unrelated small ones.
 
+**Result** at 5,000 connections, one run each: 713 MiB, 790 MiB with 656 retryable errors, and 309 MiB.
+
+**Still open.** 5,000 queries with 2 MB of results each reach 1,321 MiB, and over 1,500 before this change. Each buffers its result until it is
+known not to need offloading, so 425 of 500 fail with `53200`, as before. The memory beyond the charge was not profiled. The candidates are the scan's current batch, the spare capacity of a `RowBuffer` and
+the heaps of 96 detached threads. A test that held 300 scans in the middle of a batch exceeded 64 MiB in only one of four runs, so the batch is not the whole cause. An `AdmissionTicket` for statements that have
+buffered more than 64 KiB is untried. There is no test: a burst of 900 queries grew the primary by 70 to 99 MiB in five runs, which is too close to the limit of 64 for a strict expected failure.
+
 **Cost.** A result or message above 32 KiB allocates its buffer again. A trigger's `WHEN` condition is planned again when sessions with different search paths or time zones alternate on one loop.
 A listing can wait for the end of an earlier one.
 
