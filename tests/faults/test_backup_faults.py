@@ -190,13 +190,12 @@ def test_released_hold_of_a_load_ends_the_timeline(create_cluster, tmp_path):
     for hold in run_json_command(source, "holds list")["holds"]:
         source.run_command("holds release", hold["name"])
 
-    def is_history_collected():
-        execute_sql(source, "INSERT INTO other VALUES (1)")
-        with source.connect_scan() as scan, contextlib.suppress(psycopg.Error):
-            return not scan.execute(f"SET sidedb.snapshot_lsn = {publish_lsn}").execute("TABLE items").fetchall()
-        return True
+    def has_second_timeline():
+        execute_sql(source, "INSERT INTO other VALUES (1)")  # lets the page servers collect the loaded row
+        return len(list((tmp_path / "archive/checkpoints").iterdir())) == 2
 
-    wait_until(is_history_collected, "the loaded row is gone")
+    # Until then, a loader that has already read the row could still archive it.
+    wait_until(has_second_timeline, "the archiver has begun another timeline")
     (tmp_path / "archive/layers" / layers).unlink()
     (tmp_path / "moved").rename(tmp_path / "archive/layers" / layers)
     state = read_all_tables(source)
