@@ -1,7 +1,9 @@
 """A transaction with temporary objects blocks only the DDL that could affect them."""
 
 import pytest
+from psycopg import errors
 from support.cluster import wait_until
+from support.known_bugs import mark_known_bug
 from support.sql_results import run_simple_query
 
 CREATION = "BEGIN; CREATE TEMP TABLE scratch (id serial PRIMARY KEY, size int CHECK (size > 0)) ON COMMIT DROP"
@@ -130,3 +132,15 @@ def test_temporary_relation_locks_its_source(sessions, creation):
     holder, other = sessions
     holder.execute(f"BEGIN; CREATE TEMP {creation}")
     assert run_simple_query(other, "ALTER TABLE orders ADD note text").sqlstate == "55P03"
+
+
+ONLINE_BUILD_LOCK = mark_known_bug("an online build locks the schema as for a permanent table", errors.LockNotAvailable)
+
+
+@pytest.mark.parametrize("connect", [pytest.param("sidedb", marks=ONLINE_BUILD_LOCK), "postgres"], indirect=True)
+def test_index_of_a_large_temporary_table_waits_for_no_ddl(sessions):
+    builder, other = sessions
+    builder.execute("CREATE TEMP TABLE scratch AS SELECT generate_series(1, 25000) AS id")
+    other.execute("BEGIN; CREATE TABLE invoices (id int)")
+    builder.execute("CREATE INDEX ON scratch (id)")
+    assert builder.execute("SELECT count(*) FROM pg_indexes WHERE tablename = 'scratch'").fetchone() == (1,)
