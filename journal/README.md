@@ -155,6 +155,9 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [The CPU of scans at 600 million rows](scan-cpu-at-size.md)
 - [Suspected bugs in SQL that had no script](suspected-sql-bugs.md)
 - [Loads and scans on worker hosts](worker-shares.md)
+- [Old catalogs live in files](catalog-history-files.md)
+- [Checking large statements in a history](ledger-checker.md)
+- [Runs at the limits](runs-at-the-limits.md)
 
 ## Bugs
 
@@ -165,14 +168,20 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`node add --dir` ignored the cluster's port range](bug-added-node-ports.md)
 - [Advisory locks were outside the memory budget](bug-advisory-lock-memory.md)
 - [Concurrent groupings returned a group twice, crashed, or did not spill](bug-aggregate-partition-counts.md)
+- [The strings of min() and max() took a scan worker beyond its budget](bug-aggregate-states-exceed-scan-memory.md)
 - [Case mapping knew only ASCII letters](bug-ascii-only-case.md)
 - [Bulk work did not yield to a backlog of transactions](bug-backlog-not-detected.md)
+- [A backup checkpoint exhausted one loader after another](bug-backup-checkpoint-memory.md)
 - [A backup that was copied over the directories was not restored](bug-backup-copied-over-directories.md)
 - [A backup stayed `on` after its volume had lost a load's rows](bug-backup-misses-lost-image.md)
 - [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
+- [Constraints, message buffers and session listings grew with the connections](bug-buffers-and-constraints-of-each-session.md)
+- [A burst of catalog queries exhausted the primary's memory](bug-burst-of-catalog-queries.md)
 - [A cached plan kept calling a function that another had hidden](bug-cached-plan-calls-hidden-function.md)
+- [A cancel request was lost while its session waited for a primary](bug-cancel-is-lost-during-failover.md)
 - [A canceled unique index kept rejecting rows](bug-canceled-index-rejects-rows.md)
 - [All cascades and checks ran before any AFTER trigger](bug-cascades-run-before-all-triggers.md)
+- [Idle sessions kept whole copies of the catalog](bug-catalog-versions-of-idle-sessions.md)
 - [postgres.js never prepared an outdated statement again](bug-changed-result-after-bind.md)
 - [A CHECK ignored REVOKE EXECUTE, and the role of a cascade](bug-check-runs-with-wrong-privileges.md)
 - [A change of a column's collation kept its expression indexes](bug-collation-change-keeps-expression-index.md)
@@ -181,9 +190,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A transaction committed after its client had received 25P04](bug-commit-after-transaction-timeout.md)
 - [`--since TIMESTAMP` overwrote later commits](bug-commit-time-before-validation.md)
 - [The primary missed a commit that a scan had returned](bug-commit-visible-to-scans-first.md)
+- [Each session kept its own compiled functions](bug-compiled-functions-of-each-session.md)
 - [DROP INDEX CONCURRENTLY never ended beside overlapping transactions](bug-concurrent-index-drop-never-ends.md)
 - [A failed pipeline undid CREATE INDEX CONCURRENTLY](bug-concurrent-index-not-committed.md)
+- [Log nodes read all concurrent large transactions for each one](bug-concurrent-large-transactions-read-quadratically.md)
 - [Concurrent `node remove` commands removed a role's last node](bug-concurrent-node-removals.md)
+- [Concurrent large `CREATE TABLE AS` statements got the same staging map](bug-concurrent-staging-tables-share-ids.md)
 - [A returning log node overwrote commits made after an accepted loss](bug-constant-term-skip.md)
 - [Constraint errors showed rows to a role without SELECT](bug-constraint-detail-shows-rows.md)
 - [The documents contradicted each other](bug-contradicting-documents.md)
@@ -202,17 +214,21 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A cursor resolved a `regclass` literal at `FETCH`](bug-cursor-resolves-literal-late.md)
 - [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
 - [A load was published with lost or damaged files](bug-damaged-staged-files.md)
+- [Uploads that the disks had damaged were published](bug-damaged-uploads-published.md)
 - [DDL would have aborted the primary for a missing table](bug-ddl-aborts-for-missing-table.md)
 - [Two kinds of DDL in a routine were refused needlessly](bug-ddl-in-routine-refused-needlessly.md)
+- [DDL on triggers and metadata blocked readers](bug-ddl-lock-modes.md)
 - [DDL that waited for other DDL blocked its table's readers](bug-ddl-waits-with-table-lock.md)
 - [A deferred check ignored cancel and transaction_timeout](bug-deferred-check-ignores-cancel.md)
 - [A delete load hid keys without a row from keep-newer](bug-delete-load-of-absent-key.md)
 - [Files that were deleted under a running page server went unnoticed](bug-deleted-segment.md)
 - [Printed expressions changed their meaning](bug-deparsed-expressions.md)
 - [A deposed primary answered from its old catalog](bug-deposed-primary-answers-from-old-catalog.md)
+- [Offloaded statements took all of the primary's descriptors](bug-descriptors-of-offloaded-statements.md)
 - [The test of the reported disk rate failed on a busy machine](bug-disk-rate-test-bounds-every-report.md)
 - [A page server with lost commits was confirmed by a truncated log](bug-diverged-server-behind-truncated-log.md)
 - [A drain waited for a sealed load without saying so](bug-drain-waits-for-load.md)
+- [DROP PROCEDURE could drop another overload](bug-drop-procedure-takes-other-overload.md)
 - [Snapshots lost a dropped index or table whose shard had moved](bug-dropped-staging-map.md)
 - [`pg_dump` failed beside temporary tables](bug-dump-beside-ddl.md)
 - [`pg_dump` failed for a table of over 100,000 rows](bug-dump-exceeds-row-budget.md)
@@ -220,6 +236,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A restored view called another overload](bug-dumped-call-changes-overload.md)
 - [An index run was merged endlessly under a long snapshot](bug-endless-index-merge.md)
 - [The controller can move the same shards back and forth without end](bug-endless-rebalancing.md)
+- [After one failover, psycopg committed halves of its later pipelines](bug-error-at-sync-splits-psycopg-pipelines.md)
 - [An eviction just before the loss of a disk loses shards](bug-eviction-leaves-one-copy.md)
 - [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
 - [Only the scan workers' user could read an export](bug-export-ignores-umask.md)
@@ -234,6 +251,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`keep-newer` skipped a row whose commit was acknowledged before `--since`](bug-extract-skips-acknowledged-commit.md)
 - [An earlier extract overwrote a later one on a quiet log](bug-extracts-of-one-position.md)
 - [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
+- [A failover left TypeORM's pooled connection in the lost block](bug-failed-rollback-to-leaves-pool-in-lost-block.md)
 - [A failover made a pipeline's `BEGIN` fail, and its statements committed one by one](bug-failover-skips-begin.md)
 - [One far-future clock reading stopped tombstone collection](bug-far-future-clock.md)
 - [A load is published if all replicas lose its files after their last confirmation](bug-files-lost-after-last-confirmation.md)
@@ -244,24 +262,35 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A page server took no move after one copy had not fitted](bug-full-disk-mark-outlives-table.md)
 - [Full log disks were never truncated](bug-full-log-disks.md)
 - [`DROP TABLE` could not free a full page server disk](bug-full-page-server-disk.md)
+- [One scan worker with a full disk failed large statements at random](bug-full-scan-worker-fails-large-statements.md)
 - [One scan worker with a full disk failed the queries of all](bug-full-scan-worker-fails-queries.md)
 - [A cancel through another gateway missed a waiting statement](bug-gateway-cancel-waiting-statement.md)
 - [A grant showed a relation's earlier definition](bug-grant-shows-earlier-definition.md)
+- [A heavy writer beside paused page servers stopped all commits](bug-heavy-writer-fills-log-for-everybody.md)
 - [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
+- [The history of one row exhausted a page server's memory](bug-history-of-one-row.md)
 - [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
 - [A node whose disk hung was shown as `up`](bug-hung-disk-shown-as-up.md)
 - [An uncommitted large `INSERT` blocked the other loads of its table](bug-idle-large-write-reserves-table.md)
+- [128 idle large writes made every load fail](bug-idle-large-writes-exhaust-loads.md)
+- [An idle transaction kept every later version](bug-idle-transaction-keeps-all-history.md)
+- [Scan workers that still answered probes failed or blocked distributed queries](bug-impaired-scan-workers.md)
 - [A log record could leave a table without the map of an index](bug-index-both-pending-and-used.md)
 - [An online index build beside TRUNCATE reported an internal id](bug-index-build-of-dropped-rows.md)
+- [CREATE INDEX beside a join of its table ended the primary](bug-index-created-during-planning.md)
 - [A repeated `accept-data-loss --force` omitted its warning](bug-interrupted-force-warning.md)
 - [After `08007`, a session lacked the changes of its functions](bug-interrupted-routine-changes-session.md)
 - [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
 - [DDL of a large table ignored IntervalStyle](bug-interval-style-in-large-ddl.md)
+- [A primary that reached only the log nodes kept its role](bug-isolated-primary.md)
 - [The recheck after a lock wait did not read a joined `UNION ALL` again](bug-joined-union-recheck.md)
+- [keep-newer skips a row that a large write left out](bug-keep-newer-skips-excluded-row.md)
 - [keep-newer overwrote the commits during a stream](bug-keep-newer-stream.md)
 - [Can a role make another role's load be skipped?](bug-label-of-another-role.md)
 - [DDL on a large table ignored the session's time zone](bug-large-table-ddl-time-zone.md)
+- [A large transaction took several times its size on every log node and page server](bug-large-transaction-reaches-every-node.md)
 - [With a large catalog, no standby took over](bug-large-transfer-timeout.md)
+- [A large `UPDATE` locked up to 100,000 rows before it was offloaded](bug-large-update-locks-rows.md)
 - [An update load evaluated CHECK constraints in UTC](bug-load-check-time-zone.md)
 - [`sidedb load` could stall commits through its temporary files](bug-load-command-dirty-pages.md)
 - [A load skipped a link without a target](bug-load-dangling-link.md)
@@ -287,14 +316,19 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Wildcards loaded the uncommitted output of a job](bug-load-uncommitted-files.md)
 - [Loads refused valid input](bug-load-valid-input-refused.md)
 - [Loads waited far too long for a paused or full page server](bug-load-waits-for-page-server.md)
+- [A loader that reached no page server failed small loads](bug-loader-without-page-servers.md)
 - [Row and table locks differed from PostgreSQL](bug-lock-differences.md)
 - [A long queue for one lock stalled the primary](bug-lock-queue-stalls-primary.md)
 - [A scan under a lock lacked the previous holder's commit](bug-lock-reply-before-durable-commit.md)
 - [FOR UPDATE returned a row that its select list had written](bug-locking-query-returns-written-row.md)
 - [Nodes kept state from before an accepted loss](bug-log-checkpoint-after-accepted-loss.md)
+- [A restarted log node did not catch up beside writes](bug-log-node-does-not-catch-up.md)
 - [After `accept-data-loss --force`, no primary could commit](bug-log-node-keeps-discarded-commit-position.md)
 - [One log node that missed an upgrade made the others look rolled back](bug-log-node-of-earlier-release.md)
+- [Temporary tables exhausted the memory of all log nodes](bug-log-nodes-keep-catalog-changes.md)
 - [A recovering log node never freed its full disk](bug-log-repair-on-full-disk.md)
+- [The log waits although a majority is intact (not fixed)](bug-log-waits-beside-dead-node.md)
+- [A login waited 10 s for a replaced primary, and was then refused](bug-login-waits-for-replaced-primary.md)
 - [One overloaded idle period ended a long night](bug-long-night-lost-its-table.md)
 - [Printing arrays of long numbers ignored timeouts](bug-long-number-conversion-timeout.md)
 - [Commands exited with 0 although their output was lost](bug-lost-command-output.md)
@@ -315,6 +349,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Some booking nights had stalls of hundreds of milliseconds](bug-night-stalls.md)
 - [A log node that was reached under two names counted as a majority](bug-node-counted-twice.md)
 - [Nodes that outlived a restore kept the abandoned history](bug-nodes-outlive-restore.md)
+- [A notification for an ended session crashed the primary](bug-notification-for-an-ended-session.md)
 - [One commit closed all listeners, or stalled an event loop](bug-notifications-counted-for-each-listener.md)
 - [Notifications were not in the order of their commits](bug-notifications-out-of-commit-order.md)
 - [Object ids had no limit](bug-object-ids-without-limit.md)
@@ -339,9 +374,11 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A later error in a pipeline undid DISCARD ALL](bug-pipelined-discard-rolled-back.md)
 - [Window keys and array conversions ignored timeouts](bug-planning-ignores-timeout.md)
 - [PL/pgSQL converted the fields of the rows that it returned](bug-plpgsql-converts-returned-rows.md)
+- [Polymorphic parameters had other types than in PostgreSQL](bug-polymorphic-families-share-a-type.md)
 - [Bind with Flush took no snapshot, and Execute refused a SCROLL cursor](bug-portal-snapshot-and-scroll.md)
 - [Prepared statements kept the old types of their literals](bug-prepared-literal-types.md)
 - [A transaction on the primary failed with `72000`](bug-primary-snapshot-too-old.md)
+- [A restarted primary ignored the values of `settings set`](bug-primary-starts-without-stored-settings.md)
 - [A primary that reached no page server was never replaced](bug-primary-without-page-servers.md)
 - [The commit of a large write ignored timeouts and deadlocks](bug-publish-of-large-write-is-no-lock-wait.md)
 - [A load was published seconds after its command was killed](bug-publish-outlives-driver.md)
@@ -354,6 +391,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A load that had rebuilt lost uploads failed while their second replica restarted](bug-rebuilt-load-aborts-during-restart.md)
 - [A second reader restarted a recursive WITH query](bug-recursive-query-read-twice.md)
 - [Copies did not fit, and were never placed elsewhere](bug-redundancy-not-restored.md)
+- [A refresh blocked the readers of its view while its query ran](bug-refresh-blocks-readers.md)
 - [A regclass literal of a trigger or a parameter followed its name](bug-regclass-literal-of-routine-follows-name.md)
 - [Statements that PostgreSQL runs failed with another SQLSTATE than 0A000](bug-regression-sqlstates.md)
 - [Renames and catalog lookups skipped privilege checks](bug-rename-privileges.md)
@@ -366,12 +404,16 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`TRUNCATE` and rewrites lowered a table's replica count](bug-replica-count-after-rewrite.md)
 - [DISCARD ALL dropped the role of the startup packet](bug-reset-drops-startup-role.md)
 - [A restart soon after a drop lost another table](bug-restart-after-drop.md)
+- [`restore --time` missed the clock steps that release 405b6710 had archived](bug-restore-time-in-released-archive.md)
 - [A resumed load kept sequence values that setval had released](bug-resumed-load-setval.md)
+- [After a switchover, cached statements failed for the rest of the connection](bug-resumption-drops-prepared-statements.md)
 - [A failover let the log exceed `log_retention_limit_bytes`](bug-retention-limit-after-failover.md)
 - [A revert brought back the rows of a load that had been reverted](bug-revert-restores-reverted-rows.md)
+- [Rollbacks to savepoints delayed the detection of unrelated deadlocks](bug-rollbacks-delay-deadlock-detection.md)
 - [A rolled-back log directory lost acknowledged commits](bug-rolled-back-log-directory.md)
 - [A rolled back restart advanced its sequence](bug-rolled-back-sequence-restart.md)
 - [A test of round trips failed for about one seed in 25](bug-round-trip-test-tail.md)
+- [Invalid procedures and triggers were accepted](bug-routine-definitions-lack-checks.md)
 - [`update` loads grew a row until the primary could not read it](bug-row-growth.md)
 - [After a large UPDATE, scans read the whole table row by row](bug-scan-after-large-update.md)
 - [Some aggregates had wrong results on scans](bug-scan-aggregate-translation.md)
@@ -425,18 +467,22 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
 - [The statement cache grew without a bound](bug-statement-cache-memory.md)
 - [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
+- [A statement failed instead of waiting for the migration that it needed](bug-statement-fails-before-uncommitted-ddl.md)
 - [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
 - [`status` reported a missing replica just after a page server was added](bug-status-misses-new-page-server.md)
 - [`status` showed no process for a node that restarted in place](bug-status-misses-restarting-process.md)
 - [A `CHECK` without an expression ended a loader](bug-stored-text-without-expression.md)
 - [Views of release 0.1.0 failed after the upgrade](bug-stored-views-after-upgrade.md)
 - [A subquery without an alias shifted the statements after it](bug-subquery-alias-offsets.md)
+- [A switchover interrupted short transactions that overlapped](bug-switchover-interrupts-overlapping-transactions.md)
 - [Under systemd, bulk work competed with transactions as an equal](bug-systemd-scheduling-groups.md)
 - [A restored table had a valid check that its rows violated](bug-table-restore-trusts-function-check.md)
 - [`CREATE TABLESPACE` beside an edited statement ended the node](bug-tablespace-crashes-parser.md)
 - [The budget of bulk work accepted a p99 of more than twice the idle one](bug-tail-target-above-promise.md)
+- [An uncommitted temporary table blocked all DDL](bug-temporary-table-blocks-ddl.md)
 - [A test could lose the ports of its stopped cluster](bug-test-clusters-share-ports.md)
 - [Frequent TRUNCATEs beside a snapshot stalled the page servers](bug-truncates-stall-page-servers.md)
+- [Notifications, notices and handled errors had no memory charge](bug-uncounted-notifications-and-errors.md)
 - [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
 - [A grant or password took effect before it was durable](bug-undurable-grant.md)
 - [Errors in values that PostgreSQL never computes](bug-unneeded-value-errors.md)
@@ -449,9 +495,11 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [The disk space for an update load is not reserved](bug-update-space-not-reserved.md)
 - [An UPDATE succeeded because of a commit that was not durable](bug-update-succeeds-on-lost-commit.md)
 - [Two single-row inserts deadlocked](bug-upsert-lock-order.md)
+- [Four valid statements failed only above the row budget](bug-valid-statements-fail-above-row-budget.md)
 - [VALIDATE CONSTRAINT missed an orphan that changed its key](bug-validation-misses-moved-orphan.md)
 - [pg_get_viewdef failed or changed the meaning of a view](bug-view-definition-text.md)
 - [A view over a function of a table's rows followed that table's columns](bug-view-over-table-function.md)
+- [A waiting `COPY` kept the locks of a killed client](bug-waiting-copy-outlives-client.md)
 - [A view of a whole row depended on every column](bug-whole-row-view-dependency.md)
 - [RANGE frames with an offset in months differed near the end of a month](bug-window-frame-month-offset.md)
 - [Invalid window frames had the wrong SQLSTATE](bug-window-frame-sqlstate.md)

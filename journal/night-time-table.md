@@ -118,7 +118,7 @@ Loading the table took 452 s, the expected answers 95 s and the final check 305 
 
 - **A restarted log node does not catch up beside 30,000 bookings/s.** The log grew by 14.5 MB/s, and the node received about 15, so it stayed 450-590 MB behind.
   It became active 30 s after the bookings had stopped, at 18 MB/s. Until then commits needed both other nodes, and the loss of either would have stopped them. No data was at risk, since it neither votes nor acknowledges meanwhile.
-  With 8,000 bookings/s and 8 page servers, it recovered within seconds. The cause is not traced. Its peers' hosts have 2 cores and serve 110 readers; the three log hosts were 25% idle on average.
+  With 8,000 bookings/s and 8 page servers, it recovered within seconds. The cause was not traced then; it has since been [reproduced on one machine and fixed](bug-log-node-does-not-catch-up.md). Its peers' hosts have 2 cores and serve 110 readers; the three log hosts were 25% idle on average.
 - **The ratio.** The median second's p99 was 57-65 ms in the loaded phases, against 46 before them. Short backlogs in the client made the period's p99. The worst 15 s, with up to 376 ms, fell into the merges, while the primary lost 17% of its CPU time.
   The second idle period had the same loss and a p99 of 205 ms without any load or scan. So the run does not separate bulk work from stolen CPU time and from the missing log node. But bulk work did not fall to its floor in those 15 s: page servers still sent 4.6 GB/s to scans.
 - **Lost loaders cost about 45 of the 137 s:** 15 in the map and 30 in the build. Only the loaders of one host can read its input, and no partition can be built without every split.
