@@ -18,5 +18,6 @@ that already served `string_agg`: sort by the hash of the keys, and aggregate a 
 
 **Cost.** A grouping whose states exceed the budget runs twice, the second time on one worker. The sort needs memory too: 400,000 strings
 of 2 KB succeed with a budget of 160 MiB, or 192 MiB under `ROLLUP`, and give `53200` with 128 MiB, where the old code exceeded the budget instead.
+A model tester got `53200` in 5 of 7 runs with both `min` and `max` of such strings and 256 MiB.
 
 **Test.** `test_string_states_stay_within_the_budget` in `tests/cluster/test_scan_memory_budget.py`.
