@@ -3,10 +3,10 @@
 import functools
 import time
 
-from faults.history import FinalState
+from faults.history import FinalState, Violation
 from faults.ledger import COUNTER_ID, ROW_IDS, generate_row
 from faults.recorder import ledger_clients, ledger_commands, sql_clients
-from faults.recorder.ledger_statements import COLUMNS, LEDGER, READ_QUERIES, VIEW, list_schema_queries
+from faults.recorder.ledger_statements import COLUMNS, LEDGER, READ_QUERIES, ROW_BUDGET, VIEW, list_schema_queries
 from faults.recorder.recorder import Recorder, retry_operation
 
 MAXIMUM_LARGE_WRITE_WAIT = 15
@@ -83,4 +83,7 @@ class LedgerRecorder(Recorder):
                 retry_operation(ledger_clients.read_copy, self.workload, connection, write)
         if "backups" in self.client_kinds:
             ledger_commands.restore_clusters(self)
+        if "statements" in self.client_kinds and not self.large_write_ids:
+            message = f"no statement committed more than {ROW_BUDGET} rows, so the run has checked none"
+            self.workload.history.append_record(Violation("no large write", message))
         self.workload.history.append_record(FinalState([], {}))
