@@ -4,17 +4,17 @@ The authors of these checks wrote none of the code that they checked. All ran on
 
 ## Large statements, routines, reverts, exports and restores under faults
 
-A model tester added the ledger to the history checker ([design](ledger-checker.md)), and later wrote the fixes of findings 1 and 3, which have had no second review.
+A model tester added the ledger to the history checker ([design](ledger-checker.md)), and later wrote the fixes of findings 1 and 3, which have had no second review. **The last commit checked is b0a803fd.**
 
 | | Bug | State |
 | --- | --- | --- |
 | 1 | `CREATE INDEX` beside a join of its table ended the primary | [Fixed](bug-index-created-during-planning.md) |
-| 2 | `keep-newer` skipped a row that a large write had left out | See [its entry](bug-keep-newer-skips-excluded-row.md) |
+| 2 | `keep-newer` skipped a row that a large write had left out | [Refused](bug-keep-newer-skips-excluded-row.md) since c8ba5972; rechecked with six ways of leaving a row out |
 | 3 | A restarted primary ignored `settings set`, so a load could not be reverted | [Fixed](bug-primary-starts-without-stored-settings.md) |
 
 ### Ledger histories
 
-`SIDEDB_TEST_SETTINGS=disable_isolation=1 PYTHONPATH=tests python -m faults DIRECTORY --seed SEED --duration 150 --ledger`. The setting keeps the busy machine from starving bulk work.
+`SIDEDB_TEST_SETTINGS=disable_isolation=1 PYTHONPATH=tests python -m faults DIRECTORY --seed SEED --duration 90 --ledger`; durations were 30 to 200 s, and seeds 104, 108 and 112 had only `statements reverts`. The setting keeps the busy machine from starving bulk work.
 Operations and large statements include those that failed. The kinds of clients grew during the runs: `holds` exists from seed 18 on, and `MERGE`, parameters and the simple protocol from seed 23.
 
 | Commit | Seeds and modes | Faults | Operations | Large statements | Result |
@@ -26,6 +26,16 @@ Operations and large statements include those that failed. The kinds of clients 
 | 1cbd6cfc | 11 | 70 | 6,976 | 572 | **Failed**, finding 2 |
 | 1cbd6cfc with fix 1 | 19 | 43 | 4,512 | 383 | **Failed**, finding 3 |
 | f138d9d4 | 20, 21 `--maintenance` | 141 | 18,780 | 1,327 | No violation |
+| f138d9d4 | 22 `--namespaces`, without the setting | 41 | 23,945 | 682 | Unchecked: bulk work starved, and the injector's wait for large writes failed. It now goes on |
+| f138d9d4 with fix 3 | 23, only `statements copies` | 73 | 8,026 | 670 | No violation |
+| 8c3df523 | 102 `--outdated-file` | 34 | 4,620 | 340 | **Failed**, finding 2 |
+| 8c3df523 | 24 `--namespaces` | 75 | 14,746 | 837 | A false alarm; no violation with the corrected model |
+| 8c3df523 | 101, 203 `--upgrade`, 103 `--namespaces`, 104, 105, 106 `--outdated-file`, 207 `--upgrade`, 107 `--namespaces` | 351 | 38,225 | 2,615 | No violation |
+| 8c3df523 | Without `--ledger`: 201 `--namespaces`, 202 `--outdated-file`, 204, 205 `--namespaces`, 206 `--outdated-file`, 208 | 339 | 112,760 | 0 | No violation |
+| c8ba5972 | 108, 109, 110 `--outdated-file`, 211 `--upgrade`, 111 `--namespaces`, 112, 113 | 418 | 41,544 | 2,968 | No violation |
+| c8ba5972 | Without `--ledger`: 209 `--namespaces`, 210 `--outdated-file`, 212, 213 `--namespaces` | 308 | 93,559 | 0 | No violation |
+| b0a803fd | 301, 302 `--outdated-file`, 304 `--namespaces`, 305 `--maintenance`, 306 | 171 | 20,680 | 1,572 | No violation |
+| b0a803fd | Without `--ledger`: 303 `--namespaces`, 307 | 70 | 26,476 | 0 | No violation |
 
 On release 405b6710, seed 3 found a large `UPDATE` whose row count no order explains, and seed 18 a query that saw part of a later commit after its function's write. Seed 16 ended with
 the refused revert of finding 3, and seed 12 passed. The known bugs of that release in exports, backups and reverts need types, DDL or concurrent commands that the ledger lacks, so only
