@@ -22,5 +22,6 @@ keys whose latest version has just that. A key that the large write changed with
 it may affect. The catalog keeps 128 such writes for each table, and combines older ones into a range.
 
 **Cost.** A valid load is refused, also for a key whose correction was a real change. Beside many bookings, an extract from the time of a large write with a condition will often meet one.
+A second check tried six variants. All were refused; three of them, with deleted rows, had loaded correctly before.
 
 **Test:** `test_keep_newer_does_not_skip_a_row_that_a_large_write_left_out`, and `ExcludingWriteTest` for seals and the bound.

@@ -4,26 +4,29 @@ Each section has the targets of one area of work, what was last measured and on 
 
 ## Bugs; the build
 
-**Open bugs remain,** most of them at the limits. The README and `docs/known-issues.md` list them. The reproductions below ran once on 5fe1c1ca, beside CI.
+**Open bugs remain.** The README and `docs/known-issues.md` list them; over 20 of the latter have no test. The reproductions below ran once on 8132a3ca, beside CI. The source has not changed since.
 
 | Target | State |
 | --- | --- |
-| The worst known bugs: lost commits, privileges, wrong rows in routines, backups and restores | 72 of 75 reproductions pass. Three could not run: they need the executable of a3b7a83, PgBouncer, and a JDBC client that did not start |
-| The other wrong answers | 36 of 37 pass. **Open:** uploads that the disks damage before the publish |
-| Crashes and limits | **24 of 43 pass,** one of them only after the change to the check of disk reserves. Open: 13 bounds of memory and descriptors, four kinds of blocking by locks, and two of availability |
-| A second check of the fixes | Model testers tried those of privileges, large statements, the gateway and routines, up to 6d92323e. **Nothing since 6d92323e has had one:** neither the speed changes nor about 50 fixes. Nor have the log's members and the crash reports |
-| Changed tests | A model read those since 6d92323e, and three earlier ones. Still **weaker** than before: `test_restart_after_loss.py` (no gateway or loader), the network bound of `StaysNearTheDemand`, and the governor's model, which mostly runs with a target of 125. `test_load_workers.py` and the overload test of `test_benchmark.py` may depend on scheduling |
-| Recorded histories | No lost commit in 20 histories up to b95c427c, with an extended checker that is not in the repository. The [violation of serializability](bug-serializable-misses-rewritten-index-entry.md) in one history of 03ffa788 has a reproduction of its inferred cause, and a fix. No new histories were recorded, apart from those of CI |
-| PostgreSQL's regression SQL | No crash in 244 files before 6d92323e; not run since. `python -m differential` then exited with 1 |
+| The worst known bugs: lost commits, privileges, wrong rows in routines, backups and restores | 74 of 75 reproductions pass. One could not run: it needs the executable of a3b7a83 |
+| The other wrong answers | 37 of 37 pass. Damage after an upload's last read is still published |
+| Crashes and limits | **42 of 43 pass.** The last, a log that waits beside a dead node, has [no safe fix](bug-log-waits-beside-dead-node.md) that was found. Three are fixed by refusals: rows over 128 MiB, groupings of wide strings on small workers, and notifications beyond the budget |
+| [Runs at the limits](runs-at-the-limits.md), at one size and ten times it | Done, in single runs, some at only one size. **Missed:** the primary's memory with 5,000 large results, and the time of frequent DDL beside snapshots and holds. Apply and test `ddl_backlog.patch` |
+| A second check of the fixes | Model testers tried the speed changes, the gateway and large statements on 1cbd6cfc, and found 14 bugs, among them a crash of the primary, pipelines that committed in part, and a skipped row. Two more then tried the fixes up to bf801d2c, and found six regressions, none with wrong data. **The testers' own fixes** in workers (894ea49b), join planning and settings **have had no second check,** nor have cdb7f163 and cba9e4a1 |
+| What the fixes since 1cbd6cfc cost a booking, a merge or a night | **Not measured.** They changed how sessions are charged, how page servers read versions, and when a fragment gets a backup |
+| Changed tests | Models read those since 1cbd6cfc, except the later ones of `test_backup_faults.py` and `test_online_settings.py`. **Narrower** than before: `test_large_rows.py` (120 instead of 180 MiB), the waiting `COPY` (120 instead of 2 s), the memory of messages (any `OperationalError`), the network bound of `StaysNearTheDemand`, and the governor's model, which mostly runs with a target of 125. The ledger's client waits only 15 s for large writes |
+| [Recorded histories](promise-checks.md), now with [large statements, routines, reverts, exports and restores](ledger-checker.md) | 52 histories with 2,934 faults. Four showed three bugs, which are fixed. No violation in the last 18, on c8ba5972 and b0a803fd. Nearly all ran with `disable_isolation=1`. CI has only falsified ledger histories |
+| PostgreSQL's regression SQL | No crash in 240 files on 1cbd6cfc. Its 477 differences held [three bugs](bug-routine-definitions-lack-checks.md); a rule or an exclusion covers each of the others |
 | Data and archives of all four releases open | Tested in CI. The upgrade from 405b6710 is a full stop |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
-| CI passes every time | **Missed.** Of five whole runs of the cluster tests from 6d92323e to 5867f737, three had one failure each, all bugs of the product. Those of [a log node](bug-log-node-keeps-discarded-commit-position.md) and [a load](bug-rebuilt-load-aborts-during-restart.md) are fixed. That of [a merge](bug-merged-run-keeps-rows-of-released-holds.md) is **open**, and its check may now fail. More such tests are likely |
+| CI passes every time | **Missed.** Two whole runs of the cluster tests, on b9ee473a and bf801d2c, had three failures. All were races in tests, and are corrected: the choice of a worker to kill, the wait for a released hold, and the wait for a restarted primary. More such tests are likely |
 | CI in 15 minutes with warm caches | **Missed:** 17.5 minutes for 6d92323e, and 26 without caches. See [build time](build-time.md) |
 | Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
-| `make demo`, the planted bugs, and the whole suite under sanitizers | **Not run** on this code |
+| `make demo`; the planted bugs | The demo finished on d8b36a4e. Each of the nine bugs [is found](fault-campaigns.md#planted-bugs), one only by the history checker |
+| The whole suite under sanitizers; simulations with new seeds | **Not run** on this code |
 
-Next, in order: test the speed changes under faults and overload. Then the memory bounds, beginning with a hot row's history on a page server, and the row locks of a large write's first attempt.
-Then add large statements, routines and backups to the history checker.
+Next, in order: time a night against 1cbd6cfc. Then test the least tested parts: S3 under faults, log nodes that fail during large transactions with DDL, the standbys' relayed reports under partitions, and damaged `catalogs/` files.
+CI starts its longest test files last, because pytest-xdist orders files by their number of tests; that leaves a tail of about five minutes.
 
 Seven features are [patches](../bench/experiments/README.md), and not in the product: domains and `citext`, exported snapshots, portal catalogs, large writes after DDL, reading S3 on loaders, staged loads,
 and reverts by default. The figures below that name commits between 405b6710 and af1cf4d2 were measured with them.
@@ -42,7 +45,7 @@ and reverts by default. The figures below that name commits between 405b6710 and
 | [One machine](latency-target.md), pipelined, 2cf5c4a7: ratio | 1.27-2.70 | 2 in five of five | 1.25 | 1.54-1.78 in **four** of four |
 | Refresh, million rows/s | 0.13-0.27 | 0.55 | 1.05 | **0.22-0.34** |
 | Scans, million rows/s | 17-42 | 60 | 120 | 90-96 |
-| Interactive: ratio; refresh; scans | 16; 0.08; 7 | 2; 0.2; 20 | 1.5; 0.5; 60 | **No night finished.** A prototype had 3.87; 0.095; 15 |
+| Interactive: ratio; refresh; scans | 16; 0.08; 7 | 2; 0.2; 20 | 1.5; 0.5; 60 | **No night finished on a quiet host.** A prototype had 3.87; 0.095; 15. A contended host had 164 |
 
 The test scale's nights ran on the same machines. The final check of 857a0562's night ran, but its verdict was not saved. The one-machine figures of 405b6710 are from another host.
 A build with nothing beside it became **slower**, from 7-8 s to 10-12 s for 100 million rows; that is not traced.
@@ -113,16 +116,13 @@ Next steps, in order:
 
 1. Shorten the pause: allocate the row cache before the election, and let the gateway leave a silent primary without waiting for a handoff.
 2. Repeat the runs at real size, with the repair after a zone's loss.
-3. Add the model of log membership to CI. Give the simulator mixed releases, and the gateway.
+3. Give the simulator mixed releases, and the gateway.
 4. Make `latency_target_percent` and `cache_bytes` online settings.
 
 ## Real size
 
-The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. One run of 405b6710 at that size took 324 s, beside only 12,000 bookings/s;
-[the time table](night-time-table.md) shows where the time goes.
-At [a tenth of the size](real-size-night.md), on 20 machines and with the faults, one night of 6d1107d5 had no wrong answer or failure, a refresh of 225 s and full redundancy after 88 s. It **missed**
-the slowest query (213 s), and other guests made its p99 ratio invalid. With 110 page servers and [forwarded reads](read-forwarding.md), the primary carries 30,000 bookings/s on a small table, but only while its host withholds under 0.8 cores.
-**No run at the real size is recorded since 405b6710.**
+The goal is a refresh of 1.2 billion rows into 6 billion within 5 minutes, beside the bookings and analysts. One night of 5fe1c1ca with faults took 137 s for it, beside 29,997 bookings/s, and every row was right.
+It **missed** the ratio (2.27) and the slowest query (215 s). [The time table](night-time-table.md#the-real-size) shows where the time goes. The fix of its [log node that did not catch up](bug-log-node-does-not-catch-up.md) has not run on many machines.
 
 These are runs of `bench/measure_growth.py` on a busy machine. The linked entries name their commits.
 
@@ -150,7 +150,7 @@ mean more than the durations.
 | With backup on, the night keeps its latency and four fifths of its bulk rates | **Not measured** |
 | Staged loads with a preview | **Only as a [patch](staged-loads.md)** |
 | Volume snapshots across a load recover to the position before its publish | `accept-data-loss` discards the later commits; see `test_volume_snapshots.py` |
-| The history checker models backups and reverts | **Not in the checker.** `test_revert_faults.py` compares loads, reverts and restores with a model of its own while nodes are killed. `test_backup_faults.py` compares restores with scans of the source, also under failures of S3 |
+| The history checker models backups and reverts | Done, with `--ledger`. `test_revert_faults.py` compares loads, reverts and restores with a model of its own while nodes are killed. `test_backup_faults.py` compares restores with scans of the source, also under failures of S3 |
 | Restore at 1 GB/s for each page server | **Missed.** It is a load, bound by loaders: 5M rows, or 1.2 GB in all copies, took 2.9 s and 8.0 µs of CPU per row. Keys come sorted, so skipping the shuffle of table rows is the next step. A failover discards the finished tables |
 | Page servers and log nodes upload directly | Loaders and the archiver upload instead. A base costs 4.9 µs of CPU and 148 B per row. A backup needs a loader |
 | A commit is restorable within 10 s, and a load within 60 s | The log is copied every 2 s. A refresh of 1M rows was restorable after 2.8 s, at 7.2 µs per row; on an overloaded machine after 6.9 s. Not measured for larger loads or under bookings |
@@ -202,7 +202,7 @@ Times are from `bench/measure_large_statements.py` at e5ff458a, on 2 million shi
 | Both are 10 times as fast as PostgreSQL | **Missed.** `CREATE TABLE AS`: 2.6, 6.5 and 6.2 s against 1.0-1.1 s; the later two followed an `UPDATE`, whose rows are merged on each read at first. `UPDATE`: 0.9-2.0 s against 4.6-8.9 s. At load 60 to 110, `CREATE TABLE AS` took 7-16 s |
 | Both finish beside 30,000 bookings/s, within a ratio of 2 | An `UPDATE` or `DELETE` is [corrected](large-writes-beside-transactions.md) instead of failing. In one run on 4 million rows beside 30,000 bookings/s, four in a row took 1.5, 6.8, 4.4 and 11.2 s, and the p99 rose from 2.90 to 4.17 ms (1.44); the p99.9 rose from 5.8 to 42 ms, for an unknown cause. `CREATE TABLE AS` was not run beside bookings |
 | `MERGE` | Runs on the primary, and workers find the rows of a large target. It does not run as a load |
-| DDL and writes on the scan endpoint; large statements in the history checker | Not built |
+| DDL and writes on the scan endpoint | Not built |
 | dbt | All steps pass at 5,000 rows on d77c9dd1 with the scan changes up to 429d948c and `key_lists_and_summands.patch`. 5 million rows were last run before the temporary tables' merge |
 | Slow query shapes within 1.25 times DuckDB's CPU | **Missed.** On 5 million rows, the geometric mean of 29 shapes is 3.4, and nine exceed 5 (the least of three runs, at load 40). The worst are sums of unconstrained numerics (32), four numeric divisions (6 to 30), a list of keys (17) and eight sums of one column (16). [Nested `EXISTS`](nested-subqueries-in-scans.md) is at 2.4, and a subquery in `ON` at 0.1. Two further shapes are refused: `TABLESAMPLE` and an array of percentiles. No untuned queries were run |
 | Warehouses' files | All seven open cases passed on the same build as dbt, whose loaders read S3 themselves; that is now `objects_on_loaders.patch`. **Missed:** Parquet is still the most expensive input, because it [still becomes text](warehouse-files.md#what-parquet-costs) |
@@ -219,7 +219,7 @@ That yield from under an hour suggests that more remain. The node fuzzer found [
 
 | Check | State |
 | --- | --- |
-| Planted bugs | All patches apply, and a test keeps them so. `run.sh` has not been run with the four that were regenerated |
+| Planted bugs | All patches apply, and a test keeps them so |
 | The simulator's refusals | Each needs its cause in the log |
 | Simulations with new seeds; the whole suite under sanitizers | **Not run** on the final code. CI has the default seeds and the short sanitizer run |
 | The README and the manual's examples, from an installed copy without root | Run on 486a7ae0 |
@@ -244,11 +244,5 @@ The README has a night's chart and the figures beside PostgreSQL. The pages on l
 
 ### Intermittent test failures
 
-Each of these failed once or twice, most on a machine whose host withheld much of its CPU time:
-
-- `test_released_hold_of_a_load_ends_the_timeline`, on 9f900957. Not traced.
-- `test_restart_after_loss.py` expected a restart of a gateway that probably had not read the log's term yet. It now expects only that of the scan worker.
-- The expected failure of `test_a_snapshot_of_a_paused_primary_fails_instead_of_returning_later_rows` passed, so it is no longer strict.
-
 These have a fix: [shared ports](bug-test-clusters-share-ports.md), [a restarting node's process](bug-status-misses-restarting-process.md), [a new page server's replicas](bug-status-misses-new-page-server.md),
-[a reported disk rate](bug-disk-rate-test-bounds-every-report.md), [a wait of `accept-data-loss`](bug-accepted-loss-waits-in-vain.md), and the first two under "CI passes every time" above.
+[a reported disk rate](bug-disk-rate-test-bounds-every-report.md), [a wait of `accept-data-loss`](bug-accepted-loss-waits-in-vain.md), and those under "CI passes every time" above.

@@ -6,6 +6,7 @@ import pytest
 from cluster.test_failover_sessions import replace_primary
 from cluster.test_log_membership import run_bookings
 from cluster.test_membership import assert_scan_finds_price, create_rates, load_rates
+from faults.test_client_partitions import try_connect
 from psycopg import errors
 from support.cluster import run_cluster, wait_until
 
@@ -129,10 +130,6 @@ def test_the_first_statement_after_a_restart_has_the_logged_value(create_cluster
         cluster.stop()
         for name in sorted(names, key=lambda name: name == "log-3"):
             cluster.start_node(name)
-        wait_until(
-            lambda: cluster.get_node("primary-1")["state"] == "up" and cluster.list_nodes("primary"),
-            "the primary is active",
-        )
-        with cluster.connect_primary() as connection:
+        with wait_until(lambda: try_connect(cluster.primary_url), "the primary accepts SQL") as connection:
             connection.execute("DROP TABLE IF EXISTS ports; CREATE TABLE ports (id int PRIMARY KEY)")
         assert run_settings(cluster, "get", "--table=ports", "replica_count")["replica_count"] == replica_count
