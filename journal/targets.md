@@ -16,7 +16,7 @@ Each section has the targets of one area of work, what was last measured and on 
 | What the fixes since 1cbd6cfc cost a booking, a merge or a night | **Not measured.** They changed how sessions are charged, how page servers read versions, and when a fragment gets a backup |
 | Changed tests | Models read those since 1cbd6cfc, except the later ones of `test_backup_faults.py` and `test_online_settings.py`. **Narrower** than before: `test_large_rows.py` (120 instead of 180 MiB), the waiting `COPY` (120 instead of 2 s), the memory of messages (any `OperationalError`), the network bound of `StaysNearTheDemand`, and the governor's model, which mostly runs with a target of 125. The ledger's client waits only 15 s for large writes |
 | [Recorded histories](promise-checks.md), now with [large statements, routines, reverts, exports and restores](ledger-checker.md) | 52 histories with 2,934 faults. Four showed three bugs, which are fixed. No violation in the last 18, on c8ba5972 and b0a803fd. Nearly all ran with `disable_isolation=1`. CI has only falsified ledger histories |
-| PostgreSQL's regression SQL | No crash in 240 files on 1cbd6cfc. Its 477 differences held [three bugs](bug-routine-definitions-lack-checks.md); a rule or an exclusion covers each of the others |
+| PostgreSQL's regression SQL | No crash in 240 files on 1cbd6cfc. Its 477 differences held [three bugs](bug-routine-definitions-lack-checks.md); a rule or an exclusion covers each of the others. A run on 8132a3ca left one, which is now excluded too |
 | Data and archives of all four releases open | Tested in CI. The upgrade from 405b6710 is a full stop |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
 | CI passes every time | **Missed.** Two whole runs of the cluster tests, on b9ee473a and bf801d2c, had three failures. All were races in tests, and are corrected: the choice of a worker to kill, the wait for a released hold, and the wait for a restarted primary. More such tests are likely |
