@@ -481,6 +481,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [The budget of bulk work accepted a p99 of more than twice the idle one](bug-tail-target-above-promise.md)
 - [An uncommitted temporary table blocked all DDL](bug-temporary-table-blocks-ddl.md)
 - [A test could lose the ports of its stopped cluster](bug-test-clusters-share-ports.md)
+- [The test of the night's timeline expected a slow transaction in every short night](bug-timeline-test-expects-slow-transactions.md)
 - [Frequent TRUNCATEs beside a snapshot stalled the page servers](bug-truncates-stall-page-servers.md)
 - [Notifications, notices and handled errors had no memory charge](bug-uncounted-notifications-and-errors.md)
 - [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)

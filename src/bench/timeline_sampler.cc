@@ -1,7 +1,5 @@
 #include "bench/timeline_sampler.h"
 
-#include <cmath>
-
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -17,7 +15,7 @@ TimelineSampler::TimelineSampler(const NightState& night, const ClusterConfig& c
     while (!stop_token.stop_requested()) {
       samples_.push_back({night.get_time(), run_synchronously(loop, [&] { return poll_node_statuses(primaries); }),
                           run_synchronously(loop, [&] { return poll_process_usage(nodes); })});
-      std::this_thread::sleep_for(std::chrono::duration<double>(1 - std::fmod(night.get_time(), 1)));
+      std::this_thread::sleep_for(std::chrono::duration<double>(samples_.back().time + 1 - night.get_time()));
     }
   });
 }

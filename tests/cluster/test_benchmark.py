@@ -46,7 +46,6 @@ def test_booking_night_succeeds_and_can_be_repeated(create_cluster, tmp_path):
         ):
             assert figures[name] > 0, name
         assert len(figures["timeline"]) >= 3 and all(second["p99_ms"] > 0 for second in figures["timeline"])
-        assert sum(second["log_ms"] + second["miss_ms"] for second in figures["timeline"]) > 0
     assert figures["alone"]["load_rows_per_second"] > 0 and figures["alone"]["completed_queries"] >= 18
     assert "<polyline" in report.read_text()
     assert not list(cluster.import_directory.iterdir())
@@ -145,6 +144,37 @@ def test_loaded_period_includes_the_merges_that_an_old_read_lease_defers(create_
     assert figures["wrong_answers"] == 0
     assert figures["merged_bytes"] > 100_000 * figures["stored_bytes_per_row"]
     assert json.loads((tmp_path / "unchecked.json").read_text())["merged_bytes"] == figures["merged_bytes"]
+
+
+def test_timeline_divides_the_time_of_slow_transactions_by_cause(create_cluster, tmp_path):
+    cluster = create_cluster("--loaders=1", settings=FAST_SETTINGS)
+    loader_pid = cluster.get_node("loader-1")["pid"]
+
+    def get_table_lock_microseconds():
+        return cluster.get_node("primary-1")["metrics"]["slow_table_lock_us"]
+
+    def delay_bookings(connection):
+        """Returns whether the primary has counted one of the delayed bookings among its slowest."""
+        initial_microseconds = get_table_lock_microseconds()
+        connection.execute("BEGIN; LOCK TABLE booking_events; SELECT pg_sleep(0.5); ROLLBACK")
+        event_count = count_events(connection)
+        wait_until(lambda: count_events(connection) > event_count, "bookings are running")
+        return get_table_lock_microseconds() > initial_microseconds + 100_000
+
+    with (
+        start_night(cluster, tmp_path, *SMALL_NIGHT, "--refreshes=1") as night,
+        cluster.connect_primary() as connection,
+    ):
+        read_progress_until(night, "step: warming up")
+        # The night cannot end while its only loader is paused.
+        os.kill(loader_pid, signal.SIGSTOP)
+        read_progress_until(night, "step: loading refresh-1")
+        if connection.execute("SELECT count(*) FROM shipments WHERE refresh_id > 0").fetchone()[0] > 0:
+            pytest.skip("the refresh was published before its loader was paused")
+        wait_until(lambda: delay_bookings(connection), "a delayed booking counts as slow")
+        os.kill(loader_pid, signal.SIGCONT)
+        timeline = json.loads(night.communicate()[0])["timeline"]
+    assert any(second["table_lock_ms"] > 0 and second["log_ms"] > 0 for second in timeline)
 
 
 def test_booking_night_repeats_a_load_that_has_lost_its_loaders(create_cluster, tmp_path):
