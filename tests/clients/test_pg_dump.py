@@ -4,6 +4,7 @@ import re
 
 import pytest
 from support.cluster import run_program
+from support.known_bugs import check_exit_code, mark_known_bug
 
 SCHEMA = """
 CREATE SCHEMA freight; COMMENT ON SCHEMA freight IS 'all tables';
@@ -50,7 +51,7 @@ def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postg
         [],
         pytest.param(
             ["--inserts"],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cursor has a row budget"),
+            marks=mark_known_bug("a cursor has a row budget"),
         ),
     ],
     ids=["copy", "inserts"],
@@ -58,7 +59,8 @@ def test_dump_equals_that_of_postgres_and_restores(cluster, administrator, postg
 def test_dump_has_all_rows_of_a_table_beyond_the_row_budget(cluster, administrator, options):
     administrator.execute("CREATE TABLE dumped_rows AS SELECT 'dumped ' || generate_series(1, 100001) AS name")
     try:
-        dump = run_program("pg_dump", cluster.primary_url, "--table=dumped_rows", *options).stdout
+        dump = run_program("pg_dump", cluster.primary_url, "--table=dumped_rows", *options, check=False)
     finally:
         administrator.execute("DROP TABLE dumped_rows")
-    assert len(set(re.findall(r"dumped \d+", dump))) == 100001
+    check_exit_code(dump, "row budget")
+    assert len(set(re.findall(r"dumped \d+", dump.stdout))) == 100001

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from support.cluster import run_program
+from support.known_bugs import check_exit_code, mark_known_bug
 from support.loading import run_failing_load, run_load, write_csv
 from support.parquet import write_parquet
 
@@ -327,12 +328,13 @@ def test_copy_on_the_scan_endpoint_reads_an_escaped_newline(cluster):
         assert scan.execute("SELECT * FROM addresses ORDER BY 1").fetchall() == [("a\nb",), ("c\n",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaders list only the keys in the first MiB")
+@mark_known_bug("loaders list only the keys in the first MiB")
 def test_a_refresh_on_workers_accepts_a_late_json_key(cluster):
     (cluster.import_directory / "late.jsonl").write_text(FIRST_MEBIBYTE + '{"id": 2, "note": "a"}')
     with cluster.connect_primary() as primary:
         primary.execute("CREATE TABLE late (id int PRIMARY KEY, note text)")
-    run_load(cluster, "--table=late", "--on-conflict=replace", "--duplicates=last", "--on-workers", "late.jsonl")
+    options = ["--table=late", "--on-conflict=replace", "--duplicates=last", "--on-workers"]
+    check_exit_code(cluster.run_command("load", *options, "late.jsonl", check=False), '"note"')
 
 
 def test_a_refresh_accepts_a_json_key_after_the_first_mebibyte(cluster, tmp_path):
@@ -556,10 +558,10 @@ def test_a_lone_recursive_wildcard_loads_the_working_directory(cluster, tmp_path
     assert run_load(cluster, "--table=working_directory", "**")["rows"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hours of this offset are recognized")
+@mark_known_bug("only the hours of this offset are recognized")
 def test_a_fractional_literal_offset_is_accepted_with_its_time_zone(cluster):
     with cluster.connect_primary() as primary:
         primary.execute("CREATE TABLE fractional_offset (at timestamptz)")
     options = ["--table=fractional_offset", "--date-format=%F UTC+5.5", "--time-zone=Asia/Kolkata"]
     result = cluster.run_command("load", *options, "-", input="at\n2024-02-01 UTC+5.5\n", check=False)
-    assert "may be a time zone" not in result.stderr
+    check_exit_code(result, "may be a time zone")

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from support.backups import SHORT_HISTORY, SMALL_CLUSTER, execute_sql, load_csv, query_rows, run_json_command
 from support.cluster import run_cluster, wait_until
+from support.known_bugs import check_exit_code, mark_known_bug
 from support.loading import list_policy_options
 
 ROW_COUNT = 20_000
@@ -170,7 +171,7 @@ def test_revert_restores_a_row_that_an_unchanged_table_has_admitted(source):
     assert query_rows(source, "TABLE unchecked") == [(-1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any DDL makes a revert evaluate the older checks too")
+@mark_known_bug("any DDL makes a revert evaluate the older checks too")
 def test_revert_ignores_an_older_check_after_unrelated_ddl(source):
     execute_sql(
         source,
@@ -179,7 +180,7 @@ def test_revert_ignores_an_older_check_after_unrelated_ddl(source):
     )
     load_csv(source, "indexed", "k", [(-1,)], "--label=indexed", "--mode=delete")
     execute_sql(source, "CREATE INDEX ON indexed (v)")
-    source.run_command("loads revert", "indexed")
+    check_exit_code(source.run_command("loads revert", "indexed", check=False), "indexed_k_check")
     assert query_rows(source, "SELECT k FROM indexed") == [(-1,)]
 
 

@@ -15,6 +15,7 @@ from datetime import UTC, datetime, timedelta
 import psycopg
 import pytest
 from support.cluster import wait_until
+from support.known_bugs import check_exit_code, mark_known_bug
 from support.loading import get_load_state, run_failing_load, start_load, sum_loader_metric, write_csv
 
 from faults.scenario import pause_node
@@ -286,30 +287,32 @@ def test_a_time_after_the_last_commit_of_a_primary_stays_exact_across_restarts(c
 def assert_earlier_deletion_is_overwritten(cluster, extract_time):
     cluster.start_node("primary-1")
     query_rows(cluster.connect_primary, "SELECT 1")
-    cluster.run_command("load", "--table=t", "--on-conflict=keep-newer", f"--since={extract_time}", "-", input="k\n1\n")
+    options = ["--table=t", "--on-conflict=keep-newer", f"--since={extract_time}"]
+    check_exit_code(cluster.run_command("load", *options, "-", input="k\n1\n", check=False), "precede --since")
     assert query_rows(cluster.connect_primary, "TABLE t") == [(1,)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no heartbeat has reported the time of the last commit")
+# A heartbeat before the primary is killed hides these bugs, so their tests repeat until the first refusal.
+MAXIMUM_ATTEMPT_COUNT = 50
+
+
+@mark_known_bug("no heartbeat has reported the time of the last commit")
 def test_a_time_in_the_outage_of_a_busy_primary_is_exact(create_cluster):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
-    process_id = cluster.get_node("primary-1")["pid"]
-    query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
-    os.kill(process_id, signal.SIGKILL)
-    assert_earlier_deletion_is_overwritten(cluster, datetime.now(UTC))
+    for _ in range(MAXIMUM_ATTEMPT_COUNT):
+        process_id = cluster.get_node("primary-1")["pid"]
+        query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
+        os.kill(process_id, signal.SIGKILL)
+        assert_earlier_deletion_is_overwritten(cluster, datetime.now(UTC))
 
 
-REPEATED_FAILURE = pytest.mark.xfail(raises=AssertionError, reason="the first records of two terms may hide a commit")
-
-
-@pytest.mark.parametrize("failure_count", [1, pytest.param(2, marks=REPEATED_FAILURE)])
-def test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact(create_cluster, failure_count):
-    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+def delete_row_before_short_terms(cluster, term_count):
+    """Returns a time between the deletion and term_count primaries that are killed just after their election."""
     query_rows(cluster.connect_primary, "DELETE FROM t RETURNING k")
     extract_time = read_extract_time(cluster)
     cluster.kill_node("primary-1")
     with cluster.connect_scan() as scan:
-        for _ in range(failure_count):
+        for _ in range(term_count):
             previous_lsn = scan.execute("SELECT sidedb_current_lsn()").fetchone()
             with subprocess.Popen(cluster.build_command("serve", "--node", "primary-1")) as primary:
                 try:
@@ -319,4 +322,16 @@ def test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact(cre
                     )
                 finally:
                     primary.kill()
-    assert_earlier_deletion_is_overwritten(cluster, extract_time)
+    return extract_time
+
+
+def test_a_time_before_a_primary_that_fails_just_after_its_election_is_exact(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+    assert_earlier_deletion_is_overwritten(cluster, delete_row_before_short_terms(cluster, 1))
+
+
+@mark_known_bug("the first records of two terms may hide a commit")
+def test_a_time_before_two_primaries_that_fail_just_after_their_election_is_exact(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["primary_lease_ms=3000"])
+    for _ in range(MAXIMUM_ATTEMPT_COUNT):
+        assert_earlier_deletion_is_overwritten(cluster, delete_row_before_short_terms(cluster, 2))

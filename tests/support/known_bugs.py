@@ -14,3 +14,9 @@ def check_result(actual, expected):
 
 def mark_known_bug(reason, raises=WrongResultError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+def check_exit_code(process, known_error_text):
+    """The finished process must have succeeded. Only a failure with known_error_text in stderr is the known bug."""
+    assert process.returncode == 0 or known_error_text in process.stderr, process.stderr
+    check_result(process.returncode, 0)
