@@ -10,7 +10,6 @@ import time
 import psycopg
 import pytest
 from support.cluster import Cluster, wait_until
-from support.known_bugs import check_result, mark_known_bug
 
 from faults.injector.namespaces import Network, can_create_namespaces, enter_private_namespaces
 from faults.injector.nodes import NodeProcesses
@@ -150,12 +149,12 @@ def check_vanished_client_that_was_not_reading(directory):
         time.sleep(20)  # the interval between the probes of the client's full window doubles meanwhile
         with disconnect_machine(network, "client"):
             time.sleep(27)
-            check_result(is_row_unlocked(), True)
+            assert is_row_unlocked()
 
 
 @pytest.mark.parametrize(
     "is_old_kernel",
-    [False, pytest.param(True, marks=mark_known_bug("window probes are too rare"))],
+    [False, pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, reason="window probes are too rare"))],
 )
 def test_a_vanished_client_that_was_not_reading_loses_its_locks(tmp_path, monkeypatch, is_old_kernel):
     if is_old_kernel:
