@@ -1,6 +1,7 @@
 #include "gateway/backend_connection.h"
 
 #include "runtime/future.h"
+#include "runtime/shared_channel.h"
 
 namespace sidedb {
 namespace {
@@ -38,6 +39,11 @@ Task<> broadcast_cancel_request(std::vector<const NodeConfig*> nodes, std::strin
   for (const NodeConfig* node : nodes) deliveries.push_back(start_task(deliver_cancel_request(*node, {packet})));
   const TimePoint deadline = get_monotonic_time() + kCancelTimeout;
   for (const Future<Status>& delivery : deliveries) co_await delivery.wait_for(deadline - get_monotonic_time());
+}
+
+Task<Status> forward_cancel_request(const NodeConfig& gateway, CancelKey key) {
+  const std::shared_ptr<RpcChannel> channel = acquire_shared_channel(gateway.get_rpc_address());
+  co_return co_await channel->call(RecordCancelRequest{key}, kCancelTimeout);
 }
 
 Error make_no_backend_error(std::string_view role, std::string detail) {

@@ -16,6 +16,16 @@ Task<Result<std::unique_ptr<Stream>>> open_backend_connection(
 // it.
 Task<> broadcast_cancel_request(std::vector<const NodeConfig*> nodes, std::string packet);
 
+// For a gateway. A primary does not know the sessions that are waiting for it, so their gateway keeps the request.
+struct RecordCancelRequest {
+  static constexpr std::string_view kMethod = "gateway.record_cancel_request";
+  using Response = Ok;
+  CancelKey key;
+};
+
+// Sends RecordCancelRequest, with the timeout of broadcast_cancel_request().
+Task<Status> forward_cancel_request(const NodeConfig& gateway, CancelKey key);
+
 Error make_no_backend_error(std::string_view role, std::string detail = {});
 
 }  // namespace sidedb

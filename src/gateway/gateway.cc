@@ -48,9 +48,10 @@ class PrimaryProxy {
     sessions_.erase(entry);
   }
 
-  Task<Ok> record_cancel_request(CancelKey key) {
-    for (PrimarySession* session : sessions_) session->record_cancel_request(key);
-    co_return Ok{};
+  // Returns false if no session has key.
+  Task<bool> record_cancel_request(CancelKey key) {
+    co_return std::ranges::any_of(sessions_,
+                                  [key](PrimarySession* session) { return session->record_cancel_request(key); });
   }
 
   // As ResumeSessions.
@@ -80,8 +81,8 @@ class PrimaryProxy {
 // The loop that starts it relays the scans, so that their results never delay a transaction.
 class Gateway final : public Node {
  public:
-  Gateway(const ClusterConfig& cluster, std::shared_ptr<const EndpointCredentials> credentials)
-      : cluster_(cluster), credentials_(std::move(credentials)), scan_workers_(cluster) {}
+  Gateway(const ClusterConfig& cluster, NodeName name, std::shared_ptr<const EndpointCredentials> credentials)
+      : cluster_(cluster), name_(std::move(name)), credentials_(std::move(credentials)), scan_workers_(cluster) {}
 
   Task<Status> start_serving(const NodeConfig& config) {
     Network& network = get_environment().get_network();
@@ -92,6 +93,10 @@ class Gateway final : public Node {
           .metrics = {{"scan_connections", scan_session_count_}, {"primary_connections", primary_session_count_}}};
     });
     rpc_server_.add_handler<ResumeSessions>([this](ResumeSessions) { return resume_sessions(); });
+    rpc_server_.add_handler<RecordCancelRequest>([this](RecordCancelRequest request) -> Task<Status> {
+      co_await record_cancel_request(request.key);
+      co_return Ok{};
+    });
     std::vector<EventLoop*> loops(config.settings.thread_count);
     const int64_t state_bytes = config.settings.memory_bytes / loops.size();
     for (EventLoop*& loop : loops) {
@@ -122,10 +127,27 @@ class Gateway final : public Node {
     co_return Ok{};
   }
 
-  // The session may be waiting for a primary, which then does not know it.
-  Task<> record_cancel_request(CancelKey key) const {
-    for (const auto& entry : primary_proxies_)
-      co_await run_on_loop(*entry.first, [&] { return entry.second->record_cancel_request(key); });
+  // The session may be waiting for a primary, which then does not know it. Returns false if no session has key.
+  Task<bool> record_cancel_request(CancelKey key) const {
+    for (const auto& entry : primary_proxies_) {
+      const bool has_session =
+          co_await run_on_loop(*entry.first, [&] { return entry.second->record_cancel_request(key); });
+      if (has_session) co_return true;
+    }
+    co_return false;
+  }
+
+  Task<> process_cancel_request(Role role, CancelKey key, std::string packet) const {
+    std::vector<Future<Status>> deliveries;
+    if (role == Role::kPrimary) {
+      if (const bool has_session = co_await record_cancel_request(key); !has_session) {
+        for (const NodeConfig* gateway : cluster_.list_nodes(Role::kGateway)) {
+          if (gateway->name != name_) deliveries.push_back(start_task(forward_cancel_request(*gateway, key)));
+        }
+      }
+    }
+    co_await broadcast_cancel_request(list_cancel_targets(role), std::move(packet));
+    for (const Future<Status>& delivery : deliveries) std::ignore = co_await delivery;
   }
 
   Task<> serve_client(std::unique_ptr<Stream> stream, Role role) {
@@ -133,10 +155,8 @@ class Gateway final : public Node {
     const Result<StartupPacket> packet = co_await client.read_packet();
     if (!packet) co_return co_await client.refuse_connection(packet.get_error());
     // A client takes the end of its cancel connection to mean that the request has been processed.
-    if (const auto* key = std::get_if<CancelKey>(&packet->request)) {
-      if (role == Role::kPrimary) co_await record_cancel_request(*key);
-      co_return co_await broadcast_cancel_request(list_cancel_targets(role), packet->bytes);
-    }
+    if (const auto* key = std::get_if<CancelKey>(&packet->request))
+      co_return co_await process_cancel_request(role, *key, packet->bytes);
     std::atomic<uint64_t>& session_count = role == Role::kPrimary ? primary_session_count_ : scan_session_count_;
     ++session_count;
     const absl::Cleanup end_session = [&] { --session_count; };
@@ -208,6 +228,7 @@ class Gateway final : public Node {
   }
 
   const ClusterConfig& cluster_;
+  const NodeName name_;
   const std::shared_ptr<const EndpointCredentials> credentials_;
   std::atomic<uint64_t> primary_session_count_ = 0;
   std::atomic<uint64_t> scan_session_count_ = 0;
@@ -220,7 +241,7 @@ class Gateway final : public Node {
 
 Task<Result<std::unique_ptr<Node>>> start_gateway(const ClusterConfig& cluster, const NodeConfig& config) {
   SIDEDB_CO_ASSIGN(auto credentials, read_endpoint_credentials(cluster));
-  auto gateway = std::make_unique<Gateway>(cluster, std::move(credentials));
+  auto gateway = std::make_unique<Gateway>(cluster, config.name, std::move(credentials));
   SIDEDB_CO_TRY(co_await gateway->start_serving(config));
   co_return gateway;
 }

@@ -21,7 +21,7 @@ class PrimarySession : public std::enable_shared_from_this<PrimarySession> {
   void leave_replaced_primary();
   // Ends the delay of an idle session. Returns false if there is no resumption to wait for.
   bool request_resumption();
-  void record_cancel_request(CancelKey key) { tracker_.record_cancel_request(key); }
+  bool record_cancel_request(CancelKey key) { return tracker_.record_cancel_request(key); }
 
  private:
   Task<> read_requests(std::shared_ptr<PrimarySession> self);

@@ -24,9 +24,10 @@ class SessionTracker {
   void take_unsent_requests(std::string& output);
   // Appends the part of bytes that the client gets to output.
   void add_server_bytes(std::string_view bytes, std::string& output);
-  // If key is the session's, the next server applies the cancel request to the requests that are pending now.
-  void record_cancel_request(CancelKey key) {
+  // The next server applies the cancel request to the requests that are pending now. False if key is not the session's.
+  bool record_cancel_request(CancelKey key) {
     if (key == cancel_key_) canceled_offset_ = received_offset_;
+    return key == cancel_key_;
   }
 
   // The remaining methods are for the time after the loss of the server's connection.

@@ -39,6 +39,7 @@ Task<> Connection::serve_client(Result<CancelKey> key, SessionStart start) {
   reporter_.reset();
   portals_.close_all_portals();
   portals_.close_all_statements();
+  portals_.close_statement("");
   handler_.reset();
   co_await channel_.wait_for_background_tasks();
 }

@@ -80,11 +80,13 @@ void PortalStore::close_statement(std::string_view name) {
   if (statements_.erase(name) > 0 && records_changes_) changed_names_.emplace_back(name);
 }
 
+// As DEALLOCATE ALL and DISCARD ALL in PostgreSQL, it keeps the unnamed statement.
 void PortalStore::close_all_statements() {
-  if (records_changes_) {
-    for (const auto& [name, statement] : statements_) changed_names_.push_back(name);
-  }
-  statements_.clear();
+  absl::erase_if(statements_, [this](const auto& entry) {
+    if (entry.first.empty()) return false;
+    if (records_changes_) changed_names_.push_back(entry.first);
+    return true;
+  });
 }
 
 void PortalStore::charge_uncounted_statements() {

@@ -3,6 +3,7 @@
 Each test prepares many sessions and then changes the primary once.
 """
 
+import concurrent.futures
 import contextlib
 import os
 import select
@@ -15,8 +16,9 @@ import psycopg
 import pytest
 from psycopg import errors
 from psycopg.pq import DiagnosticField
-from support.cluster import run_cluster, wait_until
+from support.cluster import run_cluster, run_program, wait_until
 from support.failover import open_gateway_connections, replace_primary, switch_primary
+from support.known_bugs import check_result, mark_known_bug
 from support.protocol import build_execute_message, build_portal_messages, encode_messages
 
 SYNC = (b"S", b"")
@@ -449,3 +451,92 @@ def test_later_requests_do_not_commit_after_a_failover_within_the_request_of_beg
             send_messages(session, *messages, SYNC, *build_query(INSERT), *build_query("SELECT 1 / 0"))
             assert read_replies(session, 5)[-1] == CLOSED
     assert connect().execute("SELECT count(*) FROM items").fetchone() == (0,)
+
+
+def forward_until_done(listener, server, result):
+    """Connects the next client of listener to the socket server until the future result is done. Returns its value."""
+    with listener.accept()[0] as client:
+        while not result.done():
+            for source in select.select([client, server], [], [], 0.05)[0]:
+                destination = server if source is client else client
+                if not (data := source.recv(65536)):
+                    destination.shutdown(socket.SHUT_WR)
+                    return result.result()
+                destination.sendall(data)
+        return result.result()
+
+
+def test_a_cancel_request_through_another_gateway_reaches_a_statement_that_waits_for_a_primary(create_cluster):
+    """The listener is a load balancer that passes the login to gateway-1, and cancel requests to gateway-2."""
+    cluster = create_cluster("--standbys=0", "--loaders=1", "--scan-workers=0", settings=["gateway.thread_count=1"])
+
+    def get_primary_address(name):
+        host, port = cluster.get_node(name)["address"].split(":")
+        return host, int(port) + 1
+
+    with contextlib.ExitStack() as stack:
+        connect = stack.enter_context(open_gateway_connections(cluster, sslmode="disable"))
+        run_program(cluster.executable, "node", "add", "--dir", cluster.directory, "--role=gateway")
+        wait_until(lambda: cluster.get_node("gateway-2")["state"] == "up", "gateway-2 is up")
+        first_address, second_address = map(get_primary_address, ("gateway-1", "gateway-2"))
+        executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+        listener = stack.enter_context(socket.create_server((first_address[0], 0)))
+        canceled = stack.enter_context(socket.create_connection(first_address))
+        client = forward_until_done(listener, canceled, executor.submit(connect, port=listener.getsockname()[1]))
+        other, sentinel = connect(), connect()
+        other.execute("CREATE TABLE items (id int)")
+        sentinel.execute("LISTEN changes")
+        cluster.kill_node("primary-1")
+        assert read_replies(sentinel, 2) == ["57P01", CLOSED]
+        for session in (canceled, other):
+            send_messages(session, *build_query(INSERT))
+        wait_until(lambda: count_unread_bytes([canceled, other]) == 0, "gateway-1 has read the requests")
+        for _ in range(3):  # gateway-2 drops a request that it cannot deliver within a second
+            with socket.create_connection(second_address) as server:
+                forward_until_done(listener, server, executor.submit(client.cancel_safe))
+        cluster.start_node("primary-1")
+        assert read_replies(canceled, 2) == ["57014", "I"]
+        assert read_replies(other, 2) == ["INSERT 0 1", "I"]
+        assert other.execute("SELECT count(*) FROM items").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("command", ["DEALLOCATE ALL", "DISCARD ALL"])
+def test_only_named_statements_are_deallocated_also_after_a_switchover(cluster, connect, command):
+    def build_execution(name):
+        return [(b"B", b"\0" + name + bytes(7)), build_execute_message(""), SYNC]
+
+    session = connect()
+    statements = {b"": "SELECT 1", b"named": "SELECT 2", b"command": command}
+    send_messages(session, *((b"P", name + b"\0" + sql.encode() + bytes(3)) for name, sql in statements.items()), SYNC)
+    send_messages(session, *build_execution(b"command"))
+    assert read_replies(session, 3) == ["I", command, "I"]
+    for is_resumed in (False, True):
+        if is_resumed:
+            switch_primary(cluster)
+        send_messages(session, *build_execution(b""), *build_execution(b"named"))
+        assert read_replies(session, 4) == ["SELECT 1", "I", "26000", "I"]
+
+
+@mark_known_bug("a gateway resumes a session only after its client has read the replies of the previous primary")
+def test_a_session_with_unread_replies_is_listed_after_a_switchover(create_cluster):
+    cluster = create_cluster("--loaders=1", "--scan-workers=0", settings=["gateway.thread_count=1"])
+    with open_gateway_connections(cluster, sslmode="disable") as connect:
+        observer, session = connect(), connect(application_name="paused")
+        with socket.socket(fileno=os.dup(session.fileno())) as duplicate:
+            ports = [f"{address[1]:04X}" for address in (duplicate.getpeername(), duplicate.getsockname())]
+        unsent_sizes = []
+
+        def is_gateway_blocked():
+            """Whether its send queue has kept its size during 20 round trips through the same thread."""
+            observer.execute("SELECT 1")
+            lines = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+            queues = [fields[4] for fields in lines if [fields[1][-4:], fields[2][-4:]] == ports]
+            unsent_sizes.extend(int(text.split(":")[0], 16) for text in queues[:1])
+            return unsent_sizes[-20:] == unsent_sizes[-1:] * 20 and max(unsent_sizes, default=0) > 0
+
+        send_messages(session, *build_query("SELECT repeat('x', 10000) FROM generate_series(1, 10000)"))
+        wait_until(is_gateway_blocked, "the gateway waits for the client")
+        switch_primary(cluster, "--grace-seconds=0")
+        query = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'paused'"
+        with cluster.connect_primary() as administrator:
+            check_result(administrator.execute(query).fetchone(), (1,))
