@@ -128,8 +128,10 @@ Status apply_load_change(Catalog& catalog, const BeginLoad& change) {
       return make_error(ErrorCode::kUndefinedTable, "table with id {} does not exist", table);
     }
     if (const auto definition = catalog.find_table(table); !definition->pending_indexes.empty()) {
-      return make_error(ErrorCode::kLockNotAvailable, R"(index "{}" of table "{}" is being built)",
-                        definition->pending_indexes.front().name, definition->name);
+      // A statement was planned without that index, so DDL has changed its table.
+      return make_error(change.statement ? ErrorCode::kLoadAborted : ErrorCode::kLockNotAvailable,
+                        R"(index "{}" of table "{}" is being built)", definition->pending_indexes.front().name,
+                        definition->name);
     }
     if (const Lsn lsn = catalog.find_map(table)->rewrite_lsn; since_lsn && since_lsn < lsn) {
       return make_error(ErrorCode::kInvalidParameterValue,

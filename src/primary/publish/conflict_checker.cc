@@ -3,7 +3,6 @@
 #include "bulk_load/constraints/constraint_checker.h"
 #include "bulk_load/driver/conflict_check.h"
 #include "primary/publish/load_corrector.h"
-#include "sql/constraints/violation_errors.h"
 
 namespace sidedb {
 namespace {
@@ -32,6 +31,15 @@ Error make_unindexed_key_error(const LoadConstraints& constraints, const Checked
   error.hint = fmt::format(R"(Create an index on the columns of the foreign key in table "{}".)",
                            constraints.get_table(key.child).definition->name);
   return error;
+}
+
+// A statement takes effect at its commit, and a later write may remove the violation until then. After
+// kSerializationFailure the driver checks at a new seal, which reports the violation if it still exists.
+Error defer_violation(Error error) {
+  if (!format_sqlstate(error.code).starts_with("23")) return error;
+  return {ErrorCode::kSerializationFailure, "could not serialize access due to concurrent update",
+          "Other transactions wrote conflicting rows during each check of a large write's constraints.",
+          "Nothing was written. Retry the transaction."};
 }
 
 }  // namespace
@@ -95,6 +103,7 @@ Task<Status> ConflictChecker::check_commits_until(Lsn lsn) {
     if (!final_status_) break;
     Error error = status.get_error();
     if (error.code == ErrorCode::kSnapshotTooOld) error.code = ErrorCode::kLoadNotSealed;
+    if (load_.begin.statement) error = defer_violation(std::move(error));
     const bool needs_seal = (error.code == ErrorCode::kLoadNotSealed && !has_reason(error, kLoadFilesMissing)) ||
                             error.code == ErrorCode::kSerializationFailure;
     if (is_retryable(error.code) && !needs_seal) co_return error;
@@ -206,11 +215,8 @@ Error ConflictChecker::make_conflict_error(const WrittenRow& written) const {
                            load_.begin.label, table->name);
   const TableCodec codec(*table);
   std::vector<Cell> cells(table->columns.size());
-  if (codec.decode_row(written.row, cells)) {
-    if (load_.begin.statement)
-      return make_unique_error(*table, table->primary_key_name, codec.get_primary_key_codec().format_key(cells));
+  if (codec.decode_row(written.row, cells))
     error.detail = fmt::format("Key {} already exists.", codec.get_primary_key_codec().format_key(cells));
-  }
   error.hint = "--on-conflict replace overwrites existing rows; keep-newer keeps those written after --since.";
   return error;
 }

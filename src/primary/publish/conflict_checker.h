@@ -23,7 +23,8 @@ class ConflictChecker {
   Task<Result<const LoadConstraints*>> read_constraints();
   // Checks all commits and publishes so far. These errors are final, unlike those of page servers: a violation;
   // kLoadNotSealed if what it needs was dropped first, or only the driver can check a publish or DDL;
-  // kSerializationFailure if only a scan, after another seal, could check a write.
+  // kSerializationFailure if only a scan, after another seal, could check a write, and for the violation of a
+  // statement.
   Task<Status> check_commits();
   // The keys of the load's entries in index that start with one of prefixes.
   Task<Result<SortedKeys>> list_staged_entries(MapId index, std::vector<std::string> prefixes);

@@ -270,5 +270,15 @@ TEST_F(CatalogTest, AnOpenLoadHoldsBackTheTombstoneHorizon) {
   EXPECT_FALSE(apply(BeginLoad{"late", {kTable}, ConflictPolicy::kKeepNewer, Lsn(load.value)}));
 }
 
+TEST_F(CatalogTest, APendingIndexAbortsAStatementAndDelaysOtherLoads) {
+  Table table = *catalog_->find_table(kTable);
+  table.pending_indexes.push_back({MapId(3), "by_port"});
+  ASSERT_TRUE(apply(PutTable{table}));
+  BeginLoad begin{.label = "update", .tables = {kTable}};
+  EXPECT_TRUE(apply(begin).has_error(ErrorCode::kLockNotAvailable));
+  begin.statement = LoadStatement{catalog_->term};
+  EXPECT_TRUE(apply(begin).has_error(ErrorCode::kLoadAborted));
+}
+
 }  // namespace
 }  // namespace sidedb
