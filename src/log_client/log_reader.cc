@@ -22,14 +22,21 @@ constexpr int kBatchIntervalsPerProbe = 8;
 
 uint32_t convert_to_milliseconds(Duration duration) { return static_cast<uint32_t>(duration / 1ms); }
 
-// Calls make_attempt(attempt_timeout) until it succeeds or timeout has passed.
+// Calls make_attempt(attempt_timeout) until it succeeds or timeout has passed. The last attempts have only the
+// remaining milliseconds, so their timeouts do not replace the error of an earlier one.
 template <typename Function>
 std::invoke_result_t<Function, Duration> retry_until_timeout(Duration timeout, Function make_attempt) {
   const TimePoint deadline = get_monotonic_time() + timeout;
   const auto is_retried = [](const Error& error) { return error.code != ErrorCode::kObjectNotInPrerequisiteState; };
+  std::optional<Error> previous_error;
   for (Backoff backoff({kRetryInterval, kRetryInterval, timeout, is_retried});; co_await backoff.wait_for_retry()) {
-    auto result = co_await make_attempt(std::clamp(deadline - get_monotonic_time(), kRetryInterval, kAttemptTimeout));
+    const Duration attempt_timeout = std::clamp(deadline - get_monotonic_time(), kRetryInterval, kAttemptTimeout);
+    auto result = co_await make_attempt(attempt_timeout);
+    if (previous_error && attempt_timeout < kAttemptTimeout && result.has_error(ErrorCode::kTimeout)) {
+      result = *previous_error;
+    }
     if (!backoff.should_retry(result)) co_return result;
+    previous_error = result.get_error();
   }
 }
 

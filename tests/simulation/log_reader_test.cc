@@ -161,5 +161,16 @@ TEST_P(LogReaderTest, ReceivesRecordsThatAreLargerThanALogFile) {
   EXPECT_GT(cluster.checker.get_acknowledged_lsn().value, 2 * kMaximumLogEntryBytes);
 }
 
+TEST_P(LogReaderTest, TimeoutOfTheLastAttemptDoesNotHideARefusal) {
+  LogCluster& cluster = start_cluster();
+  const Result<LsnBounds> bounds = cluster.run_reader([&](LogReader& reader) {
+    get_current_loop().start_timer(get_monotonic_time() + 2800ms, [&] {
+      for (size_t index = 0; index < 3; ++index) isolate_log_node(index);
+    });
+    return reader.find_lsn_at_time(Lsn(), INT64_MAX, 3s);
+  });
+  EXPECT_TRUE(bounds.has_error(ErrorCode::kInvalidParameterValue)) << bounds.get_error().message;
+}
+
 }  // namespace
 }  // namespace sidedb
