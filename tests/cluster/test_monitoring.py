@@ -7,7 +7,6 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -18,6 +17,7 @@ import psycopg
 import pytest
 from cluster.test_membership import create_rates
 from support.cluster import REPOSITORY, SIDEDB, run_program, wait_until
+from support.ports import reserve_ports
 
 MONITORING_DIRECTORY = REPOSITORY / "deploy/monitoring"
 OPTIONS = ("--loaders=1", "--scan-workers=1")
@@ -42,16 +42,17 @@ def run_prometheus(cluster, directory):
         "scrape_configs": [{"job_name": "sidedb", "static_configs": [{"targets": targets}]}],
     }
     (directory / "prometheus.yml").write_text(json.dumps(configuration))
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
 
     def run_query(query):
         with contextlib.suppress(OSError):
-            text = read_url(f"http://{address}/api/v1/query?{urllib.parse.urlencode({'query': query})}")
+            text = read_url(f"http://127.0.0.1:{port}/api/v1/query?{urllib.parse.urlencode({'query': query})}")
             return json.loads(text)["data"]["result"]
         return []
 
-    with subprocess.Popen(["prometheus", f"--web.listen-address={address}"], cwd=directory) as process:
+    with (
+        reserve_ports(1) as port,
+        subprocess.Popen(["prometheus", f"--web.listen-address=127.0.0.1:{port}"], cwd=directory) as process,
+    ):
         try:
             wait_until(lambda: len(run_query("up == 1")) == len(targets), "all nodes are scraped")
             yield run_query
