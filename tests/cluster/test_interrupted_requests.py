@@ -16,7 +16,7 @@ import psycopg
 import pytest
 from psycopg import errors
 from psycopg.pq import DiagnosticField
-from support.cluster import run_cluster, run_program, wait_until
+from support.cluster import pause_process, run_cluster, run_program, wait_until
 from support.failover import open_gateway_connections, replace_primary, switch_primary
 from support.known_bugs import check_result, mark_known_bug
 from support.protocol import build_execute_message, build_portal_messages, encode_messages
@@ -231,10 +231,8 @@ def test_interrupted_requests_get_the_replies_of_an_ordinary_error(create_cluste
         send_messages(session, *answered_messages)
         assert read_replies(session, len(replies)) == replies
     primary_id, standby_id = (cluster.list_nodes(role)[0]["pid"] for role in ("primary", "standby"))
-    os.kill(standby_id, signal.SIGSTOP)
-    os.kill(primary_id, signal.SIGSTOP)
-    for process_id in (standby_id, primary_id):
-        wait_until(lambda process_id=process_id: is_stopped(process_id), f"process {process_id} is stopped")
+    pause_process(standby_id)
+    pause_process(primary_id)
     for session, (_, _, messages, _) in zip(sessions, INTERRUPTIONS, strict=True):
         send_messages(session, *messages)
     wait_until(lambda: count_unread_bytes(sessions) == 0, "the gateway has read the requests")
@@ -246,10 +244,6 @@ def test_interrupted_requests_get_the_replies_of_an_ordinary_error(create_cluste
         session.close()
     with psycopg.connect(url) as connection:
         assert connection.execute("SELECT count(*) FROM items").fetchone() == (0,)
-
-
-def is_stopped(process_id):
-    return all("\nState:\tT" in path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/status"))
 
 
 def count_unread_bytes(connections):
@@ -327,7 +321,7 @@ def test_a_prepared_statement_survives_a_lock_timeout_during_the_resumption(clus
     session = connect()
     session.execute("SET lock_timeout = '100ms'; PREPARE count_items AS SELECT count(*) FROM items")
     gateway_id = cluster.get_node("gateway-1")["pid"]
-    os.kill(gateway_id, signal.SIGSTOP)
+    pause_process(gateway_id)
     try:
         switch_primary(cluster)
         migration = cluster.connect_primary()
@@ -421,7 +415,7 @@ def test_a_session_is_not_resumed_in_another_database_of_the_same_name(cluster, 
     connect().execute("CREATE DATABASE replaced")
     session = connect(dbname="replaced")
     gateway_id = cluster.get_node("gateway-1")["pid"]
-    os.kill(gateway_id, signal.SIGSTOP)
+    pause_process(gateway_id)
     try:
         switch_primary(cluster)
         with cluster.connect_primary() as administrator:

@@ -1,13 +1,13 @@
 """A request of a pipeline runs while the replies to the earlier ones wait for the log."""
 
 import contextlib
+import os
 import signal
 import socket
 import struct
-from pathlib import Path
 
 import pytest
-from support.cluster import wait_until
+from support.cluster import pause_process, wait_until
 from support.protocol import encode_messages
 
 
@@ -49,12 +49,6 @@ def connection(cluster):
         yield result
 
 
-def is_process_stopped(process_id):
-    """kill() returns before the threads have stopped, and until then they may still acknowledge a record."""
-    paths = Path(f"/proc/{process_id}/task").glob("*/stat")
-    return all(path.read_text().rpartition(")")[2].split()[0] == "T" for path in paths)
-
-
 def count_commits(cluster):
     return sum(node["metrics"].get("committed_transactions", 0) for node in cluster.list_nodes("primary"))
 
@@ -66,9 +60,8 @@ def test_later_requests_run_but_no_reply_leaves_before_the_log_is_durable(cluste
     with contextlib.ExitStack() as stack:
         with contextlib.ExitStack() as pause:
             for node in stopped_nodes:
-                cluster.signal_node(node["name"], signal.SIGSTOP)
-                pause.callback(cluster.signal_node, node["name"], signal.SIGCONT)
-                wait_until(lambda node=node: is_process_stopped(node["pid"]), f"{node['name']} has stopped")
+                pause.callback(os.kill, node["pid"], signal.SIGCONT)
+                pause_process(node["pid"])
             stream = stack.enter_context(
                 send_queries(connection, *(f"INSERT INTO entries VALUES ({i})" for i in (1, 2, 3)))
             )

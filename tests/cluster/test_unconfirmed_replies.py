@@ -4,10 +4,9 @@ import concurrent.futures
 import contextlib
 import os
 import signal
-from pathlib import Path
 
 import psycopg
-from support.cluster import wait_until
+from support.cluster import pause_process
 
 STATEMENTS = [
     "TABLE invoices",
@@ -16,10 +15,6 @@ STATEMENTS = [
     "BEGIN; LOCK bookings",
     "SET ROLE clerk",
 ]
-
-
-def is_stopped(process_id):
-    return all("State:\tT" in path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/status"))
 
 
 def is_answered(connection, statement):
@@ -39,8 +34,7 @@ def test_reply_without_a_snapshot_waits_for_the_log_nodes(create_cluster):
         with contextlib.ExitStack() as pauses:
             for process_id in log_process_ids:
                 pauses.callback(os.kill, process_id, signal.SIGCONT)
-                os.kill(process_id, signal.SIGSTOP)
-            wait_until(lambda: all(map(is_stopped, log_process_ids)), "the log nodes are stopped")
+                pause_process(process_id)
             replies = [executor.submit(is_answered, *request) for request in zip(connections, STATEMENTS, strict=True)]
             # The lease, which a successor can break, lasts longer.
             concurrent.futures.wait(replies, timeout=0.3)

@@ -6,7 +6,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from support.cluster import wait_until
+from support.cluster import pause_process, wait_until
 from support.loading import (
     create_items_table,
     generate_items,
@@ -66,10 +66,8 @@ def assert_rows(cluster, expected_rows):
 @contextlib.contextmanager
 def pause_node(cluster, name):
     process_id = cluster.get_node(name)["pid"]
-    os.kill(process_id, signal.SIGSTOP)
     try:
-        # The other threads keep serving until the one that receives the signal gets a CPU.
-        wait_until(lambda: "\nState:\tT" in Path(f"/proc/{process_id}/status").read_text(), f"{name} has stopped")
+        pause_process(process_id)
         yield
     finally:
         os.kill(process_id, signal.SIGCONT)

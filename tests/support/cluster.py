@@ -52,6 +52,20 @@ def run_psql(url, *arguments, **options):
     return run_program("psql", "--no-psqlrc", "--set", "ON_ERROR_STOP=1", "--dbname", url, *arguments, **options).stdout
 
 
+def pause_process(process_id):
+    """Sends SIGSTOP, and returns once no thread can still answer a request or change a file."""
+
+    def is_thread_stopped(directory):
+        try:
+            return "\nState:\tT" in (directory / "status").read_text()
+        except (FileNotFoundError, ProcessLookupError):  # the thread has exited
+            return True
+
+    os.kill(process_id, signal.SIGSTOP)
+    task_directory = Path(f"/proc/{process_id}/task")
+    wait_until(lambda: all(map(is_thread_stopped, task_directory.iterdir())), f"process {process_id} has stopped")
+
+
 def reap_nodes():
     """Returns the exit codes, negative for signals, of the nodes that have ended since the last call.
 
