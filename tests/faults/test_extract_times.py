@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import shutil
 import signal
 import struct
@@ -14,6 +15,7 @@ from datetime import UTC, datetime, timedelta
 
 import psycopg
 import pytest
+from cluster.test_monitoring import read_url
 from support.cluster import wait_until
 from support.known_bugs import check_exit_code, mark_known_bug
 from support.loading import get_load_state, run_failing_load, start_load, sum_loader_metric, write_csv
@@ -202,22 +204,32 @@ def test_on_ambiguous_decides_about_the_last_commits_but_not_about_later_extract
 
 def restart_primary_after_reading_lsn(cluster):
     """Creates table u. Returns an LSN between the primary's last two commits, and a time in its outage."""
-    process_id = cluster.get_node("primary-1")["pid"]
-    statements = [b"INSERT INTO t VALUES (2)", b"SELECT sidedb_current_lsn()", b"INSERT INTO t VALUES (3)"]
+    primary = cluster.get_node("primary-1")
+
+    def read_end_lsn():
+        """Unlike `sidedb status`, this does not wait for the paused log nodes."""
+        return int(re.search(r"(?m)^sidedb_end_lsn\S* (\d+)$", read_url(primary["metrics_url"]))[1])
+
+    def start_commit(connection, key):
+        previous_lsn = read_end_lsn()
+        connection.pgconn.send_query(b"INSERT INTO t VALUES (%d)" % key)
+        wait_until(lambda: read_end_lsn() > previous_lsn, f"the primary has appended the commit of key {key}")
+
     with contextlib.ExitStack() as stack:
-        connections = [stack.enter_context(contextlib.closing(cluster.connect_primary())) for _ in statements]
+        connections = [stack.enter_context(contextlib.closing(cluster.connect_primary())) for _ in range(2)]
         connections[0].execute("CREATE TABLE u (k int PRIMARY KEY, v text)")
         with pause_node(cluster, "log-1"), pause_node(cluster, "log-2"):
-            for connection, statement in zip(connections, statements, strict=True):
-                connection.pgconn.send_query(statement)
-                time.sleep(0.1)
-        results = [connection.pgconn.get_result() for connection in connections]
-        os.kill(process_id, signal.SIGKILL)
+            start_commit(connections[0], 2)
+            lsn = read_end_lsn()
+            start_commit(connections[1], 3)
+        for connection in connections:
+            connection.pgconn.get_result()
+        os.kill(primary["pid"], signal.SIGKILL)
     outage_time = datetime.now(UTC)
     cluster.stop()
     cluster.start()
     query_rows(cluster.connect_primary, "SELECT 1")
-    return int(results[1].get_value(0, 0)), outage_time
+    return lsn, outage_time
 
 
 def test_an_lsn_between_the_last_commits_does_not_overwrite_an_extract_of_the_outage(create_cluster):
