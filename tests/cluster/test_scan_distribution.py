@@ -99,7 +99,7 @@ QUERIES = {
 PLANS = {query: plan for plan, queries in QUERIES.items() for query in queries}
 # About a second of CPU time for all rows.
 SLOW_EXPRESSION = "length(md5(repeat(id::text, 600)))"
-ENDLESS_QUERY = "SELECT shop, max(md5(repeat(id::text, 200000))) FROM sales GROUP BY 1"
+ENDLESS_QUERY = "SELECT shop, max(split_part(repeat('a', 5000000), 'a' || id, 2)) FROM sales GROUP BY 1"
 
 
 def load_sales(cluster, postgres):

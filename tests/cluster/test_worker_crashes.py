@@ -17,7 +17,7 @@ ROW_COUNT = 90_000
 OFFLOADED_QUERY = (
     "SELECT max(md5(repeat(md5(id || '-' || n), 2000))) FROM items, generate_series(1, 9999) n WHERE id < 999"
 )
-DISTRIBUTED_QUERY = "SELECT max(md5(repeat(id::text, 1000000))) FROM items"
+DISTRIBUTED_QUERY = "SELECT max(split_part(repeat('a', 5000000), 'a' || id, 2)) FROM items"
 QUERY_CANCELED = "57014"
 INTERNAL_ERROR = "XX000"
 
