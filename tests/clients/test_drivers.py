@@ -14,6 +14,7 @@ from psycopg.types.json import Jsonb
 from sqlalchemy import orm
 from sqlalchemy.dialects import postgresql
 from support.cluster import DEPENDENCY_DIRECTORY, run_program, run_psql
+from support.known_bugs import check_result, mark_known_bug
 
 DIRECTORY = Path(__file__).parent
 
@@ -184,3 +185,21 @@ def test_psql_copies_a_file_in_and_out(cluster, endpoint_url, tmp_path):
     run_psql(endpoint_url, "-c", r"\copy (SELECT * FROM notes ORDER BY id) TO output.csv CSV HEADER", cwd=tmp_path)
     run_psql(cluster.primary_url, "-c", "DROP TABLE notes")
     assert (tmp_path / "output.csv").read_text() == content
+
+
+def close_undeclared_cursor(url):
+    """Returns the error's message, or None."""
+    with psycopg.connect(url, autocommit=True) as connection:
+        try:
+            connection.cursor("undeclared", withhold=True).close()
+        except psycopg.errors.FeatureNotSupported as error:
+            assert "pg_cursors" in str(error)
+            return error.diag.message_primary
+    return None
+
+
+@mark_known_bug("pg_cursors is not supported")
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_psycopg_closes_a_named_cursor_that_it_has_not_declared(endpoint_url, reference):
+    assert close_undeclared_cursor(reference.url) is None
+    check_result(close_undeclared_cursor(endpoint_url), None)
