@@ -22,15 +22,19 @@ ROW_EXECUTOR_SLOW_FUNCTION = (
 )
 
 
+def create_notes(cluster):
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+        primary.execute("INSERT INTO notes SELECT n, repeat('a', 300) FROM generate_series(1, 3000) n")
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """Its one scan worker has no disk space beyond the reserve."""
     directory = tmp_path_factory.mktemp("cluster")
     settings = [f"scan_worker.reserved_disk_bytes={2 * shutil.disk_usage(directory).total}"]
     with run_cluster(directory, "--scan-workers=1", settings=settings) as started_cluster:
-        with started_cluster.connect_primary() as primary:
-            primary.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
-            primary.execute("INSERT INTO notes SELECT n, repeat('a', 300) FROM generate_series(1, 3000) n")
+        create_notes(started_cluster)
         yield started_cluster
 
 
@@ -60,7 +64,6 @@ def test_query_beyond_a_budget_fails(cluster, query, error, setting):
     "query",
     [
         pytest.param(NESTED_QUERY, id="nested subqueries"),
-        pytest.param(JOINED_QUERY, id="joins"),
         pytest.param(SLOW_FUNCTION_QUERY, id="slow function"),
         pytest.param(ROW_EXECUTOR_JOIN, id="join on the row executor"),
         pytest.param(ROW_EXECUTOR_SLOW_FUNCTION, id="slow function on the row executor"),
@@ -74,16 +77,27 @@ def test_timeout_ends_an_endless_query(cluster, query):
         check_worker_is_idle(cluster, scan)
 
 
+def test_timeout_ends_the_planning_of_many_joins(create_cluster):
+    """The planning reaches 256 MiB in about as long as the timeout."""
+    cluster = create_cluster("--scan-workers=1", settings=[f"scan_worker.memory_bytes={4 << 30}"])
+    create_notes(cluster)
+    test_timeout_ends_an_endless_query(cluster, JOINED_QUERY)
+
+
 @pytest.mark.parametrize("query", [ROW_EXECUTOR_JOIN, ROW_EXECUTOR_SLOW_FUNCTION], ids=["join", "slow function"])
 def test_row_executor_serves_other_sessions_and_can_be_canceled(cluster, query):
     with cluster.connect_scan() as busy, cluster.connect_scan() as scan, ThreadPoolExecutor(1) as pool:
-        result = pool.submit(busy.execute, query)
-        for _ in range(20):
-            assert scan.execute("SELECT count(*) FROM notes").fetchone() == (3000,)
-        assert not result.done()
-        busy.cancel_safe()
-        with pytest.raises(errors.QueryCanceled):
-            result.result()
+
+        def cancel_after_other_queries():
+            """Returns False if the slow function has first reached its own limit of 1 s of CPU time."""
+            result = pool.submit(busy.execute, query)
+            for _ in range(20):
+                assert scan.execute("SELECT count(*) FROM notes").fetchone() == (3000,)
+            busy.cancel_safe()
+            assert isinstance(result.exception(), errors.QueryCanceled | errors.ProgramLimitExceeded)
+            return isinstance(result.exception(), errors.QueryCanceled)
+
+        wait_until(cancel_after_other_queries, "the query is canceled after 20 queries of another session")
 
 
 def test_row_executor_reports_its_demand_for_the_bulk_budget(cluster):

@@ -127,8 +127,8 @@ def test_key_of_long_numbers_does_not_overrun_statement_timeout(long_numbers_con
     [
         "repeat('a', 1000000) LIKE ANY (array_fill('%b%'::text, ARRAY[n]))",
         "1e-16000 = ANY (array_fill(1.0, ARRAY[10 * n]))",
-        "array_position(array_fill(1.0, ARRAY[n]), 1e30000)",
-        "array_fill(1.0, ARRAY[n]) @> ARRAY[1e30000]",
+        "array_position(array_fill(1.0, ARRAY[20 * n]), 1e30000)",
+        "array_fill(1.0, ARRAY[20 * n]) @> ARRAY[1e30000]",
         "format(repeat('%2$*1$s', n), repeat(' ', 4000000) || '0', '')",
     ],
 )
