@@ -98,8 +98,9 @@ bool Session::is_index_abandoned(MapId index) {
 }
 
 Task<TableStatisticsPointer> Session::get_statistics(std::shared_ptr<const Table> table) {
-  if (shared_.sequencer.get_catalog().catalog->find_table(table->id) != table) co_return nullptr;
-  co_return co_await loop_.statistics.get_statistics(std::move(table), shared_.sequencer.get_visible_lsn());
+  const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+  if (catalog->find_table(table->id) != table) co_return nullptr;
+  co_return co_await loop_.statistics.get_statistics(std::move(table), *catalog, shared_.sequencer.get_visible_lsn());
 }
 
 Task<Result<MapSizes>> Session::read_map_sizes() {

@@ -118,7 +118,7 @@ Task<> SnapshotSource::refresh_statistics(SnapshotPointer snapshot, std::vector<
     const std::shared_ptr<const Table> table = snapshot->get_catalog().find_table(id);
     if (!table) continue;
     definitions.push_back(table);
-    tasks.push_back(statistics_cache_.get_statistics(table, snapshot->get_lsn()));
+    tasks.push_back(statistics_cache_.get_statistics(table, snapshot->get_catalog(), snapshot->get_lsn()));
   }
   const std::vector<TableStatisticsPointer> statistics = co_await wait_for_all(std::move(tasks));
   const std::scoped_lock lock(row_count_mutex_);

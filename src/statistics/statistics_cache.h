@@ -14,9 +14,10 @@ class StatisticsCache {
  public:
   explicit StatisticsCache(PageClient& page_client) : page_client_(page_client) {}
 
-  // table is a committed definition at lsn. It waits, briefly, only for a table's first statistics and for those of a
-  // small table after a pause. Null if the page servers have not answered.
-  Task<TableStatisticsPointer> get_statistics(std::shared_ptr<const Table> table, Lsn lsn);
+  // table is a committed definition at lsn, and catalog is that of lsn or a later one. It waits, briefly, only for a
+  // table's first statistics, for those of a small table after a pause, and after loads of several times its rows.
+  // Null if the page servers have not answered.
+  Task<TableStatisticsPointer> get_statistics(std::shared_ptr<const Table> table, const Catalog& catalog, Lsn lsn);
 
  private:
   struct Entry {
@@ -25,6 +26,10 @@ class StatisticsCache {
     TimePoint expiry_time;
     std::optional<TimePoint> wait_deadline;  // set during a refresh
     std::vector<Future<>> waiters;
+    Lsn counted_lsn;                // loaded_row_count includes the publishes up to it
+    uint64_t loaded_row_count = 0;  // since the sample of statistics; it may include other tables' rows
+
+    void count_loaded_rows(const Catalog& catalog, Lsn lsn);
   };
 
   Task<> refresh_entry(std::shared_ptr<Entry> entry, Lsn lsn);
