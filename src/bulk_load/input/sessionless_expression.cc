@@ -6,9 +6,10 @@
 namespace sidedb {
 namespace {
 
-bool needs_session(const Function& function) {
+bool needs_session(const Expression& call) {
+  const Function& function = *call.function;
   if (function.compute == nullptr || function.has_flag(Function::kVolatile)) return true;
-  return function.has_flag(Function::kStable) && !function.has_flag(Function::kNeedsNoSession);
+  return get_own_volatility(call) == Volatility::kStable && !function.has_flag(Function::kNeedsNoSession);
 }
 
 std::optional<int64_t> find_read_timestamp(const Function& function, const SessionlessSettings& settings) {
@@ -36,7 +37,7 @@ Result<ExpressionPointer> make_sessionless_expression(Expression expression, con
     if (const std::optional<int64_t> timestamp = find_read_timestamp(function, settings))
       return make_constant(expression.type, Value::make_integer(*timestamp));
     if (ExpressionPointer replacement = replace_call ? replace_call(expression) : nullptr) return replacement;
-    if (needs_session(function)) return make_unsupported_error(fmt::format("{}() in a load", function.name));
+    if (needs_session(expression)) return make_unsupported_error(fmt::format("{}() in a load", function.name));
   }
   for (ExpressionPointer& argument : expression.arguments) {
     SIDEDB_ASSIGN(argument, make_sessionless_expression(*argument, settings, replace_call));

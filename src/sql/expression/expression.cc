@@ -18,6 +18,16 @@ bool is_foldable(const Expression& expression) {
          });
 }
 
+// As in PostgreSQL, which inlines this operator, it is only as volatile as the casts of its operands to text.
+bool is_immutable_concatenation(const Expression& call) {
+  return call.function->name == "||" && std::ranges::all_of(call.arguments, [](const ExpressionPointer& operand) {
+           const TypeId type = operand->type.id;
+           return is_string_type(type) || is_integer_type(type) || is_json_type(type) || is_network_type(type) ||
+                  type == TypeId::kNumeric || type == TypeId::kBoolean || type == TypeId::kUuid ||
+                  type == TypeId::kTime;
+         });
+}
+
 bool has_time_zone(TypeId type) {
   return type == TypeId::kTimestampTz || get_element_type(type) == TypeId::kTimestampTz;
 }
@@ -54,7 +64,8 @@ bool depends_on_float_digits(const Expression& expression) {
 }
 
 Volatility get_own_volatility(const Expression& expression) {
-  if (expression.function != nullptr) return expression.function->get_volatility();
+  if (expression.function != nullptr)
+    return is_immutable_concatenation(expression) ? Volatility::kImmutable : expression.function->get_volatility();
   const bool depends_on_time_zone =
       expression.kind == ExpressionKind::kCast &&
       has_time_zone(expression.type.id) != has_time_zone(expression.arguments[0]->type.id);
