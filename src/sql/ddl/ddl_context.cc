@@ -159,8 +159,9 @@ Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, Tabl
     relation_catalog_ = get_catalog();
     CatalogRelation relation = find_relation(*relation_catalog_, name, get_search_path());
     if (!relation) return relation;
+    if (privileges == kMaintainPrivilege && check_relation_owner(session_, relation)) return relation;
     if (privileges != 0) SIDEDB_TRY(check_relation_kind(relation, RelationKind::kTable));
-    if (privileges != 0) SIDEDB_TRY(check_is_changeable(*relation.table));
+    if ((privileges & ~kMaintainPrivilege) != 0) SIDEDB_TRY(check_is_changeable(*relation.table));
     SIDEDB_TRY(privileges == 0 ? check_relation_owner(session_, relation)
                                : check_relation_privileges(session_, relation, privileges));
     return relation;

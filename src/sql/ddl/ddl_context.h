@@ -41,7 +41,7 @@ class DdlContext {
   Task<Status> begin_access_change(SchemaLockUse lock_use);
   // Locks the relation's table or view, if it has one, and the schema. Returns the relation under those locks, or
   // kNone. It stays valid until the next call. The current user must own it, unless privileges is set: it must then
-  // be a table on which the user has those.
+  // be a table on which the user has those. Its owner needs no MAINTAIN.
   Task<Result<CatalogRelation>> lock_relation(QualifiedName name, TableLockMode mode = TableLockMode::kAccessExclusive,
                                               PrivilegeSet privileges = 0);
   // The same, but a missing relation is an error unless is_optional.

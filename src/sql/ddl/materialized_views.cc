@@ -46,6 +46,9 @@ Task<Result<uint64_t>> store_view_result(DdlContext& context, Table table) {
 Task<Result<uint64_t>> populate_view(DdlContext& context, ObjectId id) {
   SessionSettings& settings = context.get_session().connection.get_settings();
   const absl::Cleanup restore_settings = [&settings, mark = settings.get_mark()] { settings.roll_back_to_mark(mark); };
+  // Otherwise a role with only MAINTAIN could make the owner's functions call its own.
+  if (!check_relation_owner(context.get_session(), find_relation(*context.get_catalog(), id)))
+    SIDEDB_CO_TRY(settings.set_value("search_path", "pg_catalog, pg_temp", SettingScope::kTransaction));
   const DefinerScope definer(context.get_session(), {get_object_access(*context.get_catalog()->access, id).owner});
 
   SIDEDB_CO_ASSIGN(Table table, context.copy_table(id));
@@ -105,8 +108,9 @@ Task<Status> refresh_materialized_view(DdlContext& context, const PgQuery__Refre
   // The weaker mode is raised after the query, and that wait for readers holds the schema lock.
   const TableLockMode mode =
       statement.concurrent != 0 ? TableLockMode::kWriteExclusive : TableLockMode::kAccessExclusive;
-  SIDEDB_CO_ASSIGN(const CatalogRelation relation,
-                   co_await context.lock_existing_relation(*statement.relation, /*is_optional=*/false, mode));
+  SIDEDB_CO_ASSIGN(
+      const CatalogRelation relation,
+      co_await context.lock_existing_relation(*statement.relation, /*is_optional=*/false, mode, kMaintainPrivilege));
   if (const Status status = check_materialized_view_type(relation, PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW); !status)
     co_return Error{ErrorCode::kFeatureNotSupported, status.get_error().message};
   Table table = *relation.table;
