@@ -411,6 +411,10 @@ Status QueryProcessor::process_describe(std::string_view body) {
     append_result_description(channel_.get_output(), *bound->portal.statement, bound->result_formats);
   } else {
     SIDEDB_ASSIGN(const WireStatementPointer* statement, portals_.get_statement(target.name));
+    if ((*statement)->returns_rows) {  // it fails like Bind if DDL has changed the result columns
+      Portal portal{.statement = *statement};
+      SIDEDB_TRY(handler_.bind_portal(portal));
+    }
     append_parameter_description(channel_.get_output(), (*statement)->parameter_types);
     append_result_description(channel_.get_output(), **statement, {});
   }

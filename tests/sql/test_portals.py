@@ -267,14 +267,6 @@ def test_result_columns_of_a_parse_hold_until_its_transaction_ends(cluster, admi
         assert (result.ntuples, result.nfields) == (1, 1), result.error_message
 
 
-@pytest.mark.parametrize(
-    "connect",
-    [
-        pytest.param("sidedb", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Bind checks")),
-        "postgres",
-    ],
-    indirect=True,
-)
 def test_describe_reports_changed_result_columns(connect):
     connection = connect()
     connection.pgconn.prepare(b"outdated", b"TABLE cells")
