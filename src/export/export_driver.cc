@@ -57,7 +57,12 @@ class ExportDriver {
     const bool keeps_hold = !result_.primary_key.empty() && options_.hold_seconds > 0;
     const std::chrono::seconds lifetime(keeps_hold ? options_.hold_seconds : kDefaultExportHoldSeconds);
     hold.expiry_unix_microseconds = get_unix_microseconds() + lifetime / 1us;
-    SIDEDB_CO_ASSIGN(source.lsn, co_await holds_.create_hold(hold));
+    const Result<Lsn> hold_lsn = co_await holds_.create_hold(hold);
+    if (hold_lsn.has_error(ErrorCode::kUndefinedTable)) {
+      co_return make_error(ErrorCode::kSerializationFailure, "table {} was replaced or dropped during the export",
+                           source.table_name);
+    }
+    SIDEDB_CO_ASSIGN(source.lsn, hold_lsn);
     const Status status = co_await write_files();
     const bool is_abandoned = !status && !destination_->may_have_claim();
     if (is_abandoned) std::ignore = co_await destination_->delete_staged_files(format_name_prefix());
