@@ -23,7 +23,7 @@ Status check_may_manage_databases(const DdlContext& context, std::string_view co
 }
 
 // A new database is empty and has the properties of the cluster, so an option can only restate those.
-Status check_database_option(const Catalog& catalog, const PgQuery__DefElem& option) {
+Status check_database_option(const Catalog& catalog, const PgQuery__DefElem& option, bool has_builtin_locale) {
   if (option.arg == nullptr) return Ok{};  // DEFAULT
   SIDEDB_ASSIGN(const std::string text, get_constant_text(*option.arg));
   const std::string value = absl::StrReplaceAll(absl::AsciiStrToLower(text), {{"-", ""}});
@@ -35,6 +35,7 @@ Status check_database_option(const Catalog& catalog, const PgQuery__DefElem& opt
       {"template", "template0"},
       {"template", "template1"},
       {"locale", locale},
+      {"locale", has_builtin_locale ? "c" : locale},  // BUILTIN_LOCALE overrides it
       {"builtin_locale", locale},
       {"lc_collate", "c"},
       {"lc_collate", "c.utf8"},
@@ -77,8 +78,12 @@ Task<Status> wait_until_database_is_unused(const DdlContext& context, std::strin
 
 Task<Status> create_database(DdlContext& context, const PgQuery__CreatedbStmt& statement) {
   SIDEDB_CO_TRY(check_may_manage_databases(context, "CREATE DATABASE"));
-  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, options))
-    SIDEDB_CO_TRY(check_database_option(*context.get_catalog(), *node->def_elem));
+  const ParseNodeList options = SIDEDB_NODE_LIST(statement, options);
+  const bool has_builtin_locale = std::ranges::any_of(options, [](const ParseNode* node) {
+    return std::string_view(node->def_elem->defname) == "builtin_locale" && node->def_elem->arg != nullptr;
+  });
+  for (const ParseNode* node : options)
+    SIDEDB_CO_TRY(check_database_option(*context.get_catalog(), *node->def_elem, has_builtin_locale));
   const std::string name = statement.dbname;
   SIDEDB_CO_TRY(co_await context.lock_schema(SchemaLockMode::kAddition));
   const AccessPointer access = context.get_catalog()->access;

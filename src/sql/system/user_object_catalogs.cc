@@ -4,6 +4,7 @@
 #include "catalog/user_object_lookup.h"
 #include "sql/ddl/user_object_usage.h"
 #include "sql/functions/extensions.h"
+#include "sql/system/object_literals.h"
 
 namespace sidedb {
 namespace {
@@ -71,7 +72,12 @@ void generate_user_object_dependencies(const SystemCatalog& catalog, SystemRowSi
     add_row({class_oid, oid, 0, kPgNamespaceOid, catalog.find_schema(object->schema_name)->oid, 0, 'n'});
     if (object->extension) add_row({class_oid, oid, 0, kPgExtensionOid, compute_oid(object->extension), 0, 'e'});
     if (object->is_type()) add_row({kPgTypeOid, get_array_type(get_type_id(*object)), 0, kPgTypeOid, oid, 0, 'i'});
-    add_usage_dependencies(catalog.get_catalog(), class_oid, oid, 0, list_used_objects(*object), add_row);
+    std::set<uint32_t> used_oids = list_used_objects(*object);
+    if (const UserRoutine* routine = object->get_routine()) {
+      for (const RoutineParameter& parameter : routine->parameters)
+        used_oids.merge(list_literal_oids(catalog.get_catalog(), Table(), parameter.default_expression));
+    }
+    add_usage_dependencies(catalog.get_catalog(), class_oid, oid, 0, used_oids, add_row);
   }
 }
 
