@@ -140,3 +140,4 @@ SELECT * FROM categories;
 CREATE TABLE canceled_steps (name text);
 DO $$ BEGIN INSERT INTO canceled_steps VALUES ('undone'); PERFORM pg_cancel_backend(pg_backend_pid()); PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN INSERT INTO canceled_steps VALUES ('handled'); END $$;
 TABLE canceled_steps;
+DO $$ DECLARE amount int; BEGIN amount['a'] := 1; END $$ -- error 42804

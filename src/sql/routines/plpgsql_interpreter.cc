@@ -263,6 +263,8 @@ class PlInterpreter {
   }
 
   Task<Result<Outcome>> run_action(const PlAssignment& assignment, std::string_view /*label*/) {
+    // The target's type decides that of the subscripts, so its error comes first.
+    if (!assignment.subscripts.empty()) SIDEDB_CO_TRY(read_array_target(assignment.target));
     std::vector<Value> subscripts;
     for (const NestedStatement& subscript : assignment.subscripts) {
       SIDEDB_CO_ASSIGN(subscripts.emplace_back(), co_await evaluate_as(subscript, kPlIntegerType));
@@ -275,9 +277,7 @@ class PlInterpreter {
     co_return Outcome();
   }
 
-  // The new value of the array target.
-  Result<TypedValue> replace_element(const VariablePath& target, std::span<const Value> subscripts,
-                                     TypedValue element) {
+  Result<TypedValue> read_array_target(const VariablePath& target) const {
     const Variable& variable = frame_.variables[target.variable_index];
     TypedValue array{variable.value, variable.type};
     if (!target.field.empty()) {
@@ -285,9 +285,16 @@ class PlInterpreter {
       SIDEDB_ASSIGN(const size_t index, find_field_index(variable, target.field));
       array = {variable.fields[index], variable.columns[index].type};
     }
-    if (!is_array_type(array.type.id))
-      return make_unsupported_error(
-          fmt::format("an assignment to a subscript of type {}", format_type_name(array.type)));
+    if (is_array_type(array.type.id)) return array;
+    if (array.type.id == TypeId::kJsonb) return make_unsupported_error("an assignment to a subscript of type jsonb");
+    return make_error(ErrorCode::kDatatypeMismatch, "cannot subscript type {} because it does not support subscripting",
+                      format_type_name(array.type));
+  }
+
+  // The new value of the array target.
+  Result<TypedValue> replace_element(const VariablePath& target, std::span<const Value> subscripts,
+                                     TypedValue element) {
+    SIDEDB_ASSIGN(TypedValue array, read_array_target(target));
     const SqlType element_type{get_element_type(array.type.id), array.type.modifier};
     SIDEDB_ASSIGN(const Value value,
                   convert_assigned_value(session_, std::move(element.value), element.type, element_type));
