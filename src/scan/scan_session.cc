@@ -6,6 +6,7 @@
 #include "scan/duckdb_calls.h"
 #include "scan/query_execution.h"
 #include "scan/snapshot_manager.h"
+#include "sql/binder/bind_context.h"
 #include "sql/session/lock_statement.h"
 
 namespace sidedb {
@@ -144,6 +145,10 @@ class ScanSession final : public BaseSession {
   }
 
   Task<Status> refresh_authorization() override { return snapshots_.refresh_access(); }
+  Task<Result<SqlType>> resolve_type_name(const PgQuery__TypeName& type_name) override {
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await snapshots_.acquire_snapshot());
+    co_return resolve_type(type_name, snapshot->get_catalog(), get_connection().get_settings().get_search_path());
+  }
   void begin_transaction() override {}
   Task<Status> commit_transaction() override {
     snapshots_.release_position();

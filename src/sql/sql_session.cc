@@ -299,7 +299,7 @@ class SqlSession final : public BaseSession, public RestorableSession {
       if (!created) return nullptr;
       shared_statement = *created;
     }
-    if (!shared_statement->plan) return nullptr;  // SELECT INTO takes no parameters
+    if (!shared_statement->plan) return nullptr;  // SELECT INTO is bound with its literals
     auto statement = std::make_shared<SqlStatement>(*shared_statement);
     for (size_t i = 0; i < types.size(); ++i) {
       Result<Value> value =
@@ -332,6 +332,12 @@ class SqlSession final : public BaseSession, public RestorableSession {
       statement->parameter_types = statement->plan->parameter_types;
       statement->returns_rows = statement->plan->returns_rows;
       statement->columns = statement->plan->columns;
+    } else if (!statement->is_empty && !has_extracted_literals) {
+      SIDEDB_ASSIGN(auto inferred_types, infer_ddl_parameter_types(state_, statement->get_node(), parameter_types));
+      if (inferred_types) {
+        statement->parameter_types = *std::move(inferred_types);
+        return statement;  // without a plan, the cache could not tell when these types are outdated
+      }
     }
     if (!depends_on_session(*statement) && StatementCache::can_hold_key(sql.size())) {
       statement_cache_.insert_statement(make_cache_key(request, get_connection().get_settings(), database_), statement,
@@ -351,7 +357,8 @@ class SqlSession final : public BaseSession, public RestorableSession {
       return execute_notification_statement(state_, node);
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock_statement(state_, *node.lock_stmt);
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return copy_from_client(state_, *node.copy_stmt, writer);
-    return execute_ddl_statement(state_, *statement.tree, is_in_block());
+    return execute_ddl_statement(state_, *statement.tree, is_in_block(),
+                                 {.parameter_types = statement.parameter_types, .parameter_values = portal.parameters});
   }
 
   Task<Status> start_portal(Portal& portal) override { return start_plan(state_, portal); }
@@ -392,8 +399,8 @@ class SqlSession final : public BaseSession, public RestorableSession {
     const LockTimeoutScope timeout(state_);
     co_return co_await drop_temporary_objects(*engine_, get_connection().get_settings().get_temporary_schema());
   }
-  Result<SqlType> resolve_type_name(const PgQuery__TypeName& type_name) override {
-    return resolve_type(type_name, *engine_->get_catalog(), get_connection().get_settings().get_search_path());
+  Task<Result<SqlType>> resolve_type_name(const PgQuery__TypeName& type_name) override {
+    co_return resolve_type(type_name, *engine_->get_catalog(), get_connection().get_settings().get_search_path());
   }
   void discard_sequence_values() override { state_.current_sequence_values.clear(); }
 

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
+from psycopg.conninfo import make_conninfo
 from support.backups import SMALL_CLUSTER, load_csv
 from support.cluster import run_cluster, run_program, wait_until
 from support.known_bugs import check_exit_code, check_result, mark_known_bug
@@ -56,6 +57,21 @@ def test_loads_are_reverted_in_reverse_order(cluster, primary):
     assert primary.execute("SELECT value FROM cells WHERE id = 1").fetchone() == (10,)
 
 
+@mark_known_bug("any DDL makes a revert evaluate the older checks, and loaders run no PL/pgSQL")
+def test_revert_ignores_an_older_check_with_a_function_after_unrelated_ddl(cluster, primary):
+    primary.execute("""CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+        ALTER TABLE cells ADD CHECK (is_valid(value))""")
+    load_csv(cluster, "cells", "id", [(1,)], "--label=deletion", "--mode=delete")
+    primary.execute("CREATE INDEX ON cells (value)")
+    check_exit_code(cluster.run_command("loads revert", "deletion", check=False), "is_valid")
+
+
+@mark_known_bug("the text depends on extra_float_digits", errors.InvalidObjectDefinition)
+@pytest.mark.parametrize("expression", ["value::float8::text", "'#' || value::float8"])
+def test_index_has_the_text_of_a_float(primary, expression):
+    primary.execute(f"CREATE INDEX ON cells (({expression}))")
+
+
 @mark_known_bug("the error is not known to be one that PostgreSQL raises too", errors.FeatureNotSupported)
 def test_others_catches_a_refusal_that_postgres_shares(primary):
     primary.execute("DO $$ BEGIN PERFORM count(*) FROM cells FOR UPDATE; EXCEPTION WHEN OTHERS THEN NULL; END $$")
@@ -77,6 +93,14 @@ def test_polymorphic_function_has_a_result_variable(primary):
 @mark_known_bug("pg_authid is missing")
 def test_pg_dumpall_dumps_the_cluster(cluster):
     check_exit_code(run_program("pg_dumpall", "--dbname", cluster.primary_url, check=False), '"pg_authid"')
+
+
+@mark_known_bug("ALTER DATABASE is missing")
+def test_dump_restores_the_owner_of_its_database(cluster, primary):
+    primary.execute("CREATE DATABASE dumped")
+    dump = run_program("pg_dump", make_conninfo(cluster.primary_url, dbname="dumped"), "--create").stdout
+    command = ["psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", cluster.primary_url]
+    check_exit_code(run_program(*command, input=dump.replace(" dumped", " restored"), check=False), "ALTER DATABASE")
 
 
 @mark_known_bug("privileges are checked only for a bound statement", (errors.UndefinedColumn, errors.UndefinedTable))

@@ -33,3 +33,26 @@ SELECT count(DISTINCT $1), count(DISTINCT NULL) \bind a
 SELECT count($1) \bind a -- error 42P18
 SELECT $1::smallint \bind 327690.5 -- error 22003
 SELECT $1::smallint \bind 32769.5 -- error 22P02
+CREATE TABLE bound_copy AS SELECT n, $1 AS label, $2::date + n AS day FROM generate_series(1, 9) n WHERE n < $3 \bind a 2024-01-01 3
+CREATE TABLE IF NOT EXISTS bound_copy AS SELECT $1::int \bind 1
+TABLE bound_copy
+SELECT n + $1 AS n, $2::numeric AS amount INTO bound_selection FROM bound_copy WHERE label = $3 \bind 5 NULL a
+TABLE bound_selection
+CREATE TEMPORARY TABLE bound_empty AS SELECT * FROM bound_copy WHERE n = $1 WITH NO DATA \bind 1
+TABLE bound_empty
+CREATE TYPE bound_state AS ENUM ('open', 'closed')
+CREATE TABLE bound_states AS SELECT $1::bound_state AS state FROM bound_copy \bind closed
+SELECT state, state > 'open' FROM bound_states
+CREATE TABLE bound_failure AS SELECT $1::bound_state \bind other -- error 22P02
+CREATE TABLE bound_failure AS SELECT 1 / $1 \bind 0 -- error 22012
+CREATE TABLE bound_failure AS SELECT $1 IS NULL \bind 1 -- error 42P18
+CREATE TABLE bound_failure AS SELECT $1::int FROM missing \bind 1 -- error 42P01
+CREATE TABLE bound_failure AS SELECT $1::int; -- error 42P02
+DO $$ BEGIN CREATE TABLE bound_failure AS SELECT $1::int; END $$ -- error 42P02
+PREPARE bound_into (int) AS SELECT $1 AS n INTO bound_prepared
+EXECUTE bound_into (4)
+TABLE bound_prepared
+CREATE TABLE bound_same_text AS SELECT * FROM bound_prepared WHERE n = $1 \bind 4
+DROP TABLE bound_same_text; ALTER TABLE bound_prepared ALTER n TYPE text
+CREATE TABLE bound_same_text AS SELECT * FROM bound_prepared WHERE n = $1 \bind 4
+TABLE bound_same_text

@@ -1,7 +1,6 @@
 """Valid PostgreSQL statements that SideDB parses and then refuses."""
 
 import pytest
-from psycopg import errors
 from support.sql_results import run_simple_query
 
 
@@ -32,15 +31,3 @@ def test_tablespace_beside_a_subquery_without_an_alias_is_parsed(cluster, endpoi
     with getattr(cluster, f"connect_{endpoint}")() as connection:
         assert run_simple_query(connection, statements).sqlstate == "42P01"
         assert connection.execute("SELECT 1").fetchone() == (1,)
-
-
-@pytest.mark.xfail(strict=True, raises=errors.UndefinedParameter, reason="DDL takes no parameters")
-def test_create_table_as_takes_parameters(cluster):
-    with cluster.connect_primary() as connection:
-        assert connection.execute("CREATE TABLE from_parameter AS SELECT %s AS id", [1]).rowcount == 1
-
-
-@pytest.mark.xfail(strict=True, raises=errors.InvalidObjectDefinition, reason="the operator is stable for all types")
-def test_generated_column_concatenates_an_integer(cluster):
-    with cluster.connect_primary() as connection, connection.transaction(force_rollback=True):
-        connection.execute("CREATE TABLE labels (id int, label text GENERATED ALWAYS AS (id || ' s') STORED)")

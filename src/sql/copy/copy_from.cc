@@ -146,7 +146,7 @@ Task<Result<ExecutionResult>> copy_from_client(SessionState& session, const PgQu
   SIDEDB_CO_ASSIGN(const auto table,
                    co_await lock_table_by_name(session, *statement.relation, TableLockMode::kRowExclusive));
   SIDEDB_CO_TRY(check_relation_privileges(session, {RelationKind::kTable, table}, kInsertPrivilege));
-  SIDEDB_CO_TRY(session.check_writable("COPY FROM"));
+  if (!is_temporary_schema(table->schema_name)) SIDEDB_CO_TRY(session.check_writable("COPY FROM"));
   SIDEDB_CO_ASSIGN(const CopyOptions options, read_input_options(statement, *table));
   CopySource source(options, session, writer);
 

@@ -1,4 +1,5 @@
 // CREATE TABLE AS.
+#include "sql/binder/statement_binder.h"
 #include "sql/binder/variable_resolver.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
@@ -6,6 +7,7 @@
 #include "sql/ddl/query_result_table.h"
 #include "sql/ddl/storage_hints.h"
 #include "sql/ddl/temporary_objects.h"
+#include "sql/parser/expression_text.h"
 
 namespace sidedb {
 namespace {
@@ -26,8 +28,27 @@ Result<Table> build_definition(const DdlContext& context, const QualifiedName& n
 
 }  // namespace
 
+Result<std::optional<std::vector<TypeId>>> infer_ddl_parameter_types(SessionState& session, const ParseNode& statement,
+                                                                     std::span<const TypeId> declared_types) {
+  const bool creates_table = statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT &&
+                             statement.create_table_as_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
+  ParseNode query = creates_table ? *statement.create_table_as_stmt->query : statement;
+  if (query.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) return {std::nullopt};
+  const Computation computation(session.control);
+  bool has_parameter = !declared_types.empty();
+  visit_nodes(query, [&](const ParseNode& node) { has_parameter |= node.node_case == PG_QUERY__NODE__NODE_PARAM_REF; });
+  if (!has_parameter) return {std::nullopt};
+  PgQuery__SelectStmt select = *query.select_stmt;
+  select.into_clause = nullptr;
+  query.select_stmt = &select;
+  BindOptions options{session.connection.get_settings().get_time_zone(), declared_types};
+  options.search_path = &session.connection.get_settings().get_search_path();
+  SIDEDB_ASSIGN(const auto plan, plan_statement(query, *session.engine.get_catalog(), options));
+  return {plan->parameter_types};
+}
+
 Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery__CreateTableAsStmt& statement,
-                                              std::string_view statement_text, VariableResolver* variables) {
+                                              std::string_view statement_text, const QueryArguments& arguments) {
   constexpr std::string_view kCommand = "CREATE TABLE AS";
   const PgQuery__IntoClause& target = *statement.into;
   if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
@@ -40,8 +61,9 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*target.rel, statement.if_not_exists != 0));
   if (!name) co_return ExecutionResult{kCommand};
 
-  SIDEDB_CO_ASSIGN(const auto query, co_await plan_source_query(context, *statement.query, variables));
-  if (variables != nullptr && variables->has_bound_variables()) statement_text = {};  // scan workers could not bind it
+  SIDEDB_CO_ASSIGN(const auto query, co_await plan_source_query(context, *statement.query, arguments));
+  // Scan workers could not bind it.
+  if (arguments.variables != nullptr && arguments.variables->has_bound_variables()) statement_text = {};
   SIDEDB_CO_ASSIGN(Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
   SIDEDB_CO_TRY(set_persistence(context, table, *target.rel, target.on_commit));
   SIDEDB_CO_TRY(set_storage_options(table, SIDEDB_NODE_LIST(target, options)));
@@ -49,8 +71,8 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
     SIDEDB_CO_TRY(context.change_catalog(PutTable{std::move(table)}));
     co_return ExecutionResult{kCommand};
   }
-  SIDEDB_CO_ASSIGN(const uint64_t row_count,
-                   co_await store_query_result(context, std::move(table), *query, statement_text));
+  SIDEDB_CO_ASSIGN(const uint64_t row_count, co_await store_query_result(context, std::move(table), *query,
+                                                                         statement_text, arguments.parameter_values));
   co_return ExecutionResult{"SELECT", row_count};
 }
 

@@ -221,7 +221,7 @@ class SchemaLockScope {
 }  // namespace
 
 Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block,
-                                                    VariableResolver* variables) {
+                                                    QueryArguments arguments) {
   const ParseNode& statement = tree.get_statement(0);
   if (statement.node_case == PG_QUERY__NODE__NODE_DO_STMT) {
     SIDEDB_CO_TRY(co_await execute_do_block(session, *statement.do_stmt));
@@ -238,10 +238,10 @@ Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const
     const PgQuery__CreateTableAsStmt creation{.query = &query,
                                               .into = std::exchange(select.into_clause, nullptr),
                                               .objtype = PG_QUERY__OBJECT_TYPE__OBJECT_TABLE};
-    co_return co_await create_table_as(context, creation, tree.get_statement_text(0), variables);
+    co_return co_await create_table_as(context, creation, tree.get_statement_text(0), arguments);
   }
   if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
-    co_return co_await create_table_as(context, *statement.create_table_as_stmt, tree.get_statement_text(0), variables);
+    co_return co_await create_table_as(context, *statement.create_table_as_stmt, tree.get_statement_text(0), arguments);
   }
   SIDEDB_CO_ASSIGN(Command command, make_command(context, statement, tree.get_statement_text(0)));
   if (command.is_write) SIDEDB_CO_TRY(session.check_writable(command.tag));

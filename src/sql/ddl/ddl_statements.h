@@ -10,14 +10,24 @@ namespace sidedb {
 class DdlContext;
 class VariableResolver;
 
-// Any other statement is kFeatureNotSupported. variables are those of the calling routine, which only the query of
-// CREATE TABLE AS sees.
+// Only the query of CREATE TABLE AS or SELECT INTO sees these.
+struct QueryArguments {
+  VariableResolver* variables = nullptr;  // of the calling routine
+  std::span<const TypeId> parameter_types;
+  std::span<const Value> parameter_values;
+};
+
+// Any other statement is kFeatureNotSupported.
 Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block,
-                                                    VariableResolver* variables = nullptr);
+                                                    QueryArguments arguments = {});
+// Completes declared_types by binding the query, if statement is a CREATE TABLE AS or SELECT INTO with parameters.
+// nullopt for any other statement.
+Result<std::optional<std::vector<TypeId>>> infer_ddl_parameter_types(SessionState& session, const ParseNode& statement,
+                                                                     std::span<const TypeId> declared_types);
 
 Task<Status> create_table(DdlContext& context, const PgQuery__CreateStmt& statement);
 Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery__CreateTableAsStmt& statement,
-                                              std::string_view statement_text, VariableResolver* variables);
+                                              std::string_view statement_text, const QueryArguments& arguments);
 Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement);
 Task<Status> create_sequence(DdlContext& context, const PgQuery__CreateSeqStmt& statement);
 Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement, std::string_view statement_text);

@@ -19,10 +19,12 @@ constexpr uint64_t kBufferMemoryDivisor = 4;  // of memory_bytes
 
 class ResultTableBuilder {
  public:
-  ResultTableBuilder(DdlContext& context, Table table, const Plan& query, std::string_view statement_text)
+  ResultTableBuilder(DdlContext& context, Table table, const Plan& query, std::string_view statement_text,
+                     std::span<const Value> parameters)
       : context_(context), session_(context.get_session()), table_(std::move(table)), query_(query) {
     execution_.session = &session_;
     execution_.statement_text = statement_text;
+    execution_.parameters = parameters;
     execution_.literal_time_zone = context.get_bind_options().time_zone;
     execution_.frame.slots.resize(query.slot_count);
     execution_.frame.rows.resize(query.table_references.size());
@@ -130,15 +132,18 @@ class ResultTableBuilder {
 }  // namespace
 
 Task<Result<std::shared_ptr<const Plan>>> plan_source_query(const DdlContext& context, const ParseNode& query,
-                                                            VariableResolver* variables) {
+                                                            const QueryArguments& arguments) {
   SessionState& session = context.get_session();
   BindOptions options = context.get_bind_options();
-  options.variables = variables;
+  options.variables = arguments.variables;
+  if (!arguments.parameter_types.empty()) options.parameter_types = arguments.parameter_types;
   if (has_transaction_snapshot(session.transaction.isolation_level))
     options.newest_usable_index = MapId(*session.transaction.snapshot_object_id);
   const LockTimeoutScope timeout(session);
   while (true) {
     SIDEDB_CO_ASSIGN(auto plan, plan_statement(query, *context.get_catalog(), options));
+    if (plan->parameter_types.size() > arguments.parameter_values.size())
+      co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}", plan->parameter_types.size());
     SIDEDB_CO_TRY(get_authorization(session).check_requirements(plan->privilege_requirements));
     SIDEDB_CO_TRY(co_await lock_relations(session.engine, *plan));
     // The schema lock of a temporary table admits DDL on the query's tables.
@@ -151,8 +156,8 @@ Task<Result<std::shared_ptr<const Plan>>> plan_source_query(const DdlContext& co
 }
 
 Task<Result<uint64_t>> store_query_result(DdlContext& context, Table table, const Plan& query,
-                                          std::string_view statement_text) {
-  ResultTableBuilder builder(context, std::move(table), query, statement_text);
+                                          std::string_view statement_text, std::span<const Value> parameters) {
+  ResultTableBuilder builder(context, std::move(table), query, statement_text, parameters);
   co_return co_await builder.build_table();
 }
 

@@ -21,10 +21,19 @@ Result<Value> find_sequence_id(const FunctionCall& call) {
   return Value::make_integer(sequence->id.value);
 }
 
+// A read-only transaction may change only temporary sequences.
+Status check_may_change_sequence(const SessionState& session, SequenceId sequence, std::string_view command) {
+  if (!session.transaction.is_read_only) return Ok{};
+  const CatalogPointer catalog = session.engine.get_catalog();
+  if (catalog->sequences.contains(sequence) && is_temporary_schema(catalog->sequences.at(sequence).schema_name))
+    return Ok{};
+  return session.check_writable(command);
+}
+
 Task<Result<Value>> advance_sequence(FunctionCall call) {
   SessionState& session = *call.context.session;
-  SIDEDB_CO_TRY(session.check_writable("nextval()"));
   const SequenceId sequence = get_sequence_id(call);
+  SIDEDB_CO_TRY(check_may_change_sequence(session, sequence, "nextval()"));
   SIDEDB_CO_TRY(check_sequence_privileges(session, sequence, kUsagePrivilege | kUpdatePrivilege));
   const LockTimeoutScope timeout(session);
   SIDEDB_CO_ASSIGN(const int64_t value, co_await session.engine.get_next_sequence_value(sequence));
@@ -35,7 +44,7 @@ Task<Result<Value>> advance_sequence(FunctionCall call) {
 
 Task<Result<Value>> assign_sequence_value(FunctionCall call) {
   SessionState& session = *call.context.session;
-  SIDEDB_CO_TRY(session.check_writable("setval()"));
+  SIDEDB_CO_TRY(check_may_change_sequence(session, get_sequence_id(call), "setval()"));
   SIDEDB_CO_TRY(check_sequence_privileges(session, get_sequence_id(call), kUpdatePrivilege));
   const bool is_called = call.arguments.size() == 2 || call.arguments[2].get_boolean();
   const LockTimeoutScope timeout(session);

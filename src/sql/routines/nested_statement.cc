@@ -169,10 +169,8 @@ Task<Result<NestedStatement::Execution>> NestedStatement::begin_execution(CallFr
   } while (!execution.bound->plan->is_valid_for(*session.engine.get_catalog()));
   const Plan& plan = *execution.bound->plan;
   SIDEDB_CO_TRY(get_authorization(session).check_requirements(plan.privilege_requirements));
-  if (!plan.writing_command.empty()) {
-    SIDEDB_CO_TRY(check_routine_may_write(frame, plan.writing_command));
-    SIDEDB_CO_TRY(session.check_writable(plan.writing_command));
-  }
+  if (!plan.writing_command.empty()) SIDEDB_CO_TRY(check_routine_may_write(frame, plan.writing_command));
+  SIDEDB_CO_TRY(check_plan_may_write(session, plan));
   if (frame.is_volatile && (!plan.locks.empty() || plan.calls_routines)) session.begin_statement();
   if (!frame.is_volatile) SIDEDB_CO_TRY(check_tables_are_in_snapshot(session.engine, plan));
   const MapId newest_index = get_newest_usable_index(session, plan, !frame.is_volatile);
@@ -287,7 +285,8 @@ Task<Result<NestedResult>> NestedStatement::run_utility_statement(CallFrame& fra
       frame.update_row_types();
       VariableBindings variables(frame.names, scope_, frame.variables, frame.prefers_columns, frame.collation);
       variables.bind_values_as_constants(session.engine);
-      SIDEDB_CO_ASSIGN(const ExecutionResult result, co_await execute_ddl_statement(session, *tree_, true, &variables));
+      SIDEDB_CO_ASSIGN(const ExecutionResult result,
+                       co_await execute_ddl_statement(session, *tree_, true, {.variables = &variables}));
       co_return NestedResult{.row_count = result.row_count.value_or(0)};
     }
   }

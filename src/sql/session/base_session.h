@@ -55,7 +55,7 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   // An empty channel stands for all.
   virtual Status unlisten(std::string_view /*channel*/) { return Ok{}; }
   virtual Task<Status> discard_temporary_objects() { co_return Ok{}; }
-  virtual Result<SqlType> resolve_type_name(const PgQuery__TypeName& type_name) { return resolve_type(type_name); }
+  virtual Task<Result<SqlType>> resolve_type_name(const PgQuery__TypeName& type_name) = 0;
 
   Task<Result<ExecutionResult>> execute_session_statement(Portal& portal, ResultWriter& writer);
   Result<ShowResult> read_settings(const PgQuery__VariableShowStmt& statement) const;

@@ -227,7 +227,7 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
     const Computation computation(session.control);
     SIDEDB_TRY(check_constant_subexpressions(*expression, context));
   }
-  if (!plan->writing_command.empty()) SIDEDB_TRY(session.check_writable(plan->writing_command));
+  SIDEDB_TRY(check_plan_may_write(session, *plan));
   if (portal.is_holdable && (!plan->writing_command.empty() || !plan->sequences.empty()))
     return make_unsupported_error("a cursor WITH HOLD that locks rows or uses a sequence");
   session.begin_statement();
@@ -242,6 +242,14 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
 }
 
 }  // namespace
+
+Status check_plan_may_write(const SessionState& session, const Plan& plan) {
+  if (plan.writing_command.empty() || !session.transaction.is_read_only) return Ok{};
+  const bool writes_permanent_table = std::ranges::any_of(plan.table_references, [](const TableReference& reference) {
+    return reference.lock_mode != TableLockMode::kAccessShare && !is_temporary_schema(reference.table->schema_name);
+  });
+  return writes_permanent_table ? session.check_writable(plan.writing_command) : Ok{};
+}
 
 Task<Status> lock_relations(EngineSession& engine, const Plan& plan) {
   for (const RelationLock& lock : plan.locks) {

@@ -36,6 +36,9 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
 // there is none after the table's lock, apart from a statement that keeps_snapshot.
 MapId get_newest_usable_index(const SessionState& session, const Plan& plan, bool keeps_snapshot = false);
 
+// A read-only transaction may write and lock only the rows of temporary tables.
+Status check_plan_may_write(const SessionState& session, const Plan& plan);
+
 // Takes Plan::locks.
 Task<Status> lock_relations(EngineSession& engine, const Plan& plan);
 

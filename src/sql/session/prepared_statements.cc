@@ -90,7 +90,7 @@ Task<Result<ExecutionResult>> prepare_named_statement(SessionHandler& session, P
   const PgQuery__PrepareStmt& preparation = *statement.get_node().prepare_stmt;
   std::vector<TypeId> parameter_types;
   for (const ParseNode* node : SIDEDB_NODE_LIST(preparation, argtypes)) {
-    SIDEDB_CO_ASSIGN(const SqlType type, resolve_name(*node->type_name));
+    SIDEDB_CO_ASSIGN(const SqlType type, co_await resolve_name(*node->type_name));
     parameter_types.push_back(type.id);
   }
   SIDEDB_CO_ASSIGN(const std::string_view query, get_inner_query_text(statement));

@@ -7,7 +7,7 @@
 
 namespace sidedb {
 
-using TypeNameResolver = absl::FunctionRef<Result<SqlType>(const PgQuery__TypeName&)>;
+using TypeNameResolver = absl::FunctionRef<Task<Result<SqlType>>(const PgQuery__TypeName&)>;
 
 Task<Result<ExecutionResult>> prepare_named_statement(SessionHandler& session, PortalStore& portals,
                                                       const ParsedStatement& statement, TypeNameResolver resolve_name);
