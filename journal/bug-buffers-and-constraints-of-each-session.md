@@ -15,7 +15,7 @@ The first overdraft limit for small accounts compared the total of all accounts.
 
 **Result** at 5,000 connections, one run each: 713 MiB, 790 MiB with 656 retryable errors, and 309 MiB.
 
-**Still open.** 5,000 queries with 2 MB of results each reach 1,321 MiB, and over 1,500 before this change. Each buffers its result until it is
+**Left open** here, and [fixed later](bug-burst-of-large-reads.md). 5,000 queries with 2 MB of results each reach 1,321 MiB, and over 1,500 before this change. Each buffers its result until it is
 known not to need offloading, so 425 of 500 fail with `53200`, as before. The memory beyond the charge was not profiled. The candidates are the scan's current batch, the spare capacity of a `RowBuffer` and
 the heaps of 96 detached threads. A test that held 300 scans in the middle of a batch exceeded 64 MiB in only one of four runs, so the batch is not the whole cause. An `AdmissionTicket` for statements that have
 buffered more than 64 KiB is untried. There is no test: a burst of 900 queries grew the primary by 70 to 99 MiB in five runs, which is too close to the limit of 64 for a strict expected failure.

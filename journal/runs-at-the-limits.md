@@ -21,7 +21,7 @@ so durations are only indications. The bookings beside them are a few sessions, 
 | 0711fa09 | The same at 10M and 10,000 beside idle snapshots on the primary and a scan worker | page servers 247 MiB, 34 threads, 145 descriptors, 6 MB stored, checkpoint 7.7 MB; 57 s | nothing: both snapshots read their rows, also by index. Log nodes reached 660 MiB (before 844f70b9) | 0711fa09 |
 | d3a4b994 | 500 / 5,000 direct connections, default budgets (idle primary 309 MiB), killed at 1,500 MiB, beside one booking session: one temporary table each among 1,000 tables; information_schema.columns of 500 tables (the 500 runs on ddbbd8cb) | 311 / 435 MiB, 23 threads, 2 / 29 s; 330 / 522 MiB, 35 threads, 8 / 63 s; descriptors = connections + 61 | Nothing; no error. The slowest booking took 2.8 s beside the DDL | [catalog versions of idle sessions](bug-catalog-versions-of-idle-sessions.md), [burst of catalog queries](bug-burst-of-catalog-queries.md) |
 | ddbbd8cb | The same sizes: inserts into 40 tables with 15 checks; 120 KB in and out; pg_blocking_pids() | 358 / 713, 436 / 790, 309 / 309 MiB; up to 111 threads | On d3a4b994 each passed the cap at 5,000. Now 656 of the 5,000 large messages get 53200 | [buffers and constraints of each session](bug-buffers-and-constraints-of-each-session.md) |
-| ddbbd8cb | The same sizes: 2 MB of results each | 688 / 1,321 MiB | 423 of 500 and 4,901 of 5,000 get 53200 (1cbd6cfc: 427 of 500); no booking failed | Open |
+| ddbbd8cb | The same sizes: 2 MB of results each | 688 / 1,321 MiB | 423 of 500 and 4,901 of 5,000 get 53200 (1cbd6cfc: 427 of 500); no booking failed | [burst of large reads](bug-burst-of-large-reads.md): now 325 / 482 MiB and no error |
 | d3a4b994 / ddbbd8cb | Offloaded counts: 5,000; 500 with a scan worker killed | 310 MiB, 24 threads, 10 more descriptors | 2,527 of 5,000 had finished at the timeout of 60 s, without an error; all 500 succeeded | [descriptors of offloaded statements](bug-descriptors-of-offloaded-statements.md) |
 | ddbbd8cb | 500 / 5,000 gateway sessions with a prepared statement, primary killed; three reconnect rounds under a CONNECTION LIMIT (500 through the gateway, 5,000 direct on d3a4b994) | New primary 90 / 448 MiB, 103 threads, gateway 408 MiB; 311 MiB | Nothing; the booking in flight got 08007 | |
 | ddbbd8cb | 500 direct / 5,000 gateway listeners, 4 MB of notifications each | Primary 308 / 374 MiB, gateway 719 MiB | The one client process had not read the 20 GB within 60 s; not examined | |
@@ -30,7 +30,7 @@ so durations are only indications. The bookings beside them are a few sessions, 
 
 ## What still breaks
 
-- **Large results:** 5,000 concurrent queries take the primary to 1.3 GiB, about twice its stated bound, and most are refused instead of queued. The cause is not profiled.
+- **Large results:** 5,000 concurrent queries that [do not queue](bug-burst-of-large-reads.md), such as those under a row lock, take the primary to 1.1 GiB, and most are refused.
 - **Frequent DDL beside a snapshot or a window hold** costs time that grows faster than the work.
 - **A full log** lets small commits go on for its last quarter, and then refuses them too.
 - The largest table had 20 million rows, which is not the largest that the machine holds.

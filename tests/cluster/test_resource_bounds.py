@@ -368,3 +368,29 @@ def test_notification_skips_a_session_that_is_dropping_its_temporary_tables(star
     blocker.execute("COMMIT")
     query = "SELECT count(*) = 0 FROM pg_class WHERE relname = 'selection'"
     wait_until(lambda: sender.execute(query).fetchone()[0], "the temporary table is dropped")
+
+
+@requires_own_allocator
+@expect_exceeded_limit("reads under a row lock do not queue, and no account includes their spare capacity")
+def test_burst_of_large_reads_under_row_locks_stays_within_the_budget(start_cluster, connect):
+    cluster = start_cluster(f"primary.memory_bytes={3 * BUDGET_BYTES}", "primary.cache_bytes=1048576")
+    administrator = connect(cluster)
+    administrator.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+    for first_id in range(0, 10_000, 1000):
+        administrator.execute(
+            f"INSERT INTO documents SELECT {first_id} + n, lpad('', 100) FROM generate_series(1, 1000) n"
+        )
+    administrator.execute("SELECT pg_advisory_lock(1)")
+    sessions = [connect(cluster) for _ in range(800)]
+    for session in sessions:
+        session.pgconn.send_query(
+            b"SELECT pg_advisory_lock_shared(1) FROM documents WHERE id = 1 FOR SHARE;"
+            b"SELECT * FROM documents ORDER BY body OFFSET 10000"
+        )
+    query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    wait_until(lambda: administrator.execute(query).fetchone() == (len(sessions),), "all sessions wait for the lock")
+    with check_memory_growth(cluster, "primary-1"):
+        administrator.execute("SELECT pg_advisory_unlock(1)")
+        for session in sessions:
+            while session.pgconn.get_result():
+                pass

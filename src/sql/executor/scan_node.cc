@@ -5,6 +5,7 @@
 
 #include "sql/executor/candidate_rows.h"
 #include "sql/executor/row_buffer.h"
+#include "sql/executor/statement_admission.h"
 
 namespace sidedb {
 namespace {
@@ -22,6 +23,10 @@ constexpr uint64_t kAlternativeEntriesPerRow = 3;
 // The range of the number of entries that are read before a scan without conditions starts.
 constexpr uint64_t kMinimumInitialEntries = 128;
 constexpr uint64_t kMaximumInitialEntries = 4096;
+// Each running scan has a batch in flight and spare capacity in its buffers, which no account includes.
+constexpr AdmissionLimits kLargeReadLimits{.permits_per_loop = 8, .permit_timeout = 1s};
+// With its plan, a queued statement should stay below MemoryAccount::kStepBytes.
+constexpr uint64_t kMaximumUnqueuedBytes = uint64_t{32} << 10;
 
 Result<KeyList> compute_ordered_prefixes(const KeySearch& search, ExecutionContext& context) {
   Result<KeyList> prefixes = compute_key_prefixes(search.equalities, context);
@@ -33,6 +38,15 @@ uint64_t compute_memory_bytes(std::span<const KeyedRow> rows) {
   uint64_t byte_count = rows.size_bytes();
   for (const KeyedRow& row : rows) byte_count += row.row.get_memory_bytes();
   return byte_count;
+}
+
+// Whether the statement must have a permit of kLargeReadLimits before it holds a batch of batch_bytes.
+bool should_queue_read(const ExecutionContext& context, uint64_t batch_bytes) {
+  if (context.buffered_memory.get_size_bytes() + batch_bytes <= kMaximumUnqueuedBytes) [[likely]]
+    return false;
+  // Other transactions may be waiting for the row locks.
+  return context.get_engine().get_row_lock_count() == 0 && needs_admission(context, kLargeReadLimits) &&
+         context.session->control.get_memory().is_pool_busy();
 }
 
 class KeyScanNode : public PrefetchableScan {
@@ -109,12 +123,20 @@ class RangeScanNode : public PrefetchableScan {
       SIDEDB_CO_ASSIGN(std::optional<KeyRange> range, compute_key_range(search_, prefixes[i], context));
       while (range) {
         if (!std::exchange(is_first_batch, false)) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-        Task<Result<RowBatch>> read = narrowing ? read_narrowed_batch(context, *std::move(range), batch_size,
-                                                                      i + 1 == prefixes.size(), *narrowing)
-                                                : read_batch(context, *std::move(range), batch_size);
+        Task<Result<RowBatch>> read =
+            narrowing ? read_narrowed_batch(context, *range, batch_size, i + 1 == prefixes.size(), *narrowing)
+                      : read_batch(context, *range, batch_size);
         SIDEDB_CO_ASSIGN(RowBatch batch, co_await std::move(read));
+        const uint64_t batch_bytes = compute_memory_bytes(batch.rows);
+        if (should_queue_read(context, batch_bytes)) [[unlikely]] {
+          batch = RowBatch();  // it is read again, so that a queued statement holds no batch
+          SIDEDB_CO_TRY(co_await admit_statement(context, kLargeReadLimits));
+          continue;
+        }
         if (batch.rows.empty() && (prefixes.size() > 1 || search_.reads_slots))
           SIDEDB_CO_TRY(context.count_examined_rows(1));
+        BufferedByteCount batch_memory(context);
+        SIDEDB_CO_TRY(batch_memory.add_bytes(batch_bytes));
         SIDEDB_CO_ASSIGN(const Flow flow,
                          co_await consume_batch(context, batch.rows, narrowing && narrowing->candidates, consume_row));
         if (flow == Flow::kStop) co_return Ok{};
@@ -241,13 +263,14 @@ class RangeScanNode : public PrefetchableScan {
   Task<Result<Flow>> consume_batch(ExecutionContext& context, std::span<KeyedRow> batch, bool has_candidates,
                                    RowConsumer consume_row) const {
     if (search_.index_position || has_candidates) SIDEDB_CO_TRY(prefetch_indexed_rows(context, batch));
-    BufferedByteCount batch_bytes(context);
-    SIDEDB_CO_TRY(batch_bytes.add_bytes(compute_memory_bytes(batch)));
     for (size_t i = 0; i < batch.size(); ++i) {
       if (i > 0 && (i % kMaximumBatchRows == 0 || is_time_slice_expired()))
         SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
       KeyedRow& item = batch[i];
       if (search_.index_position) {
+        // The batch of entries is small, but the consumer may buffer their rows.
+        if (should_queue_read(context, 0)) [[unlikely]]
+          SIDEDB_CO_TRY(co_await admit_statement(context, kLargeReadLimits));
         SIDEDB_CO_ASSIGN(item, co_await read_indexed_row(context, item.key));
         if (!item.row) continue;  // a load has left the entry, so it does not count against the row budget
       } else if (has_candidates) {

@@ -1,7 +1,7 @@
 #include "sql/system/system_relation_node.h"
 
-#include "runtime/admission_ticket.h"
 #include "sql/executor/materialization.h"
+#include "sql/executor/statement_admission.h"
 #include "sql/expression/evaluator.h"
 #include "sql/system/relation_sizes.h"
 #include "sql/system/system_catalog.h"
@@ -11,15 +11,6 @@ namespace {
 
 // Each statement buffers rows for all objects of the catalog.
 constexpr AdmissionLimits kCatalogStatementLimits{.permits_per_loop = 4, .permit_timeout = 500ms};
-
-Task<Status> admit_catalog_statement(ExecutionContext& context) {
-  const SessionState& session = *context.session;
-  auto& ticket = context.get_node_state<std::optional<AdmissionTicket>>(&kCatalogStatementLimits);
-  // The statements of a routine would queue again for each row of a caller that has a permit.
-  if (ticket || session.call_depth > 0) co_return Ok{};
-  co_await ticket.emplace(kCatalogStatementLimits).wait_for_permit([&] { return session.interruption.has_value(); });
-  co_return session.interruption ? Status(*session.interruption) : Ok{};
-}
 
 class SystemRelationNode : public PlanNode {
  public:
@@ -38,7 +29,7 @@ class SystemRelationNode : public PlanNode {
 
  private:
   Task<Status> generate_rows(ExecutionContext& context, RowBuffer& rows) const {
-    SIDEDB_CO_TRY(co_await admit_catalog_statement(context));
+    SIDEDB_CO_TRY(co_await admit_statement(context, kCatalogStatementLimits));
     const SystemRelation& definition = *scan_.relation;
     for (size_t i = 0; i < scan_.slots.size(); ++i)
       context.frame.slots[scan_.slots[i]] = definition.constants[i].value_or(Value());
