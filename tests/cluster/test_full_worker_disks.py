@@ -5,6 +5,7 @@ import re
 import pytest
 from psycopg import errors
 from support.cluster import wait_until
+from support.known_bugs import mark_known_bug
 from support.loading import create_items_table, generate_items, read_rows, run_load, write_csv
 
 OPTIONS = ["--log-nodes=1", "--page-servers=1", "--standbys=0"]
@@ -113,3 +114,15 @@ def test_distributed_query_succeeds_beside_a_full_worker(create_cluster, coordin
     with cluster.connect_scan() as scan, pytest.raises(errors.DiskFull, match="reserved_disk_bytes"):
         scan.execute("SET sidedb.distribution = always")
         scan.execute(query)
+
+
+@mark_known_bug("only the fragments of a distributed query move to another worker", errors.DiskFull)
+def test_local_query_leaves_a_full_worker(create_cluster):
+    row_count = 300_000
+    settings = ["scan_worker.thread_count=1", f"scan_worker.memory_bytes={96 << 20}"]
+    cluster = create_cluster(*OPTIONS, "--loaders=1", "--scan-workers=2", settings=settings)
+    reserve_whole_disk(cluster, "scan-1")
+    query = f"SELECT n FROM generate_series(1, {row_count}) n ORDER BY repeat(md5(n::text), 16) OFFSET {row_count - 1}"
+    sql_port = int(cluster.get_node("scan-1")["address"].rpartition(":")[2]) + 2
+    with cluster.connect_scan(host="127.0.0.1", port=sql_port) as scan:
+        assert len(scan.execute(query).fetchall()) == 1

@@ -140,3 +140,20 @@ def test_statement_that_gets_each_of_its_workers_killed_leaves_one(cluster):
 
         wait_until(kill_worker_unless_done, "the statement has failed")
     check_result(len(killed_workers) < WORKER_COUNT, True)
+
+
+@mark_known_bug("the first fragments start on all workers at once")
+def test_defect_in_the_first_rows_of_a_distributed_query_spares_a_worker(cluster):
+    """No fragment finishes, so such a defect would end each worker that has started one."""
+    exposed_workers = set()
+
+    def has_exposed_all_workers():
+        exposed_workers.update(list_workers(cluster, "active_fragments"))
+        return len(exposed_workers) == WORKER_COUNT
+
+    with cluster.connect_scan(options="-c sidedb.distribution=always") as connection:
+        plan_query = "EXPLAIN ANALYZE SELECT count(*) FROM items"
+        wait_until(lambda: f"workers={WORKER_COUNT}" in str(connection.execute(plan_query).fetchall()), "all work")
+        with start_statement(connection, DISTRIBUTED_QUERY), contextlib.suppress(AssertionError):
+            wait_until(has_exposed_all_workers, "all run a fragment")
+    check_result(len(exposed_workers) < WORKER_COUNT, True)
