@@ -47,6 +47,13 @@ class Archive {
   Status write_value(const std::string& name, const T& value) const {
     return write_object(name, encode_payload(name, serialize(value)));
   }
+  // See ObjectStore::update_object().
+  template <typename T>
+  Status update_value(const std::string& name, const T& value) const {
+    SIDEDB_TRY(check_identity());
+    SIDEDB_TRY(store_->update_object(name, encode_payload(name, serialize(value))));
+    return check_identity();
+  }
   // Keeps an object that exists.
   template <typename T>
   Status create_value(const std::string& name, const T& value) const {
@@ -92,7 +99,7 @@ struct Timeline {
   std::string format_index_name(const LayerId& layer) const { return format_layer_directory(layer) + "/index"; }
 
   Result<TimelineHead> read_head() const;
-  Status write_head(const TimelineHead& head) const { return archive.write_value(format_head_name(head.epoch), head); }
+  Status write_head(const TimelineHead& head) const { return archive.update_value(format_head_name(head.epoch), head); }
   Status delete_heads_before(Lsn epoch) const;
   // These three are in ascending order.
   Result<std::vector<CheckpointName>> list_checkpoints() const;

@@ -31,6 +31,11 @@ class ObjectStore {
   // As put_object(), but it returns false and changes nothing if the object exists. That object can be the result of
   // this call's own earlier attempt, so the caller compares its contents.
   virtual Result<bool> create_object(const std::string& name, std::string_view contents) = 0;
+  // As put_object(), for an object that is written repeatedly: a request of this call that the store applies late, as
+  // after a timeout, does not overwrite the contents of a later call.
+  virtual Status update_object(const std::string& name, std::string_view contents) {
+    return put_object(name, contents);
+  }
   // Durable. It replaces an existing destination, which appears atomically. After a failure, both may exist.
   virtual Status move_object(const std::string& source, const std::string& destination) = 0;
   virtual Result<ObjectInfo> get_object_info(const std::string& name) = 0;

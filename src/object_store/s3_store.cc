@@ -93,6 +93,20 @@ class S3Store final : public ObjectStore {
     return true;
   }
 
+  Status update_object(const std::string& name, std::string_view contents) override {
+    for (std::string refused_condition;;) {
+      const Result<ObjectInfo> existing = get_object_info(name);
+      if (!existing.has_error(ErrorCode::kUndefinedFile)) SIDEDB_TRY(existing);
+      const std::string condition = existing ? "If-Match: " + existing->version : "If-None-Match: *";
+      // The store has refused a condition that is still true, so it does not support it.
+      if (std::exchange(refused_condition, condition) == condition) return put_object(name, contents);
+      const Result<S3Response> response = send_object_request(name, {"PUT", "", {condition}, contents});
+      if (response) return Ok{};
+      // After an error that leaves the outcome unknown, the next attempt must have a condition too.
+      if (response.has_error(ErrorCode::kUnavailable)) return response.get_error();
+    }
+  }
+
   Status move_object(const std::string& source, const std::string& destination) override {
     SIDEDB_TRY(check_object_name(source));
     const S3Request request{.method = "PUT", .copy_source = fmt::format("/{}/{}", bucket_, encode_key(source))};

@@ -7,8 +7,9 @@ import os
 from pathlib import Path
 
 import pytest
+from support.backups import SMALL_CLUSTER, execute_sql, query_rows
 from support.cluster import REPOSITORY, run_program
-from support.object_storage import BUCKET, CREDENTIALS, make_s3_variables, run_faulty_proxy, run_s3_server
+from support.object_storage import BUCKET, CREDENTIALS, make_s3_variables, run_faulty_proxy, run_s3_server, send_request
 
 BUILD_DIRECTORY = Path(os.environ.get("SIDEDB_BUILD_DIRECTORY", REPOSITORY / "build/release"))
 
@@ -63,3 +64,49 @@ def test_uploads_have_the_digest_that_object_lock_requires(s3_port):
     with run_faulty_proxy(s3_port, itertools.repeat(record_digest)) as port:
         assert run_store_tests(port, "*PutsAnObject").returncode == 0
     assert digests[0][0] == digests[0][1]
+
+
+@pytest.mark.parametrize("status_code", [400, 412, 501])
+def test_update_works_on_a_server_that_refuses_conditions(s3_port, status_code):
+    def refuse_condition(request, _body):
+        return status_code if "If-Match" in request.headers or "If-None-Match" in request.headers else None
+
+    with run_faulty_proxy(s3_port, itertools.repeat(refuse_condition)) as port:
+        result = run_store_tests(port, "*UpdatesAnObject")
+    assert "PASSED  ] 1 test" in result.stdout, result.stdout + result.stderr
+
+
+def test_update_is_repeated_after_a_lost_response(s3_port):
+    upload_faults = itertools.cycle(["truncate", None])
+
+    def lose_upload_response(request, _body):
+        return next(upload_faults) if request.command == "PUT" else None
+
+    with run_faulty_proxy(s3_port, itertools.repeat(lose_upload_response)) as port:
+        result = run_store_tests(port, "*UpdatesAnObject")
+    assert "PASSED  ] 1 test" in result.stdout, result.stdout + result.stderr
+
+
+def test_late_uploads_of_a_head_do_not_set_a_backup_back(s3_port, create_cluster, monkeypatch):
+    """The store applies them after `backup stop`, as it may after their senders have got a timeout."""
+    uploads = []
+
+    def record_head_upload(request, body):
+        if request.command == "PUT" and "/heads/" in request.path:
+            uploads.append((request.path, body, request.headers))
+
+    url = f"s3://{BUCKET}/archive"
+    with run_faulty_proxy(s3_port, itertools.repeat(record_head_upload)) as port:
+        for name, value in make_s3_variables(port).items():
+            monkeypatch.setenv(name, value)
+        cluster = create_cluster(*SMALL_CLUSTER)
+        execute_sql(cluster, "CREATE TABLE items (k int PRIMARY KEY); INSERT INTO items VALUES (1)")
+        cluster.run_command("backup start", "--to", url)
+        early_uploads = list(uploads)
+        assert early_uploads
+        execute_sql(cluster, "INSERT INTO items VALUES (2)")
+        cluster.run_command("backup stop")
+        for upload in early_uploads:
+            assert send_request(s3_port, "PUT", *upload)[0].status in (200, 404, 412)
+        cluster.run_command("restore", "--from", url, "--table=items", "--as=restored")
+        assert query_rows(cluster, "SELECT k FROM restored ORDER BY k") == [(1,), (2,)]

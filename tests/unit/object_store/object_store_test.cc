@@ -49,6 +49,13 @@ TEST_F(ObjectStoreTest, CreatesAnObjectOnlyOnce) {
   EXPECT_EQ(*store_->read_object("a/claim"), "first");
 }
 
+TEST_F(ObjectStoreTest, UpdatesAnObject) {
+  for (const std::string contents : {"first", "second", "second", "third"}) {
+    EXPECT_TRUE(store_->update_object("head", contents));
+    EXPECT_EQ(*store_->read_object("head"), contents);
+  }
+}
+
 TEST_F(ObjectStoreTest, OneOfSeveralThreadsCreatesAFile) {
   store_ = *open_object_store("file://" + path_, *environment_);
   std::array<bool, 4> is_created{};
