@@ -276,6 +276,7 @@ class Restorer {
   }
 
   Task<Status> replace_rows(const ArchivedObjects& objects, const Table& archived, TablePointer current) {
+    SIDEDB_CO_TRY(check_is_populated(*current));  // a load would leave it unreadable
     SIDEDB_CO_TRY(check_columns_match(objects, archived, *current));
     SIDEDB_CO_ASSIGN(std::vector<LayerSlice> slices, co_await list_slices(archived.id));
     SIDEDB_CO_TRY(co_await advance_sequences(plan_sequence_advance(objects, archived, *current)));

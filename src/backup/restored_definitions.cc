@@ -2,6 +2,8 @@
 
 #include <absl/strings/strip.h>
 
+#include <set>
+
 #include "backup/table_rebinding.h"
 #include "catalog/sequence_change.h"
 #include "catalog/staging_tables.h"
@@ -10,9 +12,36 @@
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/system/user_object_names.h"
+#include "types/utf8.h"
 
 namespace sidedb {
 namespace {
+
+// The SQL parser truncates longer identifiers, so no statement could name such a relation.
+constexpr size_t kMaximumRelationNameBytes = 63;
+
+std::string truncate_name(std::string_view name, std::string_view suffix = {}) {
+  while (name.size() + suffix.size() > kMaximumRelationNameBytes)
+    name = get_character_prefix(name, count_characters(name) - 1);
+  return fmt::format("{}{}", name, suffix);
+}
+
+// Its indexes get names that start with the new name, and that are unused in target.
+void rename_table(const Catalog& target, const QualifiedName& name, Table& table) {
+  const std::string old_prefix = table.name + "_";
+  table.schema_name = name.schema_name;
+  table.name = truncate_name(name.name);
+  std::set<std::string> used_names{table.name};
+  const auto rename_index = [&](std::string& index_name) {
+    const std::string full_name = fmt::format("{}_{}", table.name, absl::StripPrefix(index_name, old_prefix));
+    index_name = truncate_name(full_name);
+    for (int number = 1;
+         find_relation(target, {table.schema_name, index_name}) || !used_names.insert(index_name).second; ++number)
+      index_name = truncate_name(full_name, std::to_string(number));
+  };
+  if (!table.primary_key_name.empty()) rename_index(table.primary_key_name);
+  for (Index& index : table.indexes) rename_index(index.name);
+}
 
 // Null if the target has none for the archived sequence.
 const Sequence* find_target_sequence(const ArchivedObjects& objects, SequenceId archived) {
@@ -117,14 +146,7 @@ Result<FinishTableRestore> plan_table_restore(const ArchivedObjects& objects, co
     column.default_value = {};
     column.identity = IdentityKind::kNone;
   }
-  const auto rename_index = [&](std::string& index_name) {
-    if (!is_renamed || index_name.empty()) return;
-    index_name = fmt::format("{}_{}", name.name, absl::StripPrefix(index_name, table.name + "_"));
-  };
-  rename_index(table.primary_key_name);
-  for (Index& index : table.indexes) rename_index(index.name);
-  table.schema_name = name.schema_name;
-  table.name = name.name;
+  if (is_renamed) rename_table(objects.get_target(), name, table);
   table.foreign_keys.clear();
   table.referencing_tables.clear();
   table.triggers.clear();

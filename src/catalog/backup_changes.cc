@@ -5,6 +5,7 @@
 #include "catalog/access_change.h"
 #include "catalog/hold_changes.h"
 #include "catalog/name_resolution.h"
+#include "catalog/user_object_lookup.h"
 #include "common/serialization.h"
 
 namespace sidedb {
@@ -238,6 +239,8 @@ Status check_table_can_be_added(const Catalog& catalog, const Table& table, std:
       return make_error(ErrorCode::kUndefinedObject, "table \"{}\" needs \"{}\", which is missing or has changed",
                         table.name, object->name);
   }
+  if (find_user_type(catalog, QualifiedName{table.schema_name, table.name}, {}))
+    return make_error(ErrorCode::kDuplicateObject, "type \"{}\" already exists", table.name);
   std::vector<std::string> names{table.name};
   if (!table.primary_key.empty()) names.push_back(table.primary_key_name);
   for (const Index& index : table.indexes) names.push_back(index.name);

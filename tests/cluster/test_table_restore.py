@@ -4,6 +4,7 @@ import psycopg
 import pytest
 from support.backups import SMALL_CLUSTER, execute_sql, query_rows, wait_until_restorable
 from support.cluster import REPOSITORY, run_cluster
+from support.known_bugs import check_result, mark_known_bug
 from support.released_clusters import run_released_cluster
 
 SOURCE_SCHEMA = """
@@ -201,3 +202,38 @@ def test_table_of_an_upgraded_cluster_gets_the_locale_of_the_target(target, tmp_
     restore_table(target, url, lsn, "users")
     with pytest.raises(psycopg.errors.UniqueViolation):
         execute_sql(target, "INSERT INTO users VALUES ('ö1')")
+
+
+def test_restore_in_place_refuses_a_view_that_is_no_longer_populated(source):
+    execute_sql(source, "CREATE MATERIALIZED VIEW totals AS SELECT 1 AS id")
+    lsn = wait_until_restorable(source)
+    execute_sql(source, "REFRESH MATERIALIZED VIEW totals WITH NO DATA")
+    assert_restore_fails("has not been populated", source, source.url, lsn, "totals")
+
+
+def test_new_table_does_not_take_the_name_of_a_type(source):
+    assert_restore_fails('type "grade" already exists', source, source.url, source.first_lsn, "ports", "--as=grade")
+
+
+def test_statements_can_name_a_new_table_and_its_indexes(source):
+    execute_sql(
+        source, "CREATE TABLE parcels (id int PRIMARY KEY, code int UNIQUE); CREATE INDEX ON parcels (code, id)"
+    )
+    lsn = wait_until_restorable(source)
+    for name in ["p" * 62 + "1", "p" * 62 + "q", "é" * 40]:
+        restore_table(source, source.url, lsn, "parcels", f"--as={name}")
+        assert query_rows(source, f'TABLE "{name}"') == []
+        statement = f"SELECT indexname FROM pg_indexes WHERE starts_with('{name}', tablename::text)"
+        index_names = [index_name for (index_name,) in query_rows(source, statement)]
+        assert len(set(index_names)) == 3
+        for index_name in index_names:
+            execute_sql(source, f'COMMENT ON INDEX "{index_name}" IS NULL')
+
+
+@mark_known_bug("the archive has no position of a sequence that the column got later")
+def test_restore_in_place_advances_a_later_identity_column(source):
+    execute_sql(source, "CREATE TABLE berths (id int NOT NULL); INSERT INTO berths VALUES (1), (2)")
+    lsn = wait_until_restorable(source)
+    execute_sql(source, "DELETE FROM berths; ALTER TABLE berths ALTER id ADD GENERATED ALWAYS AS IDENTITY")
+    restore_table(source, source.url, lsn, "berths")
+    check_result(query_rows(source, "INSERT INTO berths DEFAULT VALUES RETURNING id > 2"), [(True,)])
