@@ -179,6 +179,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A burst of catalog queries exhausted the primary's memory](bug-burst-of-catalog-queries.md)
 - [A cached plan kept calling a function that another had hidden](bug-cached-plan-calls-hidden-function.md)
 - [A cancel request was lost while its session waited for a primary](bug-cancel-is-lost-during-failover.md)
+- [A cancel request through another gateway was lost while its session waited for a primary](bug-cancel-through-another-gateway.md)
 - [A canceled unique index kept rejecting rows](bug-canceled-index-rejects-rows.md)
 - [All cascades and checks ran before any AFTER trigger](bug-cascades-run-before-all-triggers.md)
 - [Idle sessions kept whole copies of the catalog](bug-catalog-versions-of-idle-sessions.md)
@@ -213,12 +214,14 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [COMMIT and ROLLBACK without BEGIN left cursors open](bug-cursor-outlives-implicit-transaction.md)
 - [A cursor resolved a `regclass` literal at `FETCH`](bug-cursor-resolves-literal-late.md)
 - [Open cursors copied the write set without a bound](bug-cursor-write-set-copies.md)
+- [A damaged log entry stalled readers of the intact records before it](bug-damaged-entry-stalls-readers-before-it.md)
 - [A load was published with lost or damaged files](bug-damaged-staged-files.md)
 - [Uploads that the disks had damaged were published](bug-damaged-uploads-published.md)
 - [DDL would have aborted the primary for a missing table](bug-ddl-aborts-for-missing-table.md)
 - [Two kinds of DDL in a routine were refused needlessly](bug-ddl-in-routine-refused-needlessly.md)
 - [DDL on triggers and metadata blocked readers](bug-ddl-lock-modes.md)
 - [DDL that waited for other DDL blocked its table's readers](bug-ddl-waits-with-table-lock.md)
+- [`DEALLOCATE ALL` dropped the unnamed statement](bug-deallocate-all-drops-unnamed-statement.md)
 - [A deferred check ignored cancel and transaction_timeout](bug-deferred-check-ignores-cancel.md)
 - [A delete load hid keys without a row from keep-newer](bug-delete-load-of-absent-key.md)
 - [Files that were deleted under a running page server went unnoticed](bug-deleted-segment.md)
@@ -236,6 +239,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A restored view called another overload](bug-dumped-call-changes-overload.md)
 - [An index run was merged endlessly under a long snapshot](bug-endless-index-merge.md)
 - [The controller can move the same shards back and forth without end](bug-endless-rebalancing.md)
+- [Two "endless" test queries ended after two seconds](bug-endless-test-queries-run-out-of-memory.md)
 - [After one failover, psycopg committed halves of its later pipelines](bug-error-at-sync-splits-psycopg-pipelines.md)
 - [An eviction just before the loss of a disk loses shards](bug-eviction-leaves-one-copy.md)
 - [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
@@ -249,6 +253,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`--since TIMESTAMP` undid commits that were not yet durable at that time](bug-extract-misses-undurable-commit.md)
 - [`--since` refused every time in the outage of a busy primary](bug-extract-refused-after-failover.md)
 - [`keep-newer` skipped a row whose commit was acknowledged before `--since`](bug-extract-skips-acknowledged-commit.md)
+- [A test of extract positions ordered three statements by sleeps](bug-extract-test-orders-statements-by-sleeps.md)
 - [An earlier extract overwrote a later one on a quiet log](bug-extracts-of-one-position.md)
 - [A rollback after an index build aborted the primary](bug-failed-pipeline-aborts-primary.md)
 - [A failover left TypeORM's pooled connection in the lost block](bug-failed-rollback-to-leaves-pool-in-lost-block.md)
@@ -291,6 +296,9 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A large transaction took several times its size on every log node and page server](bug-large-transaction-reaches-every-node.md)
 - [With a large catalog, no standby took over](bug-large-transfer-timeout.md)
 - [A large `UPDATE` locked up to 100,000 rows before it was offloaded](bug-large-update-locks-rows.md)
+- [A large write got 55P03 beside an index build](bug-large-write-races-with-index-build.md)
+- [A large write failed for a conflict that no longer existed](bug-large-write-reports-removed-conflict.md)
+- [A load with a future `--since` could report a timeout](bug-last-attempt-hides-the-refusal.md)
 - [An update load evaluated CHECK constraints in UTC](bug-load-check-time-zone.md)
 - [`sidedb load` could stall commits through its temporary files](bug-load-command-dirty-pages.md)
 - [A load skipped a link without a target](bug-load-dangling-link.md)
@@ -380,6 +388,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A transaction on the primary failed with `72000`](bug-primary-snapshot-too-old.md)
 - [A restarted primary ignored the values of `settings set`](bug-primary-starts-without-stored-settings.md)
 - [A primary that reached no page server was never replaced](bug-primary-without-page-servers.md)
+- [psycopg cannot close a named cursor that it has not declared (open)](bug-psycopg-closes-undeclared-cursor.md)
 - [The commit of a large write ignored timeouts and deadlocks](bug-publish-of-large-write-is-no-lock-wait.md)
 - [A load was published seconds after its command was killed](bug-publish-outlives-driver.md)
 - [A load waited without end beside overlapping transactions](bug-publish-starvation.md)
@@ -481,6 +490,8 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [The budget of bulk work accepted a p99 of more than twice the idle one](bug-tail-target-above-promise.md)
 - [An uncommitted temporary table blocked all DDL](bug-temporary-table-blocks-ddl.md)
 - [A test could lose the ports of its stopped cluster](bug-test-clusters-share-ports.md)
+- [Four test statements ended by themselves soon after their timeout](bug-test-statements-end-near-their-timeouts.md)
+- [Tests could go on before a paused node had stopped](bug-tests-race-with-pausing-threads.md)
 - [The test of the night's timeline expected a slow transaction in every short night](bug-timeline-test-expects-slow-transactions.md)
 - [Frequent TRUNCATEs beside a snapshot stalled the page servers](bug-truncates-stall-page-servers.md)
 - [Notifications, notices and handled errors had no memory charge](bug-uncounted-notifications-and-errors.md)

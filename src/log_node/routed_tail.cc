@@ -68,10 +68,11 @@ Task<Status> RoutedTail::route_new_records(FilterPointer filter, Lsn from_lsn, L
   co_return Ok{};
 }
 
-Task<Result<LogBatch>> RoutedTail::read_batch(FilterPointer filter, Lsn from_lsn, Lsn commit_lsn) {
+Task<LogBatch> RoutedTail::read_batch(FilterPointer filter, Lsn from_lsn, Lsn commit_lsn) {
   LogBatch batch{.end_lsn = from_lsn};
   if (from_lsn >= commit_lsn || commit_lsn.value - from_lsn.value > kMaximumLagBytes) co_return batch;
-  SIDEDB_CO_TRY(co_await route_new_records(filter, from_lsn, commit_lsn));
+  // The routing may be far ahead of from_lsn. If its error concerns this reader, the caller's own read repeats it.
+  std::ignore = co_await route_new_records(filter, from_lsn, commit_lsn);
   const std::scoped_lock lock(mutex_);
   for (auto span = std::ranges::upper_bound(spans_, from_lsn, {}, &Span::end_lsn);
        span != spans_.end() && span->begin_lsn <= batch.end_lsn && span->routes->reader_indexes.contains(filter);

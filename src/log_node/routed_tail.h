@@ -18,7 +18,7 @@ class RoutedTail {
   void set_filters(std::span<const FilterPointer> filters);
   // The records after from_lsn, without end_term. It stops before a record with catalog changes or with a part of a
   // large transaction. If end_lsn is from_lsn, the caller must filter the next records itself.
-  Task<Result<LogBatch>> read_batch(FilterPointer filter, Lsn from_lsn, Lsn commit_lsn);
+  Task<LogBatch> read_batch(FilterPointer filter, Lsn from_lsn, Lsn commit_lsn);
 
  private:
   struct Routes {

@@ -139,7 +139,7 @@ Task<Result<LogBatchResponse>> SubscriptionTable::read_batch(ReadLogBatch reques
   LogBatchResponse response{{.end_lsn = request.from_lsn}};
   LogBatch& batch = response.batch;
   if (!selects_all_maps(*subscription.filter)) {
-    SIDEDB_CO_ASSIGN(batch, co_await tail_.read_batch(subscription.filter, request.from_lsn, commit_lsn));
+    batch = co_await tail_.read_batch(subscription.filter, request.from_lsn, commit_lsn);
   }
   if (batch.end_lsn == request.from_lsn) {
     SIDEDB_CO_ASSIGN(response, co_await filter_records(*subscription.filter, request.from_lsn));

@@ -7,6 +7,10 @@ namespace {
 
 using LogRecoveryTest = LogScenarioTest;
 SIDEDB_INSTANTIATE_LOG_SCENARIOS(LogRecoveryTest);
+// With these seeds, the routed tail of ReaderGetsADamagedEntryFromAnotherNode reaches a damaged entry ahead of a
+// reader.
+INSTANTIATE_TEST_SUITE_P(RoutedTailSeeds, LogRecoveryTest, testing::Values(4100010, 4100046),
+                         testing::PrintToStringParamName());
 
 TEST_P(LogRecoveryTest, PausedNodeDelaysNoCommitAndCatchesUpFromACheckpoint) {
   LogCluster& cluster = start_cluster();
