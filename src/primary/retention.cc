@@ -127,6 +127,18 @@ std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set
   return changes;
 }
 
+// Appends the positions after snapshot at which a statement of owner may read a row that it locks.
+void append_deleting_publishes(std::span<const RowRelocations::DeletingPublish> publishes, const LockOwner& owner,
+                               Lsn snapshot, std::vector<Lsn>& positions) {
+  for (const RowRelocations::DeletingPublish& publish : std::views::reverse(publishes)) {
+    if (publish.lsn <= snapshot) break;
+    const auto may_lock_rows = [&](const WeakTableLock& lock) {
+      return lock.table == publish.table && lock.mode != TableLockMode::kAccessShare;
+    };
+    if (owner.find_weak_lock_holder(may_lock_rows)) positions.push_back(publish.lsn);
+  }
+}
+
 }  // namespace
 
 Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& checkers)
@@ -199,12 +211,14 @@ std::set<NodeName> Retention::list_dead_servers(const PageServerStates& servers)
 Task<> Retention::renew_read_lease() {
   Lsn range_begin = std::min(shared_.log.get_commit_watermark().get_lsn(), shared_.sequencer.get_visible_lsn());
   range_begin = std::min(range_begin, checkers_.get_checked_lsn());
+  const auto deleting_publishes = shared_.relocations.list_deleting_publishes(Lsn());
   std::vector<Lsn> snapshots;
   shared_.owners.visit_owners([&](const LockOwner& owner) {
     if (const Lsn history_begin = owner.get_history_begin()) range_begin = std::min(range_begin, history_begin);
     if (const Lsn snapshot = owner.get_snapshot()) {
       snapshots.push_back(snapshot);
       owner.append_other_snapshots(snapshots);
+      append_deleting_publishes(deleting_publishes, owner, snapshot, snapshots);
     }
   });
   RenewReadLease lease = make_lease_request(lease_holder_, std::move(snapshots), range_begin);

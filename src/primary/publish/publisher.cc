@@ -34,6 +34,10 @@ std::optional<Lsn> find_publish_lsn(const Catalog& catalog, LoadId load) {
   return publish ? std::optional(publish->publish_lsn) : std::nullopt;
 }
 
+bool may_delete_rows(const BeginLoad& load) {
+  return load.mode == LoadMode::kDelete || load.mode == LoadMode::kReplaceTable || !load.reverted_label.empty();
+}
+
 // A cached row that is first read later has to be fetched again.
 Task<> retain_corrected_rows(std::shared_ptr<const CorrectedRows> /*rows*/) { co_await sleep_for(30s); }
 
@@ -279,6 +283,8 @@ Result<std::optional<Lsn>> Publisher::append_publish(const Attempt& attempt, Sta
   const auto append_record = [&] {
     lsn = corrections != nullptr ? corrections->append_publish(attempt.request)
                                  : shared_.sequencer.append_changes({attempt.request});
+    if (!lsn || !may_delete_rows(attempt.load.begin)) return;
+    for (const MapId table : attempt.load.begin.tables) shared_.relocations.add_deleting_publish({table, *lsn});
   };
   if (!publish.finish_if_closed(append_record)) return std::nullopt;
   SIDEDB_TRY(lsn);

@@ -33,13 +33,29 @@ TransactionRelocations::NewKeys TransactionRelocations::compute_new_keys() const
 }
 
 void RowRelocations::add_commit(const TransactionRelocations& relocations, Lsn commit_lsn) {
-  for (const auto& [origin, new_key] : relocations.compute_new_keys()) {
-    const std::scoped_lock lock(mutex_);
-    new_keys_.emplace(insertion_order_.emplace_back(origin.first, origin.second, commit_lsn), new_key);
-    size_bytes_ += measure_relocation(origin.second, new_key);
-    last_commit_lsn_ = std::max(last_commit_lsn_.load(), commit_lsn);
-    if (new_key) last_key_change_lsn_ = std::max(last_key_change_lsn_.load(), commit_lsn);
-  }
+  for (const auto& [origin, new_key] : relocations.compute_new_keys())
+    add_relocation(origin.first, origin.second, {new_key, commit_lsn});
+}
+
+void RowRelocations::add_relocation(MapId map, std::string_view old_key, const RowRelocation& relocation) {
+  const auto& [new_key, commit_lsn] = relocation;
+  Origin origin(map, old_key, commit_lsn);
+  const std::scoped_lock lock(mutex_);
+  if (!new_keys_.emplace(origin, new_key).second) return;
+  insertion_order_.push_back(std::move(origin));
+  size_bytes_ += measure_relocation(old_key, new_key);
+  last_commit_lsn_ = std::max(last_commit_lsn_.load(), commit_lsn);
+  if (new_key) last_key_change_lsn_ = std::max(last_key_change_lsn_.load(), commit_lsn);
+}
+
+void RowRelocations::add_deleting_publish(DeletingPublish publish) {
+  const std::scoped_lock lock(mutex_);
+  deleting_publishes_.push_back(publish);
+}
+
+std::vector<RowRelocations::DeletingPublish> RowRelocations::list_deleting_publishes(Lsn lsn) const {
+  const std::scoped_lock lock(mutex_);
+  return {std::ranges::upper_bound(deleting_publishes_, lsn, {}, &DeletingPublish::lsn), deleting_publishes_.end()};
 }
 
 Status RowRelocations::check_is_retained(Lsn lsn) const {
@@ -75,6 +91,8 @@ Result<std::optional<RowRelocation>> RowRelocations::find_relocation(MapId map, 
 
 bool RowRelocations::drop_relocations(Lsn oldest_snapshot, uint64_t limit_bytes) {
   const std::scoped_lock lock(mutex_);
+  while (!deleting_publishes_.empty() && deleting_publishes_.front().lsn <= oldest_snapshot)
+    deleting_publishes_.pop_front();
   size_t dropped_count = 0;
   for (; dropped_count < kRelocationsPerDrop && !insertion_order_.empty(); ++dropped_count) {
     const auto& [map, key, commit_lsn] = insertion_order_.front();

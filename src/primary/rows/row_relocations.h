@@ -35,8 +35,21 @@ class TransactionRelocations {
 // The relocations of recent commits. Thread-safe.
 class RowRelocations {
  public:
+  // A load that may have deleted rows. The primary does not know its keys, so a statement that locks a later row reads
+  // the key at lsn, and calls add_relocation() if it had no row there.
+  struct DeletingPublish {
+    MapId table;
+    Lsn lsn;
+  };
+
   // Call it before the transaction releases its row locks.
   void add_commit(const TransactionRelocations& relocations, Lsn commit_lsn);
+  // Does nothing if it is known.
+  void add_relocation(MapId map, std::string_view old_key, const RowRelocation& relocation);
+  // Call it in the order of the log, before a transaction can insert one of the deleted keys.
+  void add_deleting_publish(DeletingPublish publish);
+  // Those after lsn, oldest first.
+  std::vector<DeletingPublish> list_deleting_publishes(Lsn lsn) const;
   // The first commit after lsn that removed a row from key. kSerializationFailure if it may have been dropped.
   Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) const;
   // The keys from which commits after lsn moved a row to another one. It fails as find_relocation() does.
@@ -56,6 +69,7 @@ class RowRelocations {
   mutable SpinningMutex mutex_;
   absl::btree_map<Origin, std::optional<std::string>> new_keys_;
   std::deque<Origin> insertion_order_;
+  std::deque<DeletingPublish> deleting_publishes_;
   uint64_t size_bytes_ = 0;
   Lsn dropped_lsn_;
 };
