@@ -385,7 +385,7 @@ class PageServer : public Node {
     const auto is_pinned = [&](const ReplicaPointer& replica) {
       return store_.get_retention().has_reader_within(replica->get_dropped_lifetime(), replica->map);
     };
-    NodeStatus status{.is_recovering = checkpointer_.is_recovering()};
+    NodeStatus status{.is_recovering = checkpointer_.is_recovering() || history_copier_.is_recovering()};
     status.metrics = {
         {"applied_lsn", store_.get_applied_lsn().value},
         {"flushed_lsn", checkpointer_.get_flushed_lsn().value},

@@ -20,11 +20,21 @@ CatalogHistoryCopier::CatalogHistoryCopier(const ClusterConfig& cluster, Replica
 Task<> CatalogHistoryCopier::restore_history() {
   for (;; co_await sleep_for(kHistoryRetryDelay)) {
     while (list_missing_positions().ranges.empty()) co_await view_notifier_.wait_for(kHistoryRetryDelay);
+    bool are_peers_exhausted = true;
     for (const NodeConfig* peer : cluster_.list_nodes(Role::kPageServer)) {
       if (peer->name == store_.get_config().name) continue;
-      std::ignore = co_await copy_history(*peer);  // most failures mean that the peer has no more than this server
+      const Status status = co_await copy_history(*peer);
+      are_peers_exhausted &= status.has_error(ErrorCode::kWrongServer);
     }
+    if (are_peers_exhausted) unavailable_positions_ = list_missing_positions();
   }
+}
+
+bool CatalogHistoryCopier::is_recovering() const {
+  LsnSet positions = list_missing_positions();
+  positions.remove_set(unavailable_positions_);
+  const auto has_reader = [&](LsnRange range) { return store_.get_retention().has_reader_within(range); };
+  return std::ranges::any_of(positions.ranges, has_reader) || !checkpointer_.is_durable(required_checkpoint_);
 }
 
 Task<Result<CatalogHistoryPart>> CatalogHistoryCopier::export_history(ExportCatalogHistory request) {
@@ -51,8 +61,11 @@ Task<Status> CatalogHistoryCopier::copy_history(const NodeConfig& peer) {
     // The horizon may have advanced meanwhile.
     part.positions.begin = std::max(part.positions.begin, store_.get_retention().get_collection_horizon());
     if (!list_missing_positions().contains_range(part.positions)) co_return Ok{};
+    const LsnRange positions = part.positions;
     SIDEDB_CO_TRY(co_await files_.write_part(std::move(part)));
-    checkpointer_.request_checkpoint();
+    unavailable_positions_.remove_range(positions);
+    const uint64_t checkpoint_number = checkpointer_.request_checkpoint();
+    if (store_.get_retention().has_reader_within(positions)) required_checkpoint_ = checkpoint_number;
     if (list_missing_positions().ranges.empty()) spdlog::info("copied the missing catalogs from {}", peer.name);
   }
   co_return Ok{};

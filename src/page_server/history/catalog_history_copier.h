@@ -18,10 +18,13 @@ class CatalogHistoryCopier {
   // Never returns.
   Task<> restore_history();
   Task<Result<CatalogHistoryPart>> export_history(ExportCatalogHistory request);
+  // Whether a hold or a lease needs catalogs that a peer may have, and that are not durable on this server yet.
+  bool is_recovering() const;
 
  private:
   // Those that may still be read, and whose catalogs the server lacks.
   LsnSet list_missing_positions() const;
+  // kWrongServer once peer has none of the remaining positions.
   Task<Status> copy_history(const NodeConfig& peer);
 
   const ClusterConfig& cluster_;
@@ -30,6 +33,8 @@ class CatalogHistoryCopier {
   Checkpointer& checkpointer_;
   RpcChannelPool channels_;
   Notifier view_notifier_;
+  LsnSet unavailable_positions_;      // missing ones that no peer has either
+  uint64_t required_checkpoint_ = 0;  // lists the last copied file that has a reader
 };
 
 }  // namespace sidedb
