@@ -339,10 +339,11 @@ def test_lost_output_is_computed_again(cluster, scan, key):
         FROM (SELECT id, key, row_number() OVER (PARTITION BY key) AS position
               FROM (SELECT id, CASE WHEN id % 2 = 0 THEN {key} END AS key FROM sales) keys) positions"""
     expected_row = (ROW_COUNT, ROW_COUNT * (ROW_COUNT + 1) // 2, 16 * ROW_COUNT)
-    others = list_other_workers(cluster)
+    # The slow bucket is on the worker before the coordinator, which this connection would often exclude.
+    scan.close()
 
     def kill_last_consumer():
-        """Returns false if the query had ended before, or the slow bucket was on the connection's own worker."""
+        """Returns false if the query had ended before, or the slow bucket was on a worker with a connection."""
         with cluster.connect_scan() as connection, ThreadPoolExecutor(1) as executor:
             initial_count = sum(read_metric(cluster, "completed_fragments").values())
             result = executor.submit(connection.execute, query)
@@ -356,8 +357,8 @@ def test_lost_output_is_computed_again(cluster, scan, key):
                     victim = next(
                         (
                             name
-                            for name in others
-                            if metrics[name]["active_fragments"] and not metrics[name]["connections"]
+                            for name, each in metrics.items()
+                            if each["active_fragments"] and not each["connections"]
                         ),
                         None,
                     )
