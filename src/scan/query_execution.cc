@@ -7,6 +7,8 @@ namespace {
 
 // A query whose client takes longer to read some rows counts as suspended.
 constexpr Duration kSlowClientDelay = 200ms;
+// Only a very wide row makes a fetch larger, and the next row need not be as wide.
+constexpr size_t kMaximumChargedPrefetchBytes = size_t{1} << 20;
 // Beyond this many rows without an order, the two executors are unlikely to begin with the same ones.
 constexpr uint64_t kMaximumUnorderedReplayRowCount = 100'000;
 // A row limit of at least this stands for FETCH ALL.
@@ -196,7 +198,7 @@ Task<Result<ExecutionResult>> QueryExecution::execute_query(Portal& portal, Resu
     return start_task(fetch_rows(context_, *query, writer.get_encoder(), writer.get_remaining_row_count()));
   };
   for (std::optional<PendingRows> next_rows = start_fetch(); next_rows;) {
-    SIDEDB_CO_ASSIGN(const EncodedRows rows, co_await *next_rows);
+    SIDEDB_CO_ASSIGN(EncodedRows rows, co_await *next_rows);
     writer.write_encoded_rows(rows.messages, rows.row_count);
     state.execution_row_count += rows.row_count;
     if (state.is_cursor) state.add_sent_rows(rows.messages, writer.get_encoder());
@@ -205,10 +207,17 @@ Task<Result<ExecutionResult>> QueryExecution::execute_query(Portal& portal, Resu
     // The query produces the next rows while these are sent.
     next_rows = start_fetch();
     if (!writer.should_flush()) continue;
+    // next_rows outlasts an abort of the query, so it has its own charge. It is about as large as rows.
+    const size_t prefetched_bytes = std::min(std::exchange(rows.messages, {}).size(), kMaximumChargedPrefetchBytes);
+    MemoryCharge prefetch_memory;
     ScopedTimer slow_client_timer;
-    // If the query is aborted, its next call returns the error.
-    if (query)
-      slow_client_timer.start_timer(kSlowClientDelay, [&] { std::ignore = suspended_queries_.add_query(*query); });
+    if (query) {
+      slow_client_timer.start_timer(kSlowClientDelay, [&] {
+        std::ignore = prefetch_memory.add_bytes(writer.get_computation_control().get_memory(), prefetched_bytes);
+        // If the query is aborted, its next call returns the error.
+        std::ignore = suspended_queries_.add_query(*query);
+      });
+    }
     const Status flushed = co_await writer.flush();
     if (!flushed && next_rows) co_await abandon_fetch(*query, *next_rows, flushed.get_error());
     SIDEDB_CO_TRY(flushed);
