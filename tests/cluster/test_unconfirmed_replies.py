@@ -12,7 +12,7 @@ STATEMENTS = [
     "TABLE invoices",
     "SELECT price FROM bookings",
     "NOTIFY bookings",
-    "BEGIN; LOCK bookings",
+    "BEGIN; LOCK ports",  # of a table that no other statement would wait for
     "SET ROLE clerk",
 ]
 
@@ -30,7 +30,7 @@ def test_reply_without_a_snapshot_waits_for_the_log_nodes(create_cluster):
     log_process_ids = [node["pid"] for node in cluster.list_nodes("log_node")]
     with concurrent.futures.ThreadPoolExecutor(len(STATEMENTS)) as executor, contextlib.ExitStack() as stack:
         connections = [stack.enter_context(contextlib.closing(cluster.connect_primary())) for _ in STATEMENTS]
-        connections[0].execute("CREATE TABLE bookings (id int); CREATE ROLE clerk")
+        connections[0].execute("CREATE TABLE bookings (id int); CREATE TABLE ports (id int); CREATE ROLE clerk")
         with contextlib.ExitStack() as pauses:
             for process_id in log_process_ids:
                 pauses.callback(os.kill, process_id, signal.SIGCONT)
