@@ -35,3 +35,18 @@ def test_refresh_needs_maintain(connection):
     connection.execute("GRANT ALL ON totals TO maintainer; REVOKE MAINTAIN ON totals FROM maintainer")
     with pytest.raises(errors.InsufficientPrivilege):
         connection.execute("SET ROLE maintainer; REFRESH MATERIALIZED VIEW totals")
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+def test_refresh_ignores_the_temporary_views_of_a_maintainer(connection):
+    """PostgreSQL would run the temporary view's function as the owner."""
+    connection.execute("""CREATE FUNCTION count_cells() RETURNS bigint LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count(*) FROM cells); END';
+        CREATE MATERIALIZED VIEW counts AS SELECT count_cells(); GRANT MAINTAIN, SELECT ON counts TO maintainer;
+        SET ROLE maintainer; CREATE TEMPORARY VIEW cells AS SELECT 7 AS id; SAVEPOINT before_refresh""")
+    with pytest.raises(errors.UndefinedTable):
+        connection.execute("REFRESH MATERIALIZED VIEW counts")
+    connection.execute("""ROLLBACK TO before_refresh; RESET ROLE; ALTER FUNCTION count_cells SET search_path = public;
+        INSERT INTO public.cells VALUES (3, 30); SET ROLE maintainer; REFRESH MATERIALIZED VIEW counts""")
+    assert connection.execute("TABLE counts").fetchall() == [(3,)]
+    assert connection.execute("TABLE cells").fetchall() == [(7,)]

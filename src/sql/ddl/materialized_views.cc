@@ -46,9 +46,14 @@ Task<Result<uint64_t>> store_view_result(DdlContext& context, Table table) {
 Task<Result<uint64_t>> populate_view(DdlContext& context, ObjectId id) {
   SessionSettings& settings = context.get_session().connection.get_settings();
   const absl::Cleanup restore_settings = [&settings, mark = settings.get_mark()] { settings.roll_back_to_mark(mark); };
-  // Otherwise a role with only MAINTAIN could make the owner's functions call its own.
-  if (!check_relation_owner(context.get_session(), find_relation(*context.get_catalog(), id)))
+  const absl::Cleanup restore_temporary_schema = [&settings, name = settings.get_temporary_schema()] {
+    settings.set_temporary_schema(name);
+  };
+  // Otherwise a role with only MAINTAIN could make the owner's functions call its own, also through a temporary view.
+  if (!check_relation_owner(context.get_session(), find_relation(*context.get_catalog(), id))) {
     SIDEDB_CO_TRY(settings.set_value("search_path", "pg_catalog, pg_temp", SettingScope::kTransaction));
+    settings.set_temporary_schema("");
+  }
   const DefinerScope definer(context.get_session(), {get_object_access(*context.get_catalog()->access, id).owner});
 
   SIDEDB_CO_ASSIGN(Table table, context.copy_table(id));
