@@ -94,3 +94,17 @@ def test_export_of_a_table_that_is_truncated_before_its_hold_can_be_retried(clus
             proxy.shutdown()
     # If the proxy is slower than the request's timeout, the export may reach the primary before the TRUNCATE.
     assert result.returncode in (0, RETRYABLE_EXIT_CODE), result.stderr
+
+
+@pytest.mark.parametrize("column_type", ["bigint", "numeric"])
+def test_large_read_only_insert_advances_only_temporary_sequences(administrator, column_type):
+    source, sequence = f"{column_type}_source", f"{column_type}_sequence"
+    administrator.execute(f"""CREATE TABLE {source} AS SELECT generate_series(1, 3000) AS n; CREATE SEQUENCE {sequence};
+        CREATE TEMPORARY TABLE drafts (id {column_type} DEFAULT nextval('{sequence}'), draft_number serial, n int)""")
+    administrator.execute("SET sidedb.statement_row_budget = 1000; SET default_transaction_read_only = on")
+    # The grouping exceeds the budget before the primary evaluates a default.
+    with pytest.raises(errors.ReadOnlySqlTransaction, match="nextval"):
+        administrator.execute(f"INSERT INTO drafts (n) SELECT n FROM {source} GROUP BY n")
+    assert administrator.execute(f"INSERT INTO drafts (id, n) SELECT n, n FROM {source} GROUP BY n").rowcount == 3000
+    administrator.execute("SET default_transaction_read_only = off")
+    assert administrator.execute(f"SELECT nextval('{sequence}')").fetchone() == (1,)

@@ -1,4 +1,6 @@
 // nextval, currval, setval and lastval. The binder replaces the sequence's name with its id.
+#include "sql/functions/sequence_functions.h"
+
 #include "sql/access/access_checks.h"
 #include "sql/functions/function.h"
 
@@ -19,15 +21,6 @@ Result<Value> find_sequence_id(const FunctionCall& call) {
         check_relation_privileges(*call.context.session, {.kind = RelationKind::kSequence, .sequence = sequence}, 0));
   }
   return Value::make_integer(sequence->id.value);
-}
-
-// A read-only transaction may change only temporary sequences.
-Status check_may_change_sequence(const SessionState& session, SequenceId sequence, std::string_view command) {
-  if (!session.transaction.is_read_only) return Ok{};
-  const CatalogPointer catalog = session.engine.get_catalog();
-  if (catalog->sequences.contains(sequence) && is_temporary_schema(catalog->sequences.at(sequence).schema_name))
-    return Ok{};
-  return session.check_writable(command);
 }
 
 Task<Result<Value>> advance_sequence(FunctionCall call) {
@@ -66,6 +59,14 @@ Result<Value> get_current_value(const FunctionCall& call) {
 }
 
 }  // namespace
+
+Status check_may_change_sequence(const SessionState& session, SequenceId sequence, std::string_view command) {
+  if (!session.transaction.is_read_only) return Ok{};
+  const CatalogPointer catalog = session.engine.get_catalog();
+  if (catalog->sequences.contains(sequence) && is_temporary_schema(catalog->sequences.at(sequence).schema_name))
+    return Ok{};
+  return session.check_writable(command);
+}
 
 Result<const Sequence*> resolve_sequence_name(const Catalog& catalog, std::string_view name,
                                               const SearchPath& search_path) {

@@ -4,6 +4,7 @@
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/expression/evaluator.h"
+#include "sql/functions/sequence_functions.h"
 #include "sql/offload/query_offloader.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
@@ -176,6 +177,22 @@ Status check_has_no_referential_action(const Catalog& catalog, const Table& tabl
   return Ok{};
 }
 
+// The sequences from which the load of statement draws values.
+std::vector<SequenceId> list_used_sequences(const ParseNode& statement, const Plan& plan) {
+  std::vector<SequenceId> sequences;
+  sequences.reserve(plan.sequences.size());
+  for (const auto& [sequence, name] : plan.sequences) sequences.push_back(sequence);
+  if (statement.node_case != PG_QUERY__NODE__NODE_INSERT_STMT) return sequences;
+  const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
+  const std::vector<size_t> supplied = list_supplied_columns(*statement.insert_stmt, target);
+  for (size_t i = 0; i < target.table->columns.size(); ++i) {
+    const ColumnDefault& value = target.table->columns[i].default_value;
+    if (value.kind == DefaultKind::kSequence && std::ranges::count(supplied, i) == 0)
+      sequences.push_back(value.sequence);
+  }
+  return sequences;
+}
+
 Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan, ExecutionContext& context) {
   QueryOffloader offloader(plan, context);
   SIDEDB_CO_TRY(offloader.check_is_possible(plan.command_tag));
@@ -187,6 +204,8 @@ Task<Result<uint64_t>> prepare_load(const ParseNode& statement, const Plan& plan
   SIDEDB_CO_ASSIGN(LoadColumns columns, list_load_columns(statement, plan, target, context));
   SIDEDB_CO_TRY(check_has_no_referential_action(*context.get_engine().get_catalog(), *target.table, columns));
   SIDEDB_CO_TRY(offloader.check_can_load(columns.names.size()));
+  for (const SequenceId sequence : list_used_sequences(statement, plan))
+    SIDEDB_CO_TRY(check_may_change_sequence(*context.session, sequence, "nextval()"));
   PrepareQueryLoad request{.table = *target.table, .column_names = std::move(columns.names), .mode = columns.mode};
   OffloadService& service = offloader.get_service();
   const IsolationLevel level = context.session->transaction.isolation_level;
@@ -215,17 +234,9 @@ PublishTimeouts compute_publish_timeouts(const SessionState& session, Duration e
 
 // After a load, which has drawn values that the session does not know. currval() must not return an older one.
 void forget_sequence_values(SessionState& session, const ParseNode& statement, const Plan& plan) {
-  const auto forget_value = [&](SequenceId sequence) {
+  for (const SequenceId sequence : list_used_sequences(statement, plan)) {
     session.current_sequence_values.erase(sequence);
     session.last_used_sequence = sequence;
-  };
-  for (const auto& [sequence, name] : plan.sequences) forget_value(sequence);
-  if (statement.node_case != PG_QUERY__NODE__NODE_INSERT_STMT) return;
-  const TableReference& target = *std::ranges::find_if(plan.table_references, &TableReference::are_rows_locked);
-  const std::vector<size_t> supplied = list_supplied_columns(*statement.insert_stmt, target);
-  for (size_t i = 0; i < target.table->columns.size(); ++i) {
-    const ColumnDefault& value = target.table->columns[i].default_value;
-    if (value.kind == DefaultKind::kSequence && std::ranges::count(supplied, i) == 0) forget_value(value.sequence);
   }
 }
 
