@@ -1,4 +1,4 @@
-# A restore in place does not advance a sequence that the column got later (open)
+# A restore in place did not advance a sequence that the column got later
 
 **Found by** a model tester of the operator's tools.
 
@@ -6,10 +6,19 @@
 The restore exited with 0, and the next insert got the value 1 and failed with `23505`.
 
 **Cause.** The restore [advances a sequence](bug-table-restore-leaves-sequence-behind.md) to the archived position of the column's
-sequence. It does not read the values, and this column had no sequence. The manual said "beyond the restored values", which was also
-untrue for explicit values.
+sequence. It did not read the values, and this column had no sequence.
 
-**State.** Not fixed. The greatest value of each such column is known only after loaders have read all rows, and the sequence must
-move before the publish, so the load would need a new step. PostgreSQL and `sidedb load` do not advance a sequence for explicit values either.
+**Fix.** For an integer column that has a sequence now and had none then, the command reads the archived rows before the load, and
+advances the sequence beyond their values. It skips values at or beyond the sequence's limit: one sentinel such as 2147483647 would
+otherwise exhaust the sequence, and no insert would succeed. Explicit values in a column that already had a sequence still advance
+nothing, as in PostgreSQL.
 
-**Test.** `test_restore_in_place_advances_a_later_identity_column` in `tests/cluster/test_table_restore.py` is expected to fail.
+**Rejected**, without a trial:
+
+- Loaders report the greatest values. That needs a new step between a load's map phase and its publish, for a rare case.
+- `max()` after the publish. An insert in between could get a restored value.
+
+**Cost.** Only in this case, one thread of the command reads the table's archive once more.
+
+**Test.** `test_restore_in_place_advances_a_later_identity_column` and `test_later_sequences_pass_only_the_restored_values_in_their_ranges`
+in `tests/cluster/test_table_restore.py`.

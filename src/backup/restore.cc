@@ -10,6 +10,7 @@
 #include "log_client/log_reader.h"
 #include "runtime/failover_channel.h"
 #include "runtime/synchronization.h"
+#include "types/table_codec.h"
 
 namespace sidedb {
 namespace {
@@ -275,11 +276,36 @@ class Restorer {
     co_return Ok{};
   }
 
+  // Blocks. Makes step advance sequences beyond the values of their columns in the rows of slices.
+  Status add_archived_values(const Table& archived, std::span<const LayerSlice> slices,
+                             std::span<const ColumnSequence> sequences, AdvanceSequences& step) const {
+    if (sequences.empty()) return Ok{};
+    const TableCodec codec(archived);
+    std::vector<Cell> cells(archived.columns.size());
+    return merge_slices(point_->timeline.archive, slices, {}, [&](const LayerEntry& entry) -> Status {
+      if (is_canceled()) return make_error(ErrorCode::kLoadAborted, "the restore was canceled");
+      if (entry.kind != VersionKind::kRow) return Ok{};
+      SIDEDB_TRY(codec.decode_row(entry.row, cells));
+      for (const auto& [column_index, sequence] : sequences) {
+        const Cell& cell = cells[column_index];
+        // A value at or beyond the sequence's limit would exhaust it, and then every insert would fail.
+        if (cell.kind == CellKind::kInteger &&
+            (sequence.increment > 0 ? cell.integer < sequence.maximum : cell.integer > sequence.minimum))
+          add_last_value(step, sequence, cell.integer);
+      }
+      return Ok{};
+    });
+  }
+
   Task<Status> replace_rows(const ArchivedObjects& objects, const Table& archived, TablePointer current) {
     SIDEDB_CO_TRY(check_is_populated(*current));  // a load would leave it unreadable
     SIDEDB_CO_TRY(check_columns_match(objects, archived, *current));
     SIDEDB_CO_ASSIGN(std::vector<LayerSlice> slices, co_await list_slices(archived.id));
-    SIDEDB_CO_TRY(co_await advance_sequences(plan_sequence_advance(objects, archived, *current)));
+    AdvanceSequences advance = plan_sequence_advance(objects, archived, *current);
+    const std::vector<ColumnSequence> later_sequences = list_later_sequences(objects, archived, *current);
+    SIDEDB_CO_TRY(
+        co_await run_blocking(pool_, [&] { return add_archived_values(archived, slices, later_sequences, advance); }));
+    SIDEDB_CO_TRY(co_await advance_sequences(std::move(advance)));
     const auto source = std::make_shared<const Table>(make_copy_source(objects, archived, *current));
     SIDEDB_CO_ASSIGN(const LoadResult load,
                      co_await load_rows({source, current}, std::move(slices), table_label_, LoadMode::kReplaceTable));

@@ -106,9 +106,7 @@ void invalidate_unverified_checks(const ArchivedObjects& objects, const Table& a
 
 void add_sequence_advance(AdvanceSequences& step, const Sequence& source, const Sequence& target) {
   const std::optional<int64_t> last_value = get_last_used_value(source);
-  if (!last_value || (source.increment > 0) != (target.increment > 0)) return;
-  int64_t& planned = step.last_values.try_emplace(target.id, *last_value).first->second;
-  planned = target.increment > 0 ? std::max(planned, *last_value) : std::min(planned, *last_value);
+  if (last_value && (source.increment > 0) == (target.increment > 0)) add_last_value(step, target, *last_value);
 }
 
 }  // namespace
@@ -223,6 +221,24 @@ AdvanceSequences plan_shared_sequence_advance(const ArchivedObjects& objects, co
     }
   }
   return step;
+}
+
+std::vector<ColumnSequence> list_later_sequences(const ArchivedObjects& objects, const Table& archived,
+                                                 const Table& current) {
+  std::vector<ColumnSequence> sequences;
+  for (size_t i = 0; i < current.columns.size(); ++i) {
+    if (!is_integer_type(current.columns[i].type.id) ||
+        !list_column_sequences(objects.get_source(), archived, archived.columns[i]).empty())
+      continue;
+    for (Sequence& target : list_column_sequences(objects.get_target(), current, current.columns[i]))
+      sequences.push_back({i, std::move(target)});
+  }
+  return sequences;
+}
+
+void add_last_value(AdvanceSequences& step, const Sequence& target, int64_t last_value) {
+  int64_t& planned = step.last_values.try_emplace(target.id, last_value).first->second;
+  planned = target.increment > 0 ? std::max(planned, last_value) : std::min(planned, last_value);
 }
 
 }  // namespace sidedb

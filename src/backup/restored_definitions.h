@@ -31,4 +31,15 @@ AdvanceSequences plan_sequence_advance(const ArchivedObjects& objects, const Tab
 AdvanceSequences plan_shared_sequence_advance(const ArchivedObjects& objects, const Table& archived,
                                               const Table& restored);
 
+struct ColumnSequence {
+  size_t column_index = 0;
+  Sequence sequence;
+};
+// The sequences of the integer columns of current that had none in archived, so that only the rows tell their
+// positions.
+std::vector<ColumnSequence> list_later_sequences(const ArchivedObjects& objects, const Table& archived,
+                                                 const Table& current);
+// Makes step advance target to at least last_value.
+void add_last_value(AdvanceSequences& step, const Sequence& target, int64_t last_value);
+
 }  // namespace sidedb

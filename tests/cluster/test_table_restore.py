@@ -4,7 +4,6 @@ import psycopg
 import pytest
 from support.backups import SMALL_CLUSTER, execute_sql, query_rows, wait_until_restorable
 from support.cluster import REPOSITORY, run_cluster
-from support.known_bugs import check_result, mark_known_bug
 from support.released_clusters import run_released_cluster
 
 SOURCE_SCHEMA = """
@@ -230,10 +229,35 @@ def test_statements_can_name_a_new_table_and_its_indexes(source):
             execute_sql(source, f'COMMENT ON INDEX "{index_name}" IS NULL')
 
 
-@mark_known_bug("the archive has no position of a sequence that the column got later")
 def test_restore_in_place_advances_a_later_identity_column(source):
     execute_sql(source, "CREATE TABLE berths (id int NOT NULL); INSERT INTO berths VALUES (1), (2)")
     lsn = wait_until_restorable(source)
     execute_sql(source, "DELETE FROM berths; ALTER TABLE berths ALTER id ADD GENERATED ALWAYS AS IDENTITY")
     restore_table(source, source.url, lsn, "berths")
-    check_result(query_rows(source, "INSERT INTO berths DEFAULT VALUES RETURNING id > 2"), [(True,)])
+    assert query_rows(source, "INSERT INTO berths DEFAULT VALUES RETURNING id") == [(3,)]
+
+
+def test_later_sequences_pass_only_the_restored_values_in_their_ranges(source):
+    execute_sql(
+        source,
+        "CREATE TABLE docks (id int PRIMARY KEY, descending bigint, limited smallint, ahead int, unset int, code text);"
+        "INSERT INTO docks VALUES (1, -7, 5, 1, NULL, 'a'), (2, 9, 100, 2, NULL, 'b'),"
+        "(2147483647, NULL, 300, 3, NULL, 'c'), (50, -50, 50, 50, 50, 'deleted')",
+    )
+    execute_sql(source, "DELETE FROM docks WHERE id = 50; ALTER TABLE docks ADD added int DEFAULT 20")
+    lsn = wait_until_restorable(source)
+    execute_sql(source, "TRUNCATE docks")
+    options_by_column = {
+        "id": "AS int",
+        "descending": "INCREMENT -2",
+        "limited": "MAXVALUE 100",
+        "ahead": "START 1000",
+        "unset": "",
+        "code": "",
+        "added": "",
+    }
+    for column, options in options_by_column.items():
+        execute_sql(source, f"CREATE SEQUENCE docks_{column} {options}")
+        execute_sql(source, f"ALTER TABLE docks ALTER {column} SET DEFAULT nextval('docks_{column}')")
+    restore_table(source, source.url, lsn, "docks")
+    assert query_rows(source, "INSERT INTO docks DEFAULT VALUES RETURNING *") == [(3, -9, 6, 1000, 1, "1", 21)]
