@@ -20,6 +20,6 @@ keeps the bug.
 - A new epoch after each failed attempt. The client's retries hide those, and each claim waits up to 6 s for another writer.
 - To rewrite an older head that the archiver finds. That cannot be told from a store that was set back, and does not help after a stop.
 
-**Cost.** One more `HEAD` request for each head, so one every 2 s. A directory is written as before.
+**Cost.** One more `GET` request for each head, so one every 2 s. A directory is written as before.
 
 **Test.** `test_late_uploads_of_a_head_do_not_set_a_backup_back` and the two `test_update_*` in `tests/cluster/test_object_store.py`.

@@ -32,11 +32,13 @@ bool is_transient_response(const S3Request& request, const S3Response& response)
   // The status of a copy is sent before the copy ends, and a failure follows in the body.
   if (response.status_code == 200 && !request.copy_source.empty())
     return response.body.find("<CopyObjectResult") == std::string::npos;
+  const auto has_code = [&](std::string_view code) {
+    return response.body.find(fmt::format("<Code>{}<", code)) != std::string::npos;
+  };
   return (response.status_code >= 500 && response.status_code != 501) || response.status_code == 408 ||
          response.status_code == 429 ||
-         (response.status_code == 409 &&
-          response.body.find("<Code>ConditionalRequestConflict<") != std::string::npos) ||
-         (response.status_code == 400 && response.body.find("<Code>RequestTimeout<") != std::string::npos);
+         (response.status_code == 409 && (has_code("ConditionalRequestConflict") || has_code("OperationAborted"))) ||
+         (response.status_code == 400 && has_code("RequestTimeout"));
 }
 
 // In base64. nullopt if OpenSSL has no MD5, as in FIPS mode.

@@ -95,9 +95,11 @@ class S3Store final : public ObjectStore {
 
   Status update_object(const std::string& name, std::string_view contents) override {
     for (std::string refused_condition;;) {
-      const Result<ObjectInfo> existing = get_object_info(name);
+      const Result<S3Response> existing = send_object_request(name, {"GET"});
       if (!existing.has_error(ErrorCode::kUndefinedFile)) SIDEDB_TRY(existing);
-      const std::string condition = existing ? "If-Match: " + existing->version : "If-None-Match: *";
+      // An upload whose response was lost makes the client's own retry fail its condition.
+      if (existing && existing->body == contents) return Ok{};
+      const std::string condition = existing ? "If-Match: " + existing->entity_tag : "If-None-Match: *";
       // The store has refused a condition that is still true, so it does not support it.
       if (std::exchange(refused_condition, condition) == condition) return put_object(name, contents);
       const Result<S3Response> response = send_object_request(name, {"PUT", "", {condition}, contents});

@@ -110,3 +110,36 @@ def test_late_uploads_of_a_head_do_not_set_a_backup_back(s3_port, create_cluster
             assert send_request(s3_port, "PUT", *upload)[0].status in (200, 404, 412)
         cluster.run_command("restore", "--from", url, "--table=items", "--as=restored")
         assert query_rows(cluster, "SELECT k FROM restored ORDER BY k") == [(1,), (2,)]
+
+
+def test_update_is_not_uploaded_again_once_it_is_applied(s3_port):
+    """With encryption by KMS each upload gets a new entity tag, so such repetitions might never end."""
+    conditions_by_body = {}
+
+    def lose_first_response(request, body):
+        if request.command != "PUT":
+            return None
+        conditions = conditions_by_body.setdefault(body, [])
+        conditions.append(request.headers["If-Match"])
+        return "truncate" if len(conditions) == 1 else None
+
+    with run_faulty_proxy(s3_port, itertools.repeat(lose_first_response)) as port:
+        result = run_store_tests(port, "*UpdatesAnObject")
+    assert "PASSED  ] 1 test" in result.stdout, result.stdout + result.stderr
+    assert [len(set(conditions)) for conditions in conditions_by_body.values()] == [1, 1, 1]
+
+
+def test_update_keeps_its_condition_after_a_conflict(s3_port):
+    conditions = []
+
+    def refuse_first_upload(request, _body):
+        if request.command != "PUT":
+            return None
+        conditions.append(request.headers["If-Match"] or request.headers["If-None-Match"])
+        request.error_message_format = "<Error><Code>OperationAborted</Code></Error>"
+        return 409 if len(conditions) == 1 else None
+
+    with run_faulty_proxy(s3_port, itertools.repeat(refuse_first_upload)) as port:
+        result = run_store_tests(port, "*UpdatesAnObject")
+    assert "PASSED  ] 1 test" in result.stdout, result.stdout + result.stderr
+    assert all(conditions)
