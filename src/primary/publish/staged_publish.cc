@@ -45,7 +45,7 @@ bool StagedPublish::try_add_holder(const LockOwnerPointer& owner, const Claim& c
   }
   end_hold_if_expired(now);
   if (const auto waiter = waiters_.find(transaction); waiter != waiters_.end()) {
-    if (!waiter->second.is_in_long_hold || now < waiter->second.holder.start_time + long_hold_) return false;
+    if (!waiter->second.is_in_long_hold || now < waiter->second.long_hold_deadline) return false;
     admit_waiter(waiter, now);
   }
   if (const auto holder = holders_.find(transaction); holder != holders_.end()) {
@@ -58,7 +58,9 @@ bool StagedPublish::try_add_holder(const LockOwnerPointer& owner, const Claim& c
     return true;
   }
   if (!is_in_long_hold && !hold_deadline_) hold_deadline_ = now + kMaximumHold;
-  waiters_.emplace(transaction, Waiter{make_holder(transaction, now, claim), owner, is_in_long_hold});
+  if (is_in_long_hold && now >= long_hold_deadline_) long_hold_deadline_ = now + long_hold_;
+  waiters_.emplace(transaction,
+                   Waiter{make_holder(transaction, now, claim), owner, is_in_long_hold, long_hold_deadline_});
   ++delayed_transaction_count_;
   return false;
 }

@@ -110,6 +110,7 @@ class StagedPublish {
     Holder holder;  // its start_time is that of the wait
     LockOwnerPointer owner;
     bool is_in_long_hold = false;
+    TimePoint long_hold_deadline;
   };
   using Holders = std::map<TransactionId, Holder>;
   using Waiters = std::map<TransactionId, Waiter>;
@@ -139,6 +140,8 @@ class StagedPublish {
   Blockers table_lock_blockers_;
   TransactionId awaited_holder_;  // the oldest one, while a hold is requested and has not started
   std::optional<TimePoint> hold_deadline_;
+  // The waiters of a long hold continue together. With a deadline for each, some of many would always be holders.
+  TimePoint long_hold_deadline_;
   std::set<uint32_t> slow_sessions_;  // for a long hold: those whose last holder lasted longer than kMaximumHold
   uint64_t delayed_transaction_count_ = 0;
 };

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "bulk_load/constraints/constraint_messages.h"
 #include "unit/primary/engine_fixture.h"
 
@@ -596,6 +598,53 @@ TEST(PublishTest, RepeatedPublishReturnsTheFirstResult) {
     EXPECT_EQ((co_await fixture.propose_change(publish))->lsn, lsn);
     EXPECT_EQ(co_await fixture.read_newest("a"), "new");
   });
+}
+
+// Sessions that are not yet known to be slow keep arriving for longer than a long hold lasts, so its waits begin at
+// evenly spread times.
+TEST(PublishTest, LongHoldDrainsAConnectionPool) {
+  static constexpr uint64_t kLongHoldMilliseconds = 100;
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        std::vector<std::pair<SessionPointer, std::string>> idle_sessions;
+        std::map<std::string, std::string> rows;
+        for (int i = 0; i < 300; ++i) {
+          const std::string key = std::to_string(i);
+          co_await fixture.commit_row(key, "booked");
+          idle_sessions.emplace_back(fixture.get_engine().create_session(), key);
+          rows[key] = "loaded";
+        }
+        const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, rows);
+        Duration longest_wait = 0ms;
+        std::mt19937 random(1);
+        const auto run_transaction = [&]() -> Task<> {
+          std::swap(idle_sessions[random() % idle_sessions.size()], idle_sessions.back());
+          auto [session, key] = std::move(idle_sessions.back());
+          idle_sessions.pop_back();
+          session->begin_transaction();
+          session->begin_statement();
+          co_await read_text(*session, key);
+          const TimePoint start_time = get_monotonic_time();
+          co_await write_text(*session, key, "booked");
+          longest_wait = std::max(longest_wait, get_monotonic_time() - start_time);
+          co_await sleep_for(40ms);
+          EXPECT_TRUE(co_await session->commit());
+          idle_sessions.emplace_back(std::move(session), std::move(key));
+        };
+        const auto publish_later = [&]() -> Task<Duration> {
+          co_await sleep_for(100ms);
+          co_return co_await measure_publish(fixture, publish);
+        };
+        const Future<Duration> publish_duration = start_task(publish_later());
+        while (!publish_duration.is_ready()) {
+          if (!idle_sessions.empty()) spawn(run_transaction());
+          co_await sleep_for(1ms);
+        }
+        while (idle_sessions.size() < rows.size()) co_await sleep_for(1ms);
+        EXPECT_LT(co_await publish_duration, 5s);
+        EXPECT_LT(longest_wait, kLongHoldMilliseconds * 1ms + kMaximumWait);
+      },
+      {.publish_long_hold_ms = kLongHoldMilliseconds});
 }
 
 }  // namespace
