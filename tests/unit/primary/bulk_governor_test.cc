@@ -1,5 +1,6 @@
 #include "primary/bulk_governor.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -455,6 +456,32 @@ TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNo
   EXPECT_TRUE(report_load("unknown", 1).has_error(ErrorCode::kUndefinedObject));
   EXPECT_TRUE(report_load("page", NAN).has_error(ErrorCode::kProtocolViolation));
   EXPECT_TRUE(governor.accept_report({"page", {}}, now).has_error(ErrorCode::kProtocolViolation));
+}
+
+// In this model, the usage over the capacity is the factor by which bulk work slows every transaction.
+TEST_F(BulkBudgetTest, ExpectedFailureYieldsToTransactionsThatLeaveLessThanTheMinimumLimit) {
+  governor_ = BulkGovernor(cluster_, Settings());
+  thread_capacity_ = MachineBudget::kMinimumLimits[Resource::kCpu] / 4;
+  run_ticks(50, 0);
+  const double latency_ratio = run_ticks(500, 48) / thread_capacity_;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency_ratio, 2), "latency_ratio");
+}
+
+// The waits are in the client, whose pool still has idle connections. The primary sees only busier sessions.
+TEST_F(BulkBudgetTest, ExpectedFailureYieldsToAClientThatBulkWorkDelays) {
+  governor_ = BulkGovernor(cluster_, Settings());
+  constexpr double kClientCapacityCores = 4;
+  constexpr double kUnloadedBusyFraction = 0.2;
+  thread_capacity_ = INFINITY;
+  idle_fraction_ = 1 - kUnloadedBusyFraction;
+  run_ticks(50, 0);
+  double latency_ratio = 0;
+  for (int tick = 0; tick < 500; ++tick) {
+    const double slowdown = std::max(run_ticks(1, 16) / kClientCapacityCores, 1.0);
+    idle_fraction_ = 1 - kUnloadedBusyFraction * slowdown;
+    latency_ratio += slowdown / 500;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency_ratio, 2), "latency_ratio");
 }
 
 }  // namespace
