@@ -106,8 +106,11 @@ def test_lost_writes_loads_splits_ddl_and_elections_are_undone(create_cluster):
 def wait_for_collection_and_flush(cluster):
     """Requires SHORT_HISTORY and a flush interval that never ends. A page server flushes when it starts."""
     wait_for_page_servers(cluster, "history_horizon_lsn")
-    execute(cluster, "COMMENT ON TABLE t IS 'causes a checkpoint with the new horizon'")
+    comment = "causes a checkpoint with the new horizon"
+    execute(cluster, f"COMMENT ON TABLE t IS '{comment}'")
     time.sleep(1.5)
+    paths = list(cluster.directory.glob("data/page-*/checkpoint"))
+    wait_until(lambda: all(comment.encode() in path.read_bytes() for path in paths), "the checkpoints have the comment")
     kill_nodes(cluster, "page_server")
     start_nodes(cluster, excluded_names=["log-3"])
     wait_for_page_servers(cluster, "flushed_lsn")
@@ -300,7 +303,7 @@ def test_shards_without_a_common_position_are_kept_only_with_force(create_cluste
         lambda: all(node["metrics"]["replica_count"] == 2 for node in cluster.list_nodes("page_server")),
         "u is collected",
     )
-    time.sleep(1.5)  # for a checkpoint
+    time.sleep(5)  # a checkpoint starts within 1 s
     lose_log_majority(cluster)
 
     result = cluster.run_command("log accept-data-loss", check=False)
@@ -347,12 +350,13 @@ def test_a_running_primary_gives_up_the_commits_that_a_restored_single_log_lacks
 
 
 def test_page_servers_keep_their_history_while_the_log_has_no_majority(create_cluster):
-    cluster = start_cluster_without_log_3(create_cluster, "read_lease_ms=500")
+    # The horizon stops 3 s after the loss of the log, so the test has 9 s from the UPDATE to that loss.
+    cluster = start_cluster_without_log_3(create_cluster, "read_lease_ms=500", "minimum_history_ms=12000")
     log_end_lsn = cluster.get_status()["commit_lsn"]
     execute(cluster, "UPDATE t SET v = -v")
     wait_for_page_servers(cluster, "applied_lsn")
     kill_nodes(cluster, "log_node", "primary")
-    time.sleep(6)  # longer than minimum_history_ms
+    time.sleep(13)  # longer than minimum_history_ms
     assert all(node["metrics"]["history_horizon_lsn"] <= log_end_lsn for node in cluster.list_nodes("page_server"))
 
 
