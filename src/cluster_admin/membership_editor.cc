@@ -228,9 +228,7 @@ Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node
     }
   }
   // A node that is down runs nothing.
-  RpcChannel& channel = channels_.get_channel(node.get_rpc_address());
-  const Result<NodeStatus> status =
-      co_await retry_with_backoff(kStatusPolicy, [&] { return channel.call(GetNodeStatus{}, kAttemptTimeout); });
+  const Result<NodeStatus> status = co_await read_node_status(node);
   if (!status) co_return "";
   if (const uint64_t connection_count = status->get_metric("connections") + status->get_metric("scan_connections") +
                                         status->get_metric("primary_connections")) {
@@ -240,9 +238,27 @@ Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node
     const size_t redundant_count = co_await count_redundant_replicas(node);
     if (replica_count > redundant_count) co_return "holds rows that open snapshots may read";
   }
+  if (node.role == Role::kPageServer && !catalog_->holds.empty()) {
+    const NodeName server = co_await find_server_copying_catalogs(node);
+    if (!server.empty()) co_return fmt::format("holds schema changes that {} is still copying", server);
+  }
   // Objects may still reach a page server after its last replica has left, but a load needs only those of replicas.
   const uint64_t load_bytes = status->get_metric("shuffle_memory_bytes") + status->get_metric("spill_file_bytes");
   co_return load_bytes == 0 ? "" : fmt::format("holds {} bytes of an open load", load_bytes);
+}
+
+Task<Result<NodeStatus>> MembershipEditor::read_node_status(const NodeConfig& node) {
+  RpcChannel& channel = channels_.get_channel(node.get_rpc_address());
+  co_return co_await retry_with_backoff(kStatusPolicy, [&] { return channel.call(GetNodeStatus{}, kAttemptTimeout); });
+}
+
+Task<NodeName> MembershipEditor::find_server_copying_catalogs(const NodeConfig& node) {
+  for (const NodeConfig* other : cluster_.list_active_nodes(Role::kPageServer)) {
+    if (other == &node) continue;
+    const Result<NodeStatus> status = co_await read_node_status(*other);
+    if (status && status->get_metric("copying_catalogs") > 0) co_return other->name;
+  }
+  co_return NodeName();
 }
 
 Task<size_t> MembershipEditor::count_redundant_replicas(const NodeConfig& node) {

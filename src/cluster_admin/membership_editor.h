@@ -40,6 +40,9 @@ class MembershipEditor {
   Status check_node_is_dispensable(const NodeConfig& node) const;
   std::string describe_replicas(const NodeConfig& node) const;
   Task<std::string> describe_running_work(const NodeConfig& node);
+  Task<Result<NodeStatus>> read_node_status(const NodeConfig& node);
+  // Another active page server that lacks catalogs which a hold or a snapshot needs. Empty if there is none.
+  Task<NodeName> find_server_copying_catalogs(const NodeConfig& node);
   // Counts the node's replicas of dropped maps that have all their copies on other active servers.
   Task<size_t> count_redundant_replicas(const NodeConfig& node);
   Task<Status> propose_state(const NodeConfig& node, MemberState state);

@@ -396,6 +396,7 @@ class PageServer : public Node {
         {"held_bytes", estimate_hold_usage(store_).total_bytes},
         {"replica_count", view->replicas.size() - std::ranges::count_if(view->replicas, is_retired_map, &Replica::map)},
         {"incomplete_replicas", view->count_incomplete_replicas()},
+        {"copying_catalogs", history_copier_.is_recovering()},
         {"pinned_dropped_replicas", std::ranges::count_if(view->replicas, is_pinned)},
         {"scrubbed_bytes", scrub_progress_.scrubbed_bytes},
         {"scrub_passes", scrub_progress_.finished_pass_count},

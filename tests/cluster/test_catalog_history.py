@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from support.backups import run_json_command
-from support.cluster import wait_until
+from support.cluster import run_program, wait_until
 
 OPTIONS = ["--log-nodes=1", "--standbys=0", "--loaders=0", "--scan-workers=1"]
 SETTINGS = ["minimum_history_ms=200", "read_lease_ms=3000", "flush_interval_ms=200"]
@@ -109,3 +109,35 @@ def test_lost_files_are_copied_from_a_peer(start_cluster):
     wait_until(lambda: "copied the missing catalogs" in log_path.read_text(), "page-1 has all catalogs again")
     cluster.kill_node("page-2")
     check_past_rows(cluster, rows_by_lsn)
+
+
+def test_a_server_is_not_removed_while_another_is_copying_held_catalogs(create_cluster):
+    cluster = create_cluster(*OPTIONS, "--page-servers=3", settings=[*SETTINGS, "scrub_interval_ms=200"])
+
+    def run_node_command(subcommand, **options):
+        return run_program(cluster.executable, "node", subcommand, "--dir", cluster.directory, "page-1", **options)
+
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE rates (id int PRIMARY KEY)")
+        run_node_command("drain")
+        cluster.run_command("holds create", "--table=rates", "--window=1h", "history")
+        # With a single large record, page-2 writes no further file once its checkpoint is small.
+        columns = ", ".join(f"column_{index} int" for index in range(1000))
+        connection.execute(
+            ";".join(f"CREATE TEMP TABLE staging_{index} ({columns}) ON COMMIT DROP" for index in range(50))
+        )
+    wait_for_small_checkpoints(cluster)
+    assert list_catalog_files(cluster, "page-2")
+
+    # Without its directory, the copy of the lost file fails.
+    catalog_directory = cluster.directory / "data/page-2/catalogs"
+    shutil.rmtree(catalog_directory)
+    wait_until(lambda: cluster.get_node("page-2")["metrics"].get("copying_catalogs"), "page-2 has noticed the loss")
+    refusal = run_node_command("remove", check=False)
+    assert refusal.returncode == 1
+    assert "page-1 holds schema changes that page-2 is still copying" in refusal.stderr
+
+    catalog_directory.mkdir()
+    run_node_command("drain")
+    assert list_catalog_files(cluster, "page-2")
+    run_node_command("remove")
