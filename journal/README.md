@@ -158,6 +158,7 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [Old catalogs live in files](catalog-history-files.md)
 - [Checking large statements in a history](ledger-checker.md)
 - [Runs at the limits](runs-at-the-limits.md)
+- [The night with interactive clients](interactive-night.md)
 
 ## Bugs
 
@@ -173,10 +174,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Bulk work did not yield to a backlog of transactions](bug-backlog-not-detected.md)
 - [A backup checkpoint exhausted one loader after another](bug-backup-checkpoint-memory.md)
 - [A backup that was copied over the directories was not restored](bug-backup-copied-over-directories.md)
+- [A late upload of the present archiver set its head back](bug-backup-late-upload-rewinds-head.md)
 - [A backup stayed `on` after its volume had lost a load's rows](bug-backup-misses-lost-image.md)
 - [One host name whose lookups timed out prevented a failover](bug-blocked-host-lookups.md)
 - [Constraints, message buffers and session listings grew with the connections](bug-buffers-and-constraints-of-each-session.md)
 - [A burst of catalog queries exhausted the primary's memory](bug-burst-of-catalog-queries.md)
+- [A burst of large reads exhausted the primary's memory](bug-burst-of-large-reads.md)
 - [A cached plan kept calling a function that another had hidden](bug-cached-plan-calls-hidden-function.md)
 - [A cancel request was lost while its session waited for a primary](bug-cancel-is-lost-during-failover.md)
 - [A cancel request through another gateway was lost while its session waited for a primary](bug-cancel-through-another-gateway.md)
@@ -192,11 +195,13 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`--since TIMESTAMP` overwrote later commits](bug-commit-time-before-validation.md)
 - [The primary missed a commit that a scan had returned](bug-commit-visible-to-scans-first.md)
 - [Each session kept its own compiled functions](bug-compiled-functions-of-each-session.md)
+- [An index or generated column refused text || integer](bug-concatenation-is-never-immutable.md)
 - [DROP INDEX CONCURRENTLY never ended beside overlapping transactions](bug-concurrent-index-drop-never-ends.md)
 - [A failed pipeline undid CREATE INDEX CONCURRENTLY](bug-concurrent-index-not-committed.md)
 - [Log nodes read all concurrent large transactions for each one](bug-concurrent-large-transactions-read-quadratically.md)
 - [Concurrent `node remove` commands removed a role's last node](bug-concurrent-node-removals.md)
 - [Concurrent large `CREATE TABLE AS` statements got the same staging map](bug-concurrent-staging-tables-share-ids.md)
+- [The conditional upload of a backup's head mishandled two retries](bug-conditional-head-upload-retries.md)
 - [A returning log node overwrote commits made after an accepted loss](bug-constant-term-skip.md)
 - [Constraint errors showed rows to a role without SELECT](bug-constraint-detail-shows-rows.md)
 - [The documents contradicted each other](bug-contradicting-documents.md)
@@ -209,6 +214,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A scan COPY loaded another table than the one that it had checked](bug-copy-table-by-name.md)
 - [A copy of a cluster used the added nodes of its original](bug-copy-uses-added-nodes.md)
 - [A correlated volatile query ran once for equal outer values](bug-correlated-volatile-query.md)
+- [CREATE TABLE AS refused parameters](bug-create-table-as-refuses-parameters.md)
 - [sidedb_current_lsn() was later than its own snapshot](bug-current-lsn-follows-snapshot.md)
 - [SCROLL and WITH HOLD cursors ignored a SET between fetches](bug-cursor-computed-at-declare.md)
 - [COMMIT and ROLLBACK without BEGIN left cursors open](bug-cursor-outlives-implicit-transaction.md)
@@ -227,15 +233,18 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Files that were deleted under a running page server went unnoticed](bug-deleted-segment.md)
 - [Printed expressions changed their meaning](bug-deparsed-expressions.md)
 - [A deposed primary answered from its old catalog](bug-deposed-primary-answers-from-old-catalog.md)
+- [Describe returned the columns from before DDL](bug-describe-returns-outdated-columns.md)
 - [Offloaded statements took all of the primary's descriptors](bug-descriptors-of-offloaded-statements.md)
 - [The test of the reported disk rate failed on a busy machine](bug-disk-rate-test-bounds-every-report.md)
 - [A page server with lost commits was confirmed by a truncated log](bug-diverged-server-behind-truncated-log.md)
+- [Two drains around a failover left no node that could become primary](bug-drain-leaves-no-candidate.md)
 - [A drain waited for a sealed load without saying so](bug-drain-waits-for-load.md)
 - [DROP PROCEDURE could drop another overload](bug-drop-procedure-takes-other-overload.md)
 - [Snapshots lost a dropped index or table whose shard had moved](bug-dropped-staging-map.md)
 - [`pg_dump` failed beside temporary tables](bug-dump-beside-ddl.md)
 - [`pg_dump` failed for a table of over 100,000 rows](bug-dump-exceeds-row-budget.md)
 - [`pg_dump` exited with 0, and its output did not restore](bug-dump-omits-dependencies.md)
+- [A dump had a function before the relation of its default](bug-dump-orders-function-before-its-default.md)
 - [A restored view called another overload](bug-dumped-call-changes-overload.md)
 - [An index run was merged endlessly under a long snapshot](bug-endless-index-merge.md)
 - [The controller can move the same shards back and forth without end](bug-endless-rebalancing.md)
@@ -243,6 +252,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [After one failover, psycopg committed halves of its later pipelines](bug-error-at-sync-splits-psycopg-pipelines.md)
 - [An eviction just before the loss of a disk loses shards](bug-eviction-leaves-one-copy.md)
 - [Rows much larger than their text aborted loaders](bug-expanding-rows.md)
+- [An export beside TRUNCATE exited with 1](bug-export-beside-truncate-is-final.md)
 - [Only the scan workers' user could read an export](bug-export-ignores-umask.md)
 - [`24:00:00` became an invalid Parquet time](bug-export-invalid-parquet-time.md)
 - [An incremental export changed the text of deleted keys](bug-export-misspells-deleted-keys.md)
@@ -310,6 +320,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Files on several loaders lost their order](bug-load-imported-file-order.md)
 - [Loads stored other values than their input had](bug-load-input-misread.md)
 - [Loads misread JSON intervals and decimal commas in arrays, and refused two writers](bug-load-intervals-and-arrays.md)
+- [A load left the planner with outdated statistics](bug-load-leaves-stale-statistics.md)
 - [A literal Z in --date-format was shifted by --time-zone](bug-load-literal-utc.md)
 - [A literal zone in --date-format was ignored](bug-load-literal-zone.md)
 - [Loads misread empty and bracketed option values](bug-load-option-values.md)
@@ -337,10 +348,13 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A recovering log node never freed its full disk](bug-log-repair-on-full-disk.md)
 - [The log waits although a majority is intact (not fixed)](bug-log-waits-beside-dead-node.md)
 - [A login waited 10 s for a replaced primary, and was then refused](bug-login-waits-for-replaced-primary.md)
+- [A long hold did not drain a connection pool](bug-long-hold-does-not-drain-a-pool.md)
 - [One overloaded idle period ended a long night](bug-long-night-lost-its-table.md)
 - [Printing arrays of long numbers ignored timeouts](bug-long-number-conversion-timeout.md)
 - [Commands exited with 0 although their output was lost](bug-lost-command-output.md)
 - [Files that were lost under a running log node went unnoticed](bug-lost-log-files.md)
+- [The test of lost outputs usually excluded the worker that it had to kill](bug-lost-output-test-excludes-its-victim.md)
+- [MAINTAIN did not allow REFRESH](bug-maintain-does-not-allow-refresh.md)
 - [A `MERGE` with `SET (a, b) = ...` ended the node](bug-merge-crashes-parser.md)
 - [A merged replica can keep the rows of released holds](bug-merged-run-keeps-rows-of-released-holds.md)
 - [Transactions filled a disk that had no room for a whole shard](bug-merges-on-half-full-disk.md)
@@ -376,6 +390,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [`COPY FROM` through lib/pq failed when its input backed up](bug-parameter-status-during-copy.md)
 - [Partial partitions stopped maintenance](bug-partial-partitions.md)
 - [The test of a paused load timed out on a busy machine](bug-paused-load-test-timeout.md)
+- [Clients that did not read took a scan worker far beyond its budget](bug-paused-readers-exhaust-scan-worker.md)
 - [A pinned scan lost its privileges on a dropped table](bug-pinned-scan-dropped-grants.md)
 - [A pipeline lost all but its last index](bug-pipeline-discards-index.md)
 - [A client with a long pipeline kept its locks after it disconnected](bug-pipelined-client-disconnect.md)
@@ -397,10 +412,14 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [WHEN query_canceled never caught](bug-query-canceled-is-never-caught.md)
 - [Each read of a queue's head passed a mass delete again](bug-queue-head-repeats-pass.md)
 - [The recheck after a lock wait skipped rows or kept old LATERAL values](bug-read-committed-recheck.md)
+- [A large INSERT in a read-only transaction advanced a permanent sequence](bug-read-only-load-advances-sequence.md)
+- [A read-only transaction could not write a temporary table](bug-read-only-refuses-temporary-tables.md)
 - [A load that had rebuilt lost uploads failed while their second replica restarted](bug-rebuilt-load-aborts-during-restart.md)
+- [A page server was `up` before it had the catalogs of a hold](bug-recovered-without-held-catalogs.md)
 - [A second reader restarted a recursive WITH query](bug-recursive-query-read-twice.md)
 - [Copies did not fit, and were never placed elsewhere](bug-redundancy-not-restored.md)
 - [A refresh blocked the readers of its view while its query ran](bug-refresh-blocks-readers.md)
+- [A role with MAINTAIN could run its own function as a view's owner](bug-refresh-reads-temporary-view-of-maintainer.md)
 - [A regclass literal of a trigger or a parameter followed its name](bug-regclass-literal-of-routine-follows-name.md)
 - [Statements that PostgreSQL runs failed with another SQLSTATE than 0A000](bug-regression-sqlstates.md)
 - [Renames and catalog lookups skipped privilege checks](bug-rename-privileges.md)
@@ -447,6 +466,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A prepared scan read its literals in the current time zone](bug-scan-literal-time-zone.md)
 - [LOCK took the snapshot of a REPEATABLE READ scan](bug-scan-lock-takes-snapshot.md)
 - [Interrupting planning could end the scan worker](bug-scan-planning-interrupt-in-noexcept.md)
+- [PREPARE on the scan endpoint did not find an enum](bug-scan-prepare-misses-enum.md)
 - [An outer join on a key ran as a nested loop](bug-scan-quadratic-outer-join.md)
 - [An outer range join that ended early never returned](bug-scan-range-join-hang.md)
 - [A congested network made distributed queries start again and again](bug-scan-recomputation-storm.md)
@@ -476,6 +496,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
 - [The statement cache grew without a bound](bug-statement-cache-memory.md)
 - [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
+- [A statement changed a new row at a key that a load had deleted](bug-statement-changes-row-inserted-after-load-deletion.md)
 - [A statement failed instead of waiting for the migration that it needed](bug-statement-fails-before-uncommitted-ddl.md)
 - [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
 - [`status` reported a missing replica just after a page server was added](bug-status-misses-new-page-server.md)
@@ -483,8 +504,12 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A `CHECK` without an expression ended a loader](bug-stored-text-without-expression.md)
 - [Views of release 0.1.0 failed after the upgrade](bug-stored-views-after-upgrade.md)
 - [A subquery without an alias shifted the statements after it](bug-subquery-alias-offsets.md)
+- [An assignment to a subscript in PL/pgSQL gave a misleading error](bug-subscript-assignment-has-wrong-error.md)
 - [A switchover interrupted short transactions that overlapped](bug-switchover-interrupts-overlapping-transactions.md)
 - [Under systemd, bulk work competed with transactions as an equal](bug-systemd-scheduling-groups.md)
+- [A restored table could get names that `CREATE TABLE` would not give](bug-table-restore-creates-unusable-names.md)
+- [A restore into an unpopulated materialized view reported success](bug-table-restore-into-unpopulated-view.md)
+- [A restore in place did not advance a sequence that the column got later](bug-table-restore-misses-later-sequence.md)
 - [A restored table had a valid check that its rows violated](bug-table-restore-trusts-function-check.md)
 - [`CREATE TABLESPACE` beside an edited statement ended the node](bug-tablespace-crashes-parser.md)
 - [The budget of bulk work accepted a p99 of more than twice the idle one](bug-tail-target-above-promise.md)
@@ -494,6 +519,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [Tests could go on before a paused node had stopped](bug-tests-race-with-pausing-threads.md)
 - [The test of the night's timeline expected a slow transaction in every short night](bug-timeline-test-expects-slow-transactions.md)
 - [Frequent TRUNCATEs beside a snapshot stalled the page servers](bug-truncates-stall-page-servers.md)
+- [The test of unconfirmed replies could wait forever](bug-unconfirmed-replies-test-blocks-itself.md)
 - [Notifications, notices and handled errors had no memory charge](bug-uncounted-notifications-and-errors.md)
 - [Settings, names, operands and plans escaped the session's memory bound](bug-uncounted-session-state.md)
 - [A grant or password took effect before it was durable](bug-undurable-grant.md)

@@ -43,6 +43,16 @@ Status check_voter_count(const LogConfiguration& configuration, bool was_voter, 
                     member.name, new_count, kMinimumVoterCount, kMaximumVoterCount);
 }
 
+// The primary itself may be draining: a standby can win an election before it learns of its drain.
+Status check_other_candidate(const Members& members, const Member& member) {
+  for (const auto& [name, other] : members) {
+    if (name != member.name && other->role != Role::kLogNode && other->state == MemberState::kActive) return Ok{};
+  }
+  return Error{ErrorCode::kObjectNotInPrerequisiteState,
+               fmt::format("{} is the only active node that can be elected primary", member.name), "",
+               "Cancel the drain of the primary with \"sidedb node add\" first."};
+}
+
 // The record of the next configuration, in which member replaces its entry in members.
 std::vector<CatalogChange> list_member_changes(const Catalog& catalog, const LogConfiguration& configuration,
                                                Members members, Member member) {
@@ -89,6 +99,7 @@ Result<std::vector<CatalogChange>> plan_configuration_change(const ClusterConfig
     return Error{ErrorCode::kObjectNotInPrerequisiteState, fmt::format("{} is the primary", member.name), "",
                  "Run \"sidedb primary switchover\" first."};
   }
+  if (member.role != Role::kLogNode && was_active) SIDEDB_TRY(check_other_candidate(members, member));
   return list_member_changes(catalog, configuration, std::move(members), std::move(member));
 }
 

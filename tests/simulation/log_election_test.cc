@@ -1,6 +1,7 @@
 // Elections, leases and fencing. Durations are virtual time.
 #include "catalog/log_record.h"
 #include "common/election_number.h"
+#include "log_client/configuration_change.h"
 #include "simulation/log_test_fixture.h"
 
 namespace sidedb {
@@ -152,6 +153,25 @@ TEST_P(LogElectionTest, WinnerPrefersALaterTermToALongerLog) {
   ASSERT_EQ(cluster.get_metric(0, "term"), 3);
   heal_network();
   EXPECT_TRUE(cluster.wait_for_commit());
+}
+
+TEST(LogCandidateTest, DrainingPrimaryRefusesToDrainTheLastActiveCandidate) {
+  LogCluster cluster(1, {});
+  Catalog catalog;
+  const auto plan_drain = [&](const std::string& name) {
+    Member member = make_member(*cluster.config.find_node(name));
+    member.state = MemberState::kDraining;
+    return plan_configuration_change(cluster.config, catalog, UINT64_MAX, member);
+  };
+  catalog.primary = "primary";
+  const auto changes = plan_drain("standby");
+  ASSERT_TRUE(changes);
+  catalog = **catalog.apply(*changes, Lsn(100));
+  cluster.config.members.update_quorum_members(*catalog.members);
+
+  // The standby has won an election before it learned of its drain.
+  catalog.primary = "standby";
+  EXPECT_TRUE(plan_drain("primary").has_error(ErrorCode::kObjectNotInPrerequisiteState));
 }
 
 // neondatabase/neon#2048
