@@ -20,6 +20,12 @@ constexpr Duration kHandOffTimeout = 50ms;
 constexpr Duration kSessionResumptionTimeout = 1s;
 constexpr Duration kResumptionPollInterval = 5ms;
 constexpr Duration kScanRetryInterval = 50ms;
+// Of the cancel requests that are on their way to servers, each with its own TLS handshakes. Beyond it, only those with
+// the key of one of this gateway's sessions with the primary are delivered.
+constexpr size_t kMaximumBroadcastCancelCount = 256;
+// Of the cancel requests whose connections stay open until the other gateways have answered. Further ones are forwarded
+// without that wait, so a silent gateway cannot exhaust the descriptors of the others.
+constexpr size_t kMaximumWaitingCancelCount = 128;
 
 // Copies until either stream fails, then closes both, which ends the copy in the other direction.
 Task<Ok> copy_stream(Stream& source, Stream& destination) {
@@ -137,16 +143,20 @@ class Gateway final : public Node {
     co_return false;
   }
 
-  Task<> process_cancel_request(Role role, CancelKey key, std::string packet) const {
+  Task<> process_cancel_request(Role role, CancelKey key, std::string packet) {
+    bool has_session = false;
+    if (role == Role::kPrimary) has_session = co_await record_cancel_request(key);
     std::vector<Future<Status>> deliveries;
-    if (role == Role::kPrimary) {
-      if (const bool has_session = co_await record_cancel_request(key); !has_session) {
-        for (const NodeConfig* gateway : cluster_.list_nodes(Role::kGateway)) {
-          if (gateway->name != name_) deliveries.push_back(start_task(forward_cancel_request(*gateway, key)));
-        }
+    if (role == Role::kPrimary && !has_session) {
+      for (const NodeConfig* gateway : cluster_.list_nodes(Role::kGateway)) {
+        if (gateway->name != name_) deliveries.push_back(start_task(forward_cancel_request(*gateway, key)));
       }
     }
-    co_await broadcast_cancel_request(list_cancel_targets(role), std::move(packet));
+    if (++broadcast_cancel_count_ <= kMaximumBroadcastCancelCount || has_session)
+      co_await broadcast_cancel_request(list_cancel_targets(role), std::move(packet));
+    --broadcast_cancel_count_;
+    const absl::Cleanup end_wait = [this] { --waiting_cancel_count_; };
+    if (++waiting_cancel_count_ > kMaximumWaitingCancelCount) co_return;
     for (const Future<Status>& delivery : deliveries) std::ignore = co_await delivery;
   }
 
@@ -232,6 +242,8 @@ class Gateway final : public Node {
   const std::shared_ptr<const EndpointCredentials> credentials_;
   std::atomic<uint64_t> primary_session_count_ = 0;
   std::atomic<uint64_t> scan_session_count_ = 0;
+  std::atomic<size_t> broadcast_cancel_count_ = 0;
+  std::atomic<size_t> waiting_cancel_count_ = 0;
   BackendPool scan_workers_;
   std::map<EventLoop*, std::unique_ptr<PrimaryProxy>> primary_proxies_;
   RpcServer rpc_server_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "gateway/backend_connection.h"
 #include "pgwire/message_io.h"
 #include "protocol/failover_messages.h"
 #include "runtime/rpc.h"
@@ -74,6 +75,86 @@ TEST(GatewayTest, LoginsLeaveTheHandshakeOfAReplacedPrimary) {
   successor.term = Term(2);
   simulation.run_for(300ms);
   EXPECT_EQ(successor.connections.size(), kLoginCount);
+}
+
+struct FakeGateway final : Node {
+  size_t cancel_count = 0;
+  RpcServer rpc_server;
+};
+
+Task<Result<std::unique_ptr<Node>>> start_fake_gateway(const NodeConfig& config) {
+  auto node = std::make_unique<FakeGateway>();
+  node->rpc_server.add_handler<RecordCancelRequest>([gateway = node.get()](RecordCancelRequest) -> Task<Status> {
+    ++gateway->cancel_count;
+    co_return Ok{};
+  });
+  SIDEDB_CO_TRY(node->rpc_server.listen(config.get_rpc_address()));
+  co_return node;
+}
+
+// Increments closed_count when the gateway closes the connection.
+Task<> send_cancel_request(Address gateway, size_t& closed_count) {
+  constexpr uint32_t kCancelRequestCode = 80877102;
+  std::string packet;
+  for (const uint32_t field : {16U, kCancelRequestCode, 1U, 2U}) append_big_endian(packet, field);
+  const Result<std::unique_ptr<Stream>> stream = co_await get_environment().get_network().connect(gateway, 1s);
+  SIDEDB_CHECK(stream);
+  const Status status = co_await (*stream)->write(packet);
+  SIDEDB_CHECK(status);
+  char byte = 0;
+  std::ignore = co_await (*stream)->read_some({&byte, 1});
+  ++closed_count;
+}
+
+TEST(GatewayTest, FewCancelConnectionsWaitForASilentGateway) {
+  constexpr size_t kRequestCount = 1000;
+  constexpr size_t kWaitingCount = 128;
+  ClusterConfig cluster;
+  for (const char* name : {"gateway", "silent", "healthy"})
+    cluster.nodes.push_back({.name = name, .role = Role::kGateway, .host = name, .port = 1000});
+  size_t closed_count = 0;
+  Simulation simulation(1);
+  simulation.add_machine("gateway", [&] { return start_gateway(cluster, cluster.nodes[0]); });
+  simulation.add_machine("silent", [&] { return start_fake_gateway(cluster.nodes[1]); });
+  const auto& healthy = simulation.add_machine("healthy", [&] { return start_fake_gateway(cluster.nodes[2]); });
+  const SimulatedMachine& client = simulation.add_machine("client");
+  simulation.run_for(1s);
+  simulation.isolate_machine("silent");
+  for (const size_t total_count : {kRequestCount, 2 * kRequestCount}) {
+    for (size_t index = 0; index < kRequestCount; ++index)
+      spawn_on(client.get_main_loop(),
+               [&] { return send_cancel_request(cluster.nodes[0].get_bulk_address(), closed_count); });
+    simulation.run_for(500ms);
+    EXPECT_EQ(closed_count, total_count - kWaitingCount);
+    EXPECT_EQ(static_cast<FakeGateway&>(*healthy.get_node()).cancel_count, total_count);
+    simulation.run_for(5s);
+    EXPECT_EQ(closed_count, total_count);
+  }
+}
+
+TEST(GatewayTest, FewCancelRequestsWithUnknownKeysAreDeliveredConcurrently) {
+  constexpr size_t kRequestCount = 1000;
+  constexpr size_t kDeliveredCount = 256;
+  ClusterConfig cluster;
+  cluster.nodes = {{.name = "primary", .role = Role::kPrimary, .host = "primary", .port = 1000},
+                   {.name = "gateway", .role = Role::kGateway, .host = "gateway", .port = 1000}};
+  size_t closed_count = 0;
+  Simulation simulation(1);
+  const auto& machine = simulation.add_machine("primary", [&] { return start_fake_primary(cluster.nodes[0]); });
+  simulation.add_machine("gateway", [&] { return start_gateway(cluster, cluster.nodes[1]); });
+  const SimulatedMachine& client = simulation.add_machine("client");
+  simulation.run_for(1s);
+  auto& primary = static_cast<FakePrimary&>(*machine.get_node());
+  primary.term = Term(1);
+  for (const size_t round_count : {1, 2}) {
+    simulation.run_for(5s);
+    for (size_t index = 0; index < kRequestCount; ++index)
+      spawn_on(client.get_main_loop(),
+               [&] { return send_cancel_request(cluster.nodes[1].get_bulk_address(), closed_count); });
+    simulation.run_for(500ms);
+    EXPECT_EQ(primary.connections.size(), round_count * kDeliveredCount);
+    EXPECT_EQ(closed_count, round_count * kRequestCount - kDeliveredCount);
+  }
 }
 
 }  // namespace
