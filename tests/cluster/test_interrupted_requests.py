@@ -48,6 +48,18 @@ def build_statement(sql):
     return [*build_portal_messages("", sql), build_execute_message("")]
 
 
+def build_parse(name, sql):
+    return (b"P", f"{name}\0{sql}".encode() + bytes(3))
+
+
+def build_bind(name, portal=""):
+    return (b"B", f"{portal}\0{name}".encode() + bytes(7))
+
+
+def build_named_execution(name):
+    return [build_bind(name), build_execute_message("")]
+
+
 def send_messages(connection, *messages):
     with socket.socket(fileno=os.dup(connection.fileno())) as duplicate:
         duplicate.settimeout(120)
@@ -104,6 +116,54 @@ INDIRECT_SESSION_CHANGES = [
     "DO $$BEGIN CREATE TEMP TABLE copy (id int); END$$",
     "DO $$BEGIN EXECUTE 'SET app.tenant = 1'; END$$",
     f"SELECT pg_advisory_lock(1); {INSERT}",
+]
+SHOW = "SHOW TimeZone"
+CLOSE_STATEMENT = (b"C", b"Ss\0")
+# The statement s, and interrupted messages that may execute another statement than the last Parse or Bind suggests.
+AMBIGUOUS_NAMES = [
+    (SHOW, [*build_query(f"DEALLOCATE s; PREPARE s AS {INSERT}"), *build_named_execution("s"), SYNC]),
+    (SHOW, [CLOSE_STATEMENT, *build_statement(f"PREPARE s AS {INSERT}"), *build_named_execution("s"), SYNC]),
+    (
+        SHOW,
+        [
+            build_parse("t", SHOW),
+            *build_query(f"DEALLOCATE t; PREPARE t AS {INSERT}"),
+            *build_named_execution("t"),
+            SYNC,
+        ],
+    ),
+    (INSERT, [build_parse("s", SHOW), SYNC, *build_named_execution("s"), SYNC]),
+    (SHOW, [build_parse("t", INSERT), build_parse("t", SHOW), SYNC, *build_named_execution("t"), SYNC]),
+    (
+        SHOW,
+        [build_parse("", INSERT), build_bind("missing"), build_parse("", SHOW), SYNC, *build_named_execution(""), SYNC],
+    ),
+    ("COMMIT", [build_parse("s", SHOW), SYNC, *build_query(f"BEGIN; {INSERT}"), *build_named_execution("s"), SYNC]),
+    (
+        "COMMIT",
+        [
+            *build_query(f"BEGIN; {INSERT}"),
+            build_bind("s", "p"),
+            *build_query("SAVEPOINT nested"),
+            *build_portal_messages("p", SHOW),
+            SYNC,
+            *build_query("ROLLBACK TO nested"),
+            build_execute_message("p"),
+            SYNC,
+        ],
+    ),
+    (
+        SHOW,
+        [
+            build_bind("s", "p"),
+            (b"C", b"Pp\0"),
+            *build_statement("DECLARE p CURSOR WITH HOLD FOR SELECT 1"),
+            build_execute_message("p"),
+            SYNC,
+        ],
+    ),
+    (INSERT, build_query("DEALLOCATE s; PREPARE s AS TABLE tenants; EXECUTE s")),
+    ("TABLE tenants", [build_bind("s", "p"), *build_statement("FETCH p"), SYNC]),
 ]
 # The answered messages, their replies, the messages that the paused primary gets, and the replies to those.
 INTERRUPTIONS = [
@@ -217,6 +277,22 @@ INTERRUPTIONS = [
             ["08007", last_reply],
         )
         for query, last_reply in [("TABLE tenants", CLOSED), ("TABLE items", "I")]
+    ),
+    *(([build_parse("s", sql), SYNC], ["I"], messages, ["08007", CLOSED]) for sql, messages in AMBIGUOUS_NAMES),
+    # Drivers reuse a name within one request, and use a new name in the next request.
+    (
+        [*build_query("BEGIN"), build_parse("s", "COMMIT"), SYNC],
+        ["BEGIN", "T", "T"],
+        [CLOSE_STATEMENT, build_parse("s", INSERT), *build_named_execution("s"), SYNC],
+        ["40001", "E"],
+    ),
+    ([], [], [build_parse("s", INSERT), SYNC, *build_named_execution("s"), SYNC], ["I", "08007", "I"]),
+    # The failure of SHOW skips BEGIN, so the second INSERT commits.
+    (
+        build_query("BEGIN"),
+        ["BEGIN", "T"],
+        [*build_query(f"{INSERT}; ROLLBACK; SHOW missing; BEGIN"), *build_query(INSERT)],
+        ["08007", "E", "08007", "E"],
     ),
 ]
 

@@ -3,7 +3,16 @@
 namespace sidedb {
 namespace {
 
-// Follows the statements as if all of them had succeeded.
+// What a Parse, Bind, PREPARE or DECLARE has assigned to a name. The lost server may have failed or skipped it, and
+// then the name has kept its earlier text. After a failed message, that server has skipped all others up to the next
+// Sync.
+struct NameDefinition {
+  std::optional<std::string_view> text;  // nullopt if it is unknown
+  std::optional<size_t> sync_count;      // of the Parse or Bind; text holds until the next Sync
+  bool is_ambiguous = true;              // otherwise the name has text or does not exist, also after that Sync
+};
+
+// Follows the statements as if all of them had succeeded, except where a failure could have let more of them commit.
 class RequestAnalyzer {
  public:
   RequestAnalyzer(const SessionProgress& progress, const RestorableSession& session, const PortalStore& portals)
@@ -20,7 +29,9 @@ class RequestAnalyzer {
     bool is_skipping = progress_.is_skipping_until_sync;
     while (const std::optional<FrontendMessage> message = split_message(messages)) {
       if (!is_skipping) add_message(*message, requests_.end_offset - messages.size());
-      if (message->type == FrontendType::kSync) is_skipping = false;
+      if (message->type != FrontendType::kSync) continue;
+      is_skipping = false;
+      ++sync_count_;
     }
     return std::move(requests_);
   }
@@ -29,11 +40,10 @@ class RequestAnalyzer {
   void add_message(FrontendMessage message, uint64_t end_offset) {
     switch (message.type) {
       case FrontendType::kParse:
-        if (const auto parse = decode_parse(message.body)) statement_texts_[parse->statement_name] = parse->sql;
+        if (const auto parse = decode_parse(message.body)) add_parse(parse->statement_name, parse->sql);
         return;
       case FrontendType::kBind:
-        if (BindMessage bind; decode_bind(message.body, bind))
-          portal_texts_[bind.portal_name] = find_statement_text(bind.statement_name);
+        if (BindMessage bind; decode_bind(message.body, bind)) add_bind(bind.portal_name, bind.statement_name);
         return;
       case FrontendType::kExecute:
         if (const auto execute = decode_execute(message.body)) add_execution(execute->portal_name);
@@ -48,20 +58,48 @@ class RequestAnalyzer {
       default:
         return;
     }
+    if (message.type != FrontendType::kExecute && has_skippable_begin_) may_be_outside_block_ = true;
     // The message may have committed the statements that were answered before the loss.
     if (progress_.transaction == ClientTransaction::kImplicit) add_unknown_statement();
   }
 
-  std::optional<std::string_view> find_statement_text(std::string_view name) const {
-    if (const auto text = statement_texts_.find(name); text != statement_texts_.end()) return text->second;
+  NameDefinition get_statement_definition(std::string_view name) const {
+    if (const auto entry = statement_definitions_.find(name); entry != statement_definitions_.end())
+      return entry->second;
     const Result<const WireStatementPointer*> statement = portals_.get_statement(name);
-    return statement ? std::optional(session_.get_statement_text(***statement)) : std::nullopt;
+    return {.text = statement ? std::optional(session_.get_statement_text(***statement)) : std::nullopt,
+            .is_ambiguous = false};
+  }
+
+  bool is_ambiguous_now(const NameDefinition& definition) const {
+    return definition.is_ambiguous && definition.sync_count != sync_count_;
+  }
+
+  void add_parse(std::string_view name, std::string_view sql) {
+    ++parse_count_;
+    const NameDefinition previous = get_statement_definition(name);
+    // The lost server may have had an unnamed statement that it has not reported.
+    const bool is_ambiguous = name.empty() || previous.is_ambiguous || previous.text.value_or(sql) != sql;
+    statement_definitions_[std::string(name)] = {sql, sync_count_, is_ambiguous};
+  }
+
+  void add_bind(std::string_view portal_name, std::string_view statement_name) {
+    const NameDefinition statement = get_statement_definition(statement_name);
+    if (is_ambiguous_now(statement)) return add_ambiguous_statement();
+    portal_definitions_[std::string(portal_name)] = {statement.text, sync_count_};
+    if (portal_name.empty() || !statement.text) return;
+    // FETCH can execute a named portal.
+    for (const StatementEffect& effect : session_.list_statement_effects(*statement.text).value_or(StatementEffects()))
+      requests_.changes_session |= effect.changes_session;
   }
 
   void add_execution(std::string_view portal_name) {
-    const auto text = portal_texts_.find(portal_name);
-    if (text == portal_texts_.end()) return progress_.has_bound_command ? add_unknown_statement() : add_effect({});
-    text->second ? add_statements(*text->second) : add_unknown_statement();
+    const auto entry = portal_definitions_.find(portal_name);
+    if (entry == portal_definitions_.end())
+      return progress_.has_bound_command ? add_unknown_statement() : add_effect({});
+    const NameDefinition& portal = entry->second;
+    if (is_ambiguous_now(portal)) return add_ambiguous_statement();
+    portal.text ? add_statements(*portal.text) : add_unknown_statement();
   }
 
   void add_statements(std::string_view sql) {
@@ -72,13 +110,33 @@ class RequestAnalyzer {
 
   void add_unknown_statement() { requests_.has_unrepeatable_statement = requests_.may_have_committed = true; }
 
+  // This ends the session. Otherwise this server could reply for another statement than the lost one has executed.
+  void add_ambiguous_statement() {
+    add_unknown_statement();
+    requests_.changes_session = true;
+  }
+
+  void add_name_effects(const StatementEffect& effect) {
+    if (!effect.prepared_name.empty()) statement_definitions_[effect.prepared_name] = {};
+    if (!effect.declared_name.empty() && portal_definitions_.contains(effect.declared_name))
+      portal_definitions_[effect.declared_name] = {};
+    // effect.changes_session describes the statement that had the name before these requests.
+    if (!effect.executed_name.empty() && statement_definitions_.contains(effect.executed_name))
+      requests_.changes_session = true;
+  }
+
   void add_effect(const StatementEffect& effect) {
+    add_name_effects(effect);
     if (effect.changes_session) requests_.changes_session = true;
     if (!effect.is_repeatable) {
       requests_.has_unrepeatable_statement = true;
-      if (!is_in_block_ || effect.block == BlockEffect::kCommit) requests_.may_have_committed = true;
+      if (!is_in_block_ || may_be_outside_block_ || effect.block == BlockEffect::kCommit)
+        requests_.may_have_committed = true;
     }
+    const bool was_in_block = is_in_block_;
     if (effect.block != BlockEffect::kNone) is_in_block_ = effect.block == BlockEffect::kBegin || effect.is_chained;
+    if (!was_in_block && is_in_block_ && (has_earlier_statement_ || parse_count_ > 1)) has_skippable_begin_ = true;
+    has_earlier_statement_ = true;
   }
 
   const SessionProgress& progress_;
@@ -86,8 +144,13 @@ class RequestAnalyzer {
   const PortalStore& portals_;
   InterruptedRequests requests_;
   bool is_in_block_;
-  std::map<std::string_view, std::string_view> statement_texts_;
-  std::map<std::string_view, std::optional<std::string_view>> portal_texts_;
+  bool has_earlier_statement_ = false;
+  bool has_skippable_begin_ = false;   // the failure of an earlier statement may have skipped a BEGIN
+  bool may_be_outside_block_ = false;  // the request of that BEGIN has ended
+  size_t parse_count_ = 0;
+  size_t sync_count_ = 0;
+  std::map<std::string, NameDefinition, std::less<>> statement_definitions_;
+  std::map<std::string, NameDefinition, std::less<>> portal_definitions_;
 };
 
 }  // namespace

@@ -13,6 +13,10 @@ struct StatementEffect {
   bool is_repeatable = false;    // it affects only the session, so a new server may execute it again
   bool changes_session = false;  // once its transaction commits
   bool clears_failure = false;   // ROLLBACK TO
+  // Each is empty for other commands.
+  std::string prepared_name;  // PREPARE
+  std::string executed_name;  // EXECUTE
+  std::string declared_name;  // DECLARE
 };
 using StatementEffects = std::vector<StatementEffect>;
 

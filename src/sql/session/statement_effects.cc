@@ -40,10 +40,17 @@ StatementEffect get_statement_effect(const ParseNode& statement, std::string_vie
       return {.is_repeatable = true, .changes_session = true};
     case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
-    case PG_QUERY__NODE__NODE_PREPARE_STMT:
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
     case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
       return {.is_repeatable = true};
+    case PG_QUERY__NODE__NODE_PREPARE_STMT:
+      return {.is_repeatable = true, .prepared_name = statement.prepare_stmt->name};
+    case PG_QUERY__NODE__NODE_EXECUTE_STMT:
+      return {.changes_session = may_change_session(sql, catalog, portals),
+              .executed_name = statement.execute_stmt->name};
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+      return {.changes_session = may_change_session(sql, catalog, portals),
+              .declared_name = statement.declare_cursor_stmt->portalname};
     default:
       return {.changes_session = may_change_session(sql, catalog, portals)};
   }
