@@ -17,7 +17,9 @@ using Json = nlohmann::ordered_json;
 std::vector<std::string> list_table_names(const Catalog& catalog, std::span<const MapId> tables) {
   std::vector<std::string> names;
   for (const MapId id : tables) {
-    const std::shared_ptr<const Table> table = catalog.find_table(id);
+    // The map that an index build has loaded belongs to the index's table afterwards.
+    const ShardMap* map = catalog.find_map(id);
+    const std::shared_ptr<const Table> table = catalog.find_table(map != nullptr ? map->table : id);
     names.push_back(table ? table->name : "(dropped)");
   }
   return names;

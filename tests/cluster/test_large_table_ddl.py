@@ -324,3 +324,13 @@ def test_loaders_apply_a_cast_through_a_wider_integer(primary):
 def test_repeatable_read_transaction_reads_a_table_that_it_has_rewritten(primary):
     primary.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE items ALTER code TYPE text")
     assert primary.execute("SELECT code FROM items WHERE id = 1").fetchall() == [("7",)]
+
+
+def test_a_finished_index_build_is_listed_with_its_table(cluster, primary):
+    def list_build_tables():
+        loads = json.loads(cluster.run_command("loads list", "--json").stdout)
+        return {load["label"]: load["tables"] for load in loads if load["label"].startswith("ddl-")}
+
+    earlier_labels = set(list_build_tables())
+    primary.execute("CREATE INDEX items_code ON items (code)")
+    assert [tables for label, tables in list_build_tables().items() if label not in earlier_labels] == [["items"]]
