@@ -110,6 +110,9 @@ def test_an_interrupted_request_is_not_repeated(cluster, connect, method):
     for session, (earlier_request, request, _, _) in zip(sessions, cases, strict=True):
         session.execute(earlier_request)
         session.pgconn.send_query(request.encode())
+    # A switchover would pass a request that has not started to the next primary.
+    observer, query = connect(), "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ 'pg_[s]leep'"
+    wait_until(lambda: read_value(observer, query) == len(cases), "all requests have started")
     replace_primary(cluster, method)
     for session, (_, request, sqlstate, status) in zip(sessions, cases, strict=True):
         assert (read_sqlstates(session), session.info.transaction_status) == ([sqlstate], status), request
