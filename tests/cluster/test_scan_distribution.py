@@ -404,8 +404,14 @@ def test_outputs_spill_and_fragments_obey_the_memory_limit(create_cluster, postg
     query = f"""SELECT sum(n), sum(length(noise)) FROM (SELECT noise, count(*) OVER (PARTITION BY id + 1) AS n
                 FROM (SELECT id, {noise} AS noise FROM sales) s) w"""
     with cluster.connect_scan() as connection:
-        assert connection.execute(query).fetchone() == (ROW_COUNT, ROW_COUNT * 28 * 36)
-        wait_until(lambda: all(read_metric(cluster, "spilled_outputs").values()), "the spilled outputs are dropped")
+
+        def run_query_and_check_spills():
+            """A backup may do the work of a delayed worker, which then has no output."""
+            assert connection.execute(query).fetchone() == (ROW_COUNT, ROW_COUNT * 28 * 36)
+            wait_until_released(cluster)
+            return all(read_metric(cluster, "spilled_outputs").values())
+
+        wait_until(run_query_and_check_spills, "each worker has spilled an output")
         with pytest.raises(errors.OutOfMemory):
             connection.execute("SELECT max(repeat(token::text, 100000)) FROM sales")
     wait_until_released(cluster)
