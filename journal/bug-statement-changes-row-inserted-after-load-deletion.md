@@ -18,7 +18,6 @@ the key at that position, and records a deletion if there was no row. The read l
 
 **Cost.** Each row lock compares one more position. Only a statement that spans such a publish reads from page servers for it.
 
-**Still open.** The new row is still followed if its primary key has changed too, because the statement learns of that change before it locks anything. Testing the
-old key first needs a read inside `find_relocation`, which is synchronous and on the path of each lock; that was not built.
+**Left open** here, and [fixed later](bug-statement-follows-key-change-after-load-deletion.md): the new row was still followed if its primary key had changed too.
 
 **Test.** `tests/cluster/test_rows_deleted_by_loads.py`. The comparison then had no other difference in 354 cases than `40001` and `54000`.

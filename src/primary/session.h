@@ -108,6 +108,7 @@ class Session final : public EngineSession {
   Status write_row(MapId map, std::string_view key, RowPointer row) override;
   void record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) override;
   Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) override;
+  Task<Status> record_deletions_by_loads(MapId map, std::string_view key, Lsn end_lsn) override;
 
   Task<Result<bool>> acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) override;
   bool release_advisory_lock(AdvisoryLock lock) override;

@@ -4,23 +4,6 @@
 #include "runtime/detachable_section.h"
 
 namespace sidedb {
-namespace {
-
-// Records the deletions of key by the loads after snapshot and before newest_lsn, at which key got its newest row.
-Task<Status> record_deletions_by_loads(RowRelocations& relocations, RowAccess& rows, TransactionState& transaction,
-                                       MapState& map, std::string_view key, Lsn snapshot, Lsn newest_lsn) {
-  for (const auto& [table, lsn] : relocations.list_deleting_publishes(snapshot)) {
-    if (table != map.get_id() || lsn >= newest_lsn) continue;
-    const Result<VisibleVersion> version = co_await rows.read_version(transaction, map, key, lsn);
-    // The read lease lacks lsn if the table was locked only after it, as for a cascade.
-    if (version.has_error(ErrorCode::kSnapshotTooOld)) continue;
-    SIDEDB_CO_TRY(version);
-    if (!version->row) relocations.add_relocation(table, key, {std::nullopt, lsn});
-  }
-  co_return Ok{};
-}
-
-}  // namespace
 
 Task<Result<RowPointer>> Session::read_row(MapId map, std::string_view key) {
   return read_row_at(map, key, snapshot_, reads_.get(), find_entered_views());
@@ -143,8 +126,7 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
   if (reads_ && !ignore_snapshot && !state->is_index()) reads_->add_key(*state, key);
   if (state->get_publish_lsn() > snapshot_ && newest.row && !ignore_snapshot &&
       !has_transaction_snapshot(isolation_level_)) [[unlikely]] {
-    SIDEDB_CO_TRY(co_await record_deletions_by_loads(shared_.relocations, loop_.rows, transaction_, *state, key,
-                                                     snapshot_, newest.stamp.visibility));
+    SIDEDB_CO_TRY(co_await record_deletions_by_loads(map, key, newest.stamp.visibility));
   }
   if (!has_transaction_snapshot(isolation_level_) || newest.stamp.is_visible_at(snapshot_)) {
     co_return std::move(newest.row);
@@ -208,6 +190,19 @@ Result<std::optional<RowRelocation>> Session::find_relocation(MapId map, std::st
       shared_.relocations.find_relocation(map, key, lsn ? lsn : snapshot_);
   if (relocation && *relocation) transaction_.observe_lsn((*relocation)->commit_lsn);
   return relocation;
+}
+
+Task<Status> Session::record_deletions_by_loads(MapId map, std::string_view key, Lsn end_lsn) {
+  SIDEDB_CO_ASSIGN(MapState* const state, catalog_.find_map(map));
+  for (const auto& [table, lsn] : shared_.relocations.list_deleting_publishes(snapshot_)) {
+    if (table != map || lsn >= end_lsn) continue;
+    const Result<VisibleVersion> version = co_await loop_.rows.read_version(transaction_, *state, key, lsn);
+    // The read lease lacks lsn if the table was locked only after it, as for a cascade.
+    if (version.has_error(ErrorCode::kSnapshotTooOld)) continue;
+    SIDEDB_CO_TRY(version);
+    if (!version->row) shared_.relocations.add_relocation(table, key, {std::nullopt, lsn});
+  }
+  co_return Ok{};
 }
 
 }  // namespace sidedb

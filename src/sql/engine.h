@@ -170,6 +170,11 @@ class WriteAccess {
   // The first commit that relocated the row that key had at lsn, or at the snapshot if lsn is zero. nullopt is final
   // only while key is locked. With a transaction snapshot there is none, because lock_row() refuses such a row.
   virtual Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) = 0;
+  // Lets find_relocation() report the deletions of key by the loads between the snapshot and end_lsn. lock_row() does
+  // this for the row that it returns.
+  virtual Task<Status> record_deletions_by_loads(MapId /*map*/, std::string_view /*key*/, Lsn /*end_lsn*/) {
+    co_return Ok{};
+  }
   // Whether the open transaction has a write to map, or to one of its keys.
   virtual bool has_written(MapId map) const = 0;
   virtual bool has_written_key(MapId map, std::string_view /*key*/) const { return has_written(map); }

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.backups import SMALL_CLUSTER
 from support.cluster import run_cluster, wait_until
-from support.known_bugs import check_result, mark_known_bug
 from support.loading import run_load, write_csv
 
 # A position without a read lease is collected after the sum of the first two.
@@ -78,12 +77,25 @@ def test_a_new_row_is_skipped_and_an_updated_row_is_followed(
     assert administrator.execute("SELECT * FROM items WHERE id >= 3").fetchall() == [(3, 7)]
 
 
-@mark_known_bug("the statement follows the key change before it learns of the load's deletion")
-def test_a_new_row_is_skipped_after_its_key_has_changed(cluster, administrator):
+@pytest.mark.parametrize("statement", STATEMENTS)
+def test_a_new_row_is_skipped_after_its_key_has_changed(cluster, administrator, statement):
     administrator.execute(SCHEMA)
     load_items(cluster, LOADED_IDS)
-    with ThreadPoolExecutor() as pool, block_at_first_row(cluster, pool, STATEMENTS["delete"]) as rows:
+    with ThreadPoolExecutor() as pool, block_at_first_row(cluster, pool, STATEMENTS[statement]) as rows:
         load_items(cluster, [1, 2], "--mode=replace-table")
         administrator.execute("INSERT INTO items VALUES (3, 7)")
         administrator.execute("UPDATE items SET id = 0 WHERE id = 3")
-    check_result(rows.result(), [(1, 0), (2, 0)])
+        administrator.execute("UPDATE items SET id = -2 WHERE id = 2")
+    assert rows.result() == [(-2, 0), (1, 0)]
+    assert administrator.execute("SELECT * FROM items WHERE id = 0").fetchall() == [(0, 7)]
+
+
+def test_a_row_is_skipped_if_a_load_deletes_it_between_two_key_changes(cluster, administrator):
+    administrator.execute(SCHEMA)
+    load_items(cluster, LOADED_IDS)
+    with ThreadPoolExecutor() as pool, block_at_first_row(cluster, pool, STATEMENTS["delete"]) as rows:
+        administrator.execute("UPDATE items SET id = -3 WHERE id = 3")
+        load_items(cluster, [1, 2], "--mode=replace-table")
+        administrator.execute("INSERT INTO items VALUES (-3, 7)")
+        administrator.execute("UPDATE items SET id = 0 WHERE id = -3")
+    assert rows.result() == [(1, 0), (2, 0)]

@@ -77,6 +77,11 @@ class RowLocker {
         co_return Flow::kContinue;
       }
       SIDEDB_CO_ASSIGN(auto relocation, engine.find_relocation(map, key, last_relocation.commit_lsn));
+      if (relocation && relocation->new_key) [[unlikely]] {
+        // The row that has moved may have been inserted after a load deleted the one that is followed.
+        SIDEDB_CO_TRY(co_await engine.record_deletions_by_loads(map, key, relocation->commit_lsn));
+        SIDEDB_CO_ASSIGN(relocation, engine.find_relocation(map, key, last_relocation.commit_lsn));
+      }
       if (relocation) {
         engine.release_row_locks_after(initial_lock_count);  // a lock on the old key would block its insertion
         if (!relocation->new_key) co_return Flow::kContinue;
