@@ -5,6 +5,7 @@
 #include "sql/executor/candidate_rows.h"
 #include "sql/executor/restart_node.h"
 #include "sql/executor/row_buffer.h"
+#include "sql/executor/statement_admission.h"
 #include "sql/executor/statement_view.h"
 #include "sql/expression/evaluator.h"
 
@@ -42,6 +43,7 @@ class RowLocker {
         consume_row_(consume_row) {}
 
   Task<Result<Flow>> lock_current_row() {
+    release_permit(context_, kLargeReadLimits);
     newer_versions_.clear();
     return lock_and_consume_row(0);
   }

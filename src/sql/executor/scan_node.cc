@@ -23,8 +23,6 @@ constexpr uint64_t kAlternativeEntriesPerRow = 3;
 // The range of the number of entries that are read before a scan without conditions starts.
 constexpr uint64_t kMinimumInitialEntries = 128;
 constexpr uint64_t kMaximumInitialEntries = 4096;
-// Each running scan has a batch in flight and spare capacity in its buffers, which no account includes.
-constexpr AdmissionLimits kLargeReadLimits{.permits_per_loop = 8, .permit_timeout = 1s};
 // With its plan, a queued statement should stay below MemoryAccount::kStepBytes.
 constexpr uint64_t kMaximumUnqueuedBytes = uint64_t{32} << 10;
 

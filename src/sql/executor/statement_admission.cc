@@ -15,4 +15,8 @@ Task<Status> admit_statement(ExecutionContext& context, const AdmissionLimits& l
   co_return session.interruption ? Status(*session.interruption) : Ok{};
 }
 
+void release_permit(ExecutionContext& context, const AdmissionLimits& limits) {
+  if (context.node_states.contains(&limits)) context.get_node_state<std::optional<AdmissionTicket>>(&limits).reset();
+}
+
 }  // namespace sidedb

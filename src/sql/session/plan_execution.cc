@@ -6,6 +6,7 @@
 #include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/executor/plan_iterator.h"
+#include "sql/executor/statement_admission.h"
 #include "sql/expression/constant_folding.h"
 #include "sql/offload/large_write.h"
 #include "sql/offload/query_offloader.h"
@@ -176,6 +177,7 @@ class SuspendedQuery final : public PendingResult {
       SIDEDB_CO_TRY(write_checked_row(get_output_values(*plan_, *context_), writer));
       if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
     }
+    release_permit(*context_, kLargeReadLimits);
     result.is_suspended = true;
     co_return result;
   }
