@@ -134,6 +134,18 @@ Task<Status> discard_log_after(LogNodeChannels& channels, const RewindTarget& ta
                        target.position.lsn);
 }
 
+// Until a primary starts, restarted log nodes may not know that the records up to applied_lsn, which page servers have
+// applied, are committed. An earlier catalog would have maps that those servers have dropped.
+Task<Result<CatalogPointer>> read_applied_catalog(const ClusterConfig& cluster, AvailableLog log, Lsn applied_lsn) {
+  if (const Lsn lsn = std::min(applied_lsn, log.end.lsn); lsn > log.committed.lsn) {
+    RpcChannelPool channels;
+    co_return co_await channels.get_channel(get_bulk_address(cluster, log))
+        .call(ReadStoredCatalog{lsn}, kLogScanTimeout);
+  }
+  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
+  co_return co_await reader->read_catalog(log.committed.lsn, kTotalTimeout);
+}
+
 // Requires an active log. Adds its findings and changes to loss.
 Task<Status> recover_lost_shards(const ClusterConfig& cluster, LogNodeChannels& channels, PageServerRewinder& rewinder,
                                  bool may_discard, AcceptedLoss& loss) {
@@ -142,8 +154,8 @@ Task<Status> recover_lost_shards(const ClusterConfig& cluster, LogNodeChannels& 
   SIDEDB_CO_ASSIGN(
       StoredLogSummary summary,
       co_await bulk_channels.get_channel(get_bulk_address(cluster, log)).call(SummarizeStoredLog{}, kRequestTimeout));
-  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
-  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await reader->read_catalog(log.committed.lsn, kTotalTimeout));
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
+                   co_await read_applied_catalog(cluster, log, rewinder.get_latest_position().lsn));
   SIDEDB_CO_ASSIGN(loss.recovery, co_await rewinder.plan_shard_recovery(catalog, summary));
   if (!loss.recovery.target) co_return Ok{};
   const LogPosition position = loss.recovery.target->position;

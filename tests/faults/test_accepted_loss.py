@@ -1,5 +1,6 @@
 """`sidedb log accept-data-loss` with page servers that have stored commits which the surviving log lacks."""
 
+import json
 import shutil
 import signal
 import subprocess
@@ -495,3 +496,25 @@ def test_the_command_fails_while_a_table_stays_unreadable(create_cluster):
     cluster.start_node("page-1")
     result = cluster.run_command("log accept-data-loss", "--force", check=False)
     assert result.returncode == 1 and "stays unreadable" in result.stderr
+
+
+def test_holds_keep_their_positions_through_a_rewind(create_cluster):
+    """No primary runs beside the command, so the log nodes do not know yet that the TRUNCATE is committed."""
+    cluster = start_cluster_without_log_3(create_cluster, "minimum_history_ms=600000")
+    cluster.start_node("log-3")
+    wait_for_recovery(cluster)
+    lsn = json.loads(cluster.run_command("holds create", "--json", "before").stdout)["lsn"]
+    execute(cluster, "UPDATE t SET v = -v; ALTER TABLE t DROP COLUMN note; TRUNCATE u")
+    wait_for_equal_logs(cluster)
+    cluster.kill_node("log-3")
+    execute(cluster, "DELETE FROM t")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    lose_log_majority(cluster, excluded_names=["primary-1"])
+
+    assert "Rewound page servers: page-1, page-2" in cluster.run_command("log accept-data-loss").stdout
+    cluster.start()
+    with cluster.connect_scan() as connection:
+        connection.execute(f"SET sidedb.snapshot_lsn = {lsn}")
+        assert connection.execute("SELECT * FROM t ORDER BY k").fetchall() == [(*row, None) for row in OLD_ROWS]
+        with pytest.raises(psycopg.errors.SnapshotTooOld):
+            connection.execute("SELECT * FROM u")

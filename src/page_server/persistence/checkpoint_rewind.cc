@@ -110,7 +110,12 @@ Result<ServerCheckpoint> rewind_checkpoint(DataDirectory& directory, const Serve
                                            ServerCheckpoint checkpoint, const DiscardLostCommits& request) {
   const Lsn lsn = request.position.lsn;
   checkpoint.catalog_position = lsn;
-  checkpoint.catalog_history = {lsn, request.catalog};
+  const StoredCatalogHistory history = std::exchange(checkpoint.catalog_history, {lsn, request.catalog});
+  // Inexact replicas may also lack rows of the earlier positions, which therefore stay unreadable.
+  for (CatalogHistoryFile file : history.files) {
+    file.positions.end = std::min(file.positions.end, lsn);
+    if (!file.positions.is_empty() && !request.is_inexact) checkpoint.catalog_history.files.push_back(file);
+  }
   rewind_history(checkpoint.history_horizon, checkpoint.history_gaps, lsn);
 
   const std::set<ShardId> kept_shards(request.kept_shards.begin(), request.kept_shards.end());

@@ -158,6 +158,13 @@ Task<Result<Ok>> LogBinding::discard_lost_commits(DiscardLostCommits request) {
   // After the restart the server has only its checkpoint, which nothing else writes before the confirmation.
   SIDEDB_CO_TRY(stop_applying_log());
   if (std::exchange(is_discarding_, true)) co_return make_restart_error();
+  // The rewound checkpoint keeps only the catalogs in files. A failure here costs the holds, but not the recovery.
+  const CatalogHistory& history = store_.get_catalog_history();
+  const LsnRange positions{history.get_begin_lsn(), std::min(request.position.lsn, store_.get_catalog_position())};
+  if (!request.catalog->holds.empty() && !positions.is_empty()) {
+    const Status status = co_await catalog_files_.write_part({positions, history.make_stored_history(positions.end)});
+    if (!status) spdlog::warn("cannot keep the catalogs of held positions: {}", status.get_error());
+  }
   ServerCheckpoint checkpoint = make_checkpoint(store_);
   checkpoint.cluster_id = cluster_id_;
   const ServerViewPointer view = store_.get_view();
