@@ -10,8 +10,8 @@ import pytest
 import tomllib
 from psycopg import errors
 from psycopg.conninfo import make_conninfo
-from support.backups import load_csv
-from support.cluster import run_program, run_psql
+from support.backups import SMALL_CLUSTER, load_csv
+from support.cluster import run_program, run_psql, wait_until
 
 RETRYABLE_EXIT_CODE = 75
 
@@ -74,26 +74,39 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
                 peers[source].sendall(data)
 
 
-def test_export_of_a_table_that_is_truncated_before_its_hold_can_be_retried(cluster, administrator, tmp_path):
-    """The export reads the catalog from the log, and then asks the primary for a hold through a proxy."""
-    administrator.execute("CREATE TABLE exported (id int)")
+def test_export_of_a_table_that_is_truncated_before_its_hold_can_be_retried(create_cluster, tmp_path):
+    """The export reads the catalog from the log, and then asks the primary for a hold through a proxy.
+
+    The cluster has no standby, so every request for a hold passes the proxy and follows a TRUNCATE.
+    """
+    cluster = create_cluster(*SMALL_CLUSTER)
     cluster_text = cluster.cluster_file.read_text()
     (primary,) = (node for node in tomllib.loads(cluster_text)["node"] if node["role"] == "primary")
-    with socketserver.TCPServer(("127.0.0.1", 0), ForwardingHandler) as proxy, ThreadPoolExecutor() as pool:
+    proxy_file = cluster.directory / "proxy.toml"
+
+    def is_hold_refused():
+        """False if a request has timed out, which is retryable too."""
+        arguments = ["--cluster", proxy_file, "--table=exported", f"--to=file://{tmp_path}"]
+        result = run_program(cluster.executable, "export", *arguments, check=False)
+        assert result.returncode == RETRYABLE_EXIT_CODE, result.stderr
+        return "was replaced or dropped" in result.stderr
+
+    with (
+        cluster.connect_primary() as administrator,
+        socketserver.TCPServer(("127.0.0.1", 0), ForwardingHandler) as proxy,
+        ThreadPoolExecutor() as pool,
+    ):
+        administrator.execute("CREATE TABLE exported (id int)")
         proxy.target_address = (primary["host"], primary["port"])
         proxy.prepare_connection = lambda: administrator.execute("TRUNCATE exported")
-        proxy_file = cluster.directory / "proxy.toml"
         proxy_file.write_text(
             cluster_text.replace(f"port = {primary['port']}\n", f"port = {proxy.server_address[1]}\n")
         )
-        arguments = ["--table=exported", f"--to=file://{tmp_path}"]
         pool.submit(proxy.serve_forever)
         try:
-            result = run_program(cluster.executable, "export", "--cluster", proxy_file, *arguments, check=False)
+            wait_until(is_hold_refused, "the primary refuses the hold")
         finally:
             proxy.shutdown()
-    # If the proxy is slower than the request's timeout, the export may reach the primary before the TRUNCATE.
-    assert result.returncode in (0, RETRYABLE_EXIT_CODE), result.stderr
 
 
 @pytest.mark.parametrize("column_type", ["bigint", "numeric"])
