@@ -1,6 +1,7 @@
 """`sidedb settings`: values that change while the nodes run, and the replica count of a table."""
 
 import json
+import time
 
 import pytest
 from cluster.test_failover_sessions import replace_primary
@@ -8,7 +9,9 @@ from cluster.test_log_membership import run_bookings
 from cluster.test_membership import assert_scan_finds_price, create_rates, load_rates
 from faults.test_client_partitions import try_connect
 from psycopg import errors
+from support.backups import SMALL_CLUSTER
 from support.cluster import run_cluster, wait_until
+from support.known_bugs import check_result, mark_known_bug
 
 
 @pytest.fixture(scope="module")
@@ -133,3 +136,21 @@ def test_the_first_statement_after_a_restart_has_the_logged_value(create_cluster
         with wait_until(lambda: try_connect(cluster.primary_url), "the primary accepts SQL") as connection:
             connection.execute("DROP TABLE IF EXISTS ports; CREATE TABLE ports (id int PRIMARY KEY)")
         assert run_settings(cluster, "get", "--table=ports", "replica_count")["replica_count"] == replica_count
+
+
+@mark_known_bug("a page server reads flush_interval_ms only when an interval ends")
+def test_a_shorter_flush_interval_applies_before_the_previous_one_ends(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER, settings=["flush_interval_ms=3600000"])
+    # By then, the first interval has begun and the flush at the server's start has ended.
+    wait_until(lambda: cluster.get_node("page-1")["state"] == "up", "the page server has caught up")
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE unflushed (id int PRIMARY KEY)")
+        primary.execute("INSERT INTO unflushed VALUES (1)")
+    run_settings(cluster, "set", "flush_interval_ms=100")
+    deadline = time.monotonic() + 3
+
+    def is_flushed():
+        return cluster.get_node("page-1")["metrics"].get("stored_bytes", 0) > 0
+
+    wait_until(lambda: is_flushed() or time.monotonic() > deadline, "the row is flushed or 30 intervals have passed")
+    check_result(is_flushed(), True)

@@ -9,7 +9,7 @@ from support.backups import SMALL_CLUSTER, load_csv
 from support.cluster import run_cluster, run_program, wait_until
 from support.known_bugs import check_exit_code, check_result, mark_known_bug
 from support.loading import read_since_option
-from support.sql_results import run_simple_query
+from support.sql_results import run_prepared_statement, run_simple_query
 
 
 @pytest.fixture(scope="module")
@@ -158,3 +158,53 @@ def test_outer_join_with_a_subquery_or_a_failing_operand_is_hashed(primary, scan
 def test_grouping_with_very_wide_maximums_spills(scan):
     groups = "SELECT max(lpad(i::text, 48000)) AS v FROM generate_series(1, 5000) i GROUP BY i"
     assert scan.execute(f"SELECT count(*) FROM ({groups}) g WHERE length(v) > 0").fetchone() == (5000,)
+
+
+@mark_known_bug("a write to a temporary table makes the commit validate the reads", errors.SerializationFailure)
+def test_serializable_read_only_transaction_commits_after_writing_a_temporary_table(cluster, primary):
+    with cluster.connect_primary() as reader:
+        reader.execute("CREATE TEMPORARY TABLE selection (value int)")
+        reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; INSERT INTO selection SELECT value FROM cells")
+        primary.execute("UPDATE cells SET value = 11")
+        reader.execute("COMMIT")
+
+
+@mark_known_bug("the concatenation with an oid is not known to be immutable", errors.InvalidObjectDefinition)
+def test_index_has_the_concatenation_of_text_and_an_oid(primary):
+    primary.execute("CREATE INDEX ON cells (('#' || value::oid))")
+
+
+@mark_known_bug("Describe does not check the statement that EXECUTE names")
+def test_describe_of_a_prepared_execute_reports_changed_result_columns(primary):
+    primary.execute("PREPARE read_cells AS TABLE cells")
+    primary.pgconn.prepare(b"outdated", b"EXECUTE read_cells")
+    primary.execute("ALTER TABLE cells ADD note text")
+    check_result(primary.pgconn.describe_prepared(b"outdated").error_field(ord("C")), b"0A000")
+
+
+@mark_known_bug("ownership allows REFRESH regardless of the owner's privileges")
+def test_owner_cannot_refresh_after_revoking_its_maintain_privilege(primary):
+    primary.execute("""CREATE ROLE view_owner; CREATE MATERIALIZED VIEW constants AS SELECT 1 AS id;
+        ALTER MATERIALIZED VIEW constants OWNER TO view_owner""")
+    primary.execute("SET ROLE view_owner; REVOKE MAINTAIN ON constants FROM view_owner")
+    outcome = run_simple_query(primary, "REFRESH MATERIALIZED VIEW constants")
+    assert outcome.sqlstate in (None, "42501"), outcome.message
+    check_result(outcome.sqlstate, "42501")
+
+
+@mark_known_bug("the prepared statement has no parameters, so Bind fails")
+def test_materialized_view_with_a_parameter_is_named_as_unsupported(primary):
+    outcome = run_prepared_statement(primary, "CREATE MATERIALIZED VIEW parameterized AS SELECT $1::int", ["1"])
+    assert outcome.sqlstate in ("08P01", "0A000"), outcome.message
+    check_result(outcome.sqlstate, "0A000")
+
+
+@mark_known_bug("the statement fails without waiting for the table lock", errors.InvalidColumnReference)
+def test_on_conflict_waits_for_an_uncommitted_unique_index(cluster, primary):
+    primary.execute("UPDATE cells SET value = id")
+    primary.execute("BEGIN; CREATE UNIQUE INDEX ON cells (value)")
+    with cluster.connect_primary() as writer:
+        writer.execute("SET lock_timeout = 100")
+        with pytest.raises(errors.LockNotAvailable):
+            writer.execute("INSERT INTO cells VALUES (4, 1) ON CONFLICT (value) DO NOTHING")
+    primary.execute("ROLLBACK")
