@@ -164,7 +164,9 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 
 Each of these files records who found a bug, its cause, the fix or the failed attempts, and its test.
 
+- [`accept-data-loss` reported an intact table as lost](bug-accepted-loss-reports-intact-table.md)
 - [Commits that `accept-data-loss` gave up came back with their node](bug-accepted-loss-returns.md)
+- [Tests of accepted losses had margins of 0.5 and 2 s](bug-accepted-loss-tests-have-short-margins.md)
 - [An added node exited if it started before the log](bug-added-node-exits.md)
 - [`node add --dir` ignored the cluster's port range](bug-added-node-ports.md)
 - [Advisory locks were outside the memory budget](bug-advisory-lock-memory.md)
@@ -182,11 +184,13 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A burst of large reads exhausted the primary's memory](bug-burst-of-large-reads.md)
 - [A cached plan kept calling a function that another had hidden](bug-cached-plan-calls-hidden-function.md)
 - [A cancel request was lost while its session waited for a primary](bug-cancel-is-lost-during-failover.md)
+- [Cancel requests with wrong keys exhausted a gateway's descriptors](bug-cancel-requests-exhaust-gateway-descriptors.md)
 - [A cancel request through another gateway was lost while its session waited for a primary](bug-cancel-through-another-gateway.md)
 - [A canceled unique index kept rejecting rows](bug-canceled-index-rejects-rows.md)
 - [All cascades and checks ran before any AFTER trigger](bug-cascades-run-before-all-triggers.md)
 - [Idle sessions kept whole copies of the catalog](bug-catalog-versions-of-idle-sessions.md)
 - [postgres.js never prepared an outdated statement again](bug-changed-result-after-bind.md)
+- [Defining a CHECK that calls a routine read freed memory](bug-check-reads-freed-routine.md)
 - [A CHECK ignored REVOKE EXECUTE, and the role of a cascade](bug-check-runs-with-wrong-privileges.md)
 - [A change of a column's collation kept its expression indexes](bug-collation-change-keeps-expression-index.md)
 - [ALTER COLUMN TYPE used the wrong context](bug-column-type-changes.md)
@@ -194,6 +198,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A transaction committed after its client had received 25P04](bug-commit-after-transaction-timeout.md)
 - [`--since TIMESTAMP` overwrote later commits](bug-commit-time-before-validation.md)
 - [The primary missed a commit that a scan had returned](bug-commit-visible-to-scans-first.md)
+- [A committed pipeline was reported as rolled back](bug-committed-pipeline-reported-as-rolled-back.md)
 - [Each session kept its own compiled functions](bug-compiled-functions-of-each-session.md)
 - [An index or generated column refused text || integer](bug-concatenation-is-never-immutable.md)
 - [DROP INDEX CONCURRENTLY never ended beside overlapping transactions](bug-concurrent-index-drop-never-ends.md)
@@ -288,13 +293,16 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A node whose disk hung was shown as `up`](bug-hung-disk-shown-as-up.md)
 - [An uncommitted large `INSERT` blocked the other loads of its table](bug-idle-large-write-reserves-table.md)
 - [128 idle large writes made every load fail](bug-idle-large-writes-exhaust-loads.md)
+- [Idle cursors and lock waiters delayed other reads](bug-idle-statements-keep-read-permits.md)
 - [An idle transaction kept every later version](bug-idle-transaction-keeps-all-history.md)
 - [Scan workers that still answered probes failed or blocked distributed queries](bug-impaired-scan-workers.md)
 - [A log record could leave a table without the map of an index](bug-index-both-pending-and-used.md)
+- [`loads list` showed the table of a finished index build as "(dropped)"](bug-index-build-listed-as-dropped.md)
 - [An online index build beside TRUNCATE reported an internal id](bug-index-build-of-dropped-rows.md)
 - [CREATE INDEX beside a join of its table ended the primary](bug-index-created-during-planning.md)
 - [A repeated `accept-data-loss --force` omitted its warning](bug-interrupted-force-warning.md)
 - [After `08007`, a session lacked the changes of its functions](bug-interrupted-routine-changes-session.md)
+- [A test of interrupted requests did not wait until they had started](bug-interruption-test-races-with-the-switchover.md)
 - [COPY and loads ignored the fields of an interval column](bug-interval-fields-in-input.md)
 - [DDL of a large table ignored IntervalStyle](bug-interval-style-in-large-ddl.md)
 - [A primary that reached only the log nodes kept its role](bug-isolated-primary.md)
@@ -437,6 +445,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [After a switchover, cached statements failed for the rest of the connection](bug-resumption-drops-prepared-statements.md)
 - [A failover let the log exceed `log_retention_limit_bytes`](bug-retention-limit-after-failover.md)
 - [A revert brought back the rows of a load that had been reverted](bug-revert-restores-reverted-rows.md)
+- [A rewind of the page servers made every hold unreadable](bug-rewind-discards-held-catalogs.md)
 - [Rollbacks to savepoints delayed the detection of unrelated deadlocks](bug-rollbacks-delay-deadlock-detection.md)
 - [A rolled-back log directory lost acknowledged commits](bug-rolled-back-log-directory.md)
 - [A rolled back restart advanced its sequence](bug-rolled-back-sequence-restart.md)
@@ -491,6 +500,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [One late answer of a loader stopped a build for 25 s](bug-slow-loader-loses-map-output.md)
 - [Slow log disks prevented elections and recovery](bug-slow-log-syncs.md)
 - [Volume snapshots across a load restored an unreadable table](bug-snapshots-across-load.md)
+- [The test of spilled outputs needed every worker in its one query](bug-spill-test-needs-every-worker-at-once.md)
 - [A STABLE trigger of a cascade saw its statement's writes](bug-stable-trigger-of-cascade-sees-writes.md)
 - [Stale index entries failed a one-row query](bug-stale-entries-exceed-row-budget.md)
 - [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
@@ -498,6 +508,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
 - [A statement changed a new row at a key that a load had deleted](bug-statement-changes-row-inserted-after-load-deletion.md)
 - [A statement failed instead of waiting for the migration that it needed](bug-statement-fails-before-uncommitted-ddl.md)
+- [A statement followed a new row's key change after a load had deleted its own row](bug-statement-follows-key-change-after-load-deletion.md)
 - [Comments and strings hid tokens from the estimate of parsing memory](bug-statement-size-estimate.md)
 - [`status` reported a missing replica just after a page server was added](bug-status-misses-new-page-server.md)
 - [`status` showed no process for a node that restarted in place](bug-status-misses-restarting-process.md)

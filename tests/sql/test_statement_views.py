@@ -151,3 +151,12 @@ def test_repeatable_read_cannot_reuse_a_key_that_its_snapshot_has(cluster, state
         deleter.execute("DELETE FROM reused WHERE id = 2")
         with pytest.raises(errors.SerializationFailure):
             session.execute(statement)
+
+
+def test_check_constraint_calls_a_routine(administrator):
+    """AddressSanitizer reports it if the definition of the check reads a routine that it has freed."""
+    administrator.execute("""
+        CREATE FUNCTION is_positive(value int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN value > 0; END';
+        CREATE TABLE checked (id int PRIMARY KEY CHECK (is_positive(id)))""")
+    with pytest.raises(errors.CheckViolation):
+        administrator.execute("INSERT INTO checked VALUES (0)")

@@ -107,7 +107,8 @@ Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
   SIDEDB_ASSIGN(const std::string text, format_expression(*node.raw_expr));
   SIDEDB_ASSIGN(check.expression, map_column_names(text, [](std::string_view name) { return std::string(name); }));
   SIDEDB_ASSIGN(check.expression, qualify_names_with_oids(context.get_session(), *definition, check.expression));
-  SIDEDB_ASSIGN(const auto stored_condition, RowExpressions(definition).bind_check(*catalog, check));
+  RowExpressions stored_expressions(definition);  // its plan owns the routines that stored_condition calls
+  SIDEDB_ASSIGN(const auto stored_condition, stored_expressions.bind_check(*catalog, check));
   SIDEDB_TRY(check_independent_of_time_zone(*condition, *stored_condition));
   SIDEDB_ASSIGN(check.expression, replace_names_by_oids(context.get_session(), *definition, check.expression));
   auto slots = expressions.get_reference().column_slots;
