@@ -2,6 +2,31 @@
 
 The authors of these checks wrote none of the code that they checked. All ran on one heavily loaded 32-core machine.
 
+## Repairs of tests that could fail by chance
+
+A second model reader read each of these changes since 43b5bc65. The verdicts come from reading; no defect was injected to confirm them.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| f8dddd24 | The night's timeline | Stricter: it provokes slow transactions and requires two causes. It skips if the refresh ends before the pause |
+| 3caca318 | The README's examples | Weaker: `cluster up` gets `--base-port`. Only a test that needs root still covers the automatic ports |
+| 3caca318 | Prometheus | As strict |
+| 4a3dd182 | `pause_process` | As strict; `pause_node` now waits for every thread |
+| 05488a4e | An LSN between the last commits | Stricter: the order is certain. It reads the metric `end_lsn`, which has the source of `sidedb_current_lsn()` |
+| 9b1f7227 | Endless distributed queries | As strict |
+| 05b106bb | Calls with quadratic cost | As strict |
+| 05b106bb | The timeout of planning 300 joins | Weaker: a late interrupt used to fail at 256 MiB, and now has 4 GiB. Ignoring the timeout still fails: planning then ended with `54001` at 2.6 GiB |
+| 05b106bb | The row executor beside other sessions | Weaker: one good attempt suffices, so it misses a worker that blocks or loses a cancel only sometimes |
+| 8412475c | A lost output | As strict |
+| f8e21f48 | Unconfirmed replies | As strict |
+| c29a3736 | Checkpoints before an accepted loss | As strict |
+| c29a3736 | History without a log majority | **Weaker:** the horizon must stop within 12 s, no longer within the default history of 5 s. The code stops it after 3 s |
+| 6e03d33b | An interrupted request | As strict; it no longer meets a request that has not started |
+| db466daf | Spilled outputs | Slightly weaker: each worker must spill in some run of the query, not all in the first. Every answer is checked |
+
+The same reader ran ten sequences of drains, removals and replacements of standbys and former primaries on real processes, with switchovers, kills and restarts.
+The [check for a last candidate](bug-drain-leaves-no-candidate.md) refused none of them. The race that it guards against was not provoked.
+
 ## Large statements, routines, reverts, exports and restores under faults
 
 A model tester added the ledger to the history checker ([design](ledger-checker.md)), and later wrote the fixes of findings 1 and 3, which have had no second review. **The last commit checked is b0a803fd.**
