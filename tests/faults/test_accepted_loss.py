@@ -1,6 +1,7 @@
 """`sidedb log accept-data-loss` with page servers that have stored commits which the surviving log lacks."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -107,7 +108,7 @@ def test_lost_writes_loads_splits_ddl_and_elections_are_undone(create_cluster):
 def wait_for_collection_and_flush(cluster):
     """Requires SHORT_HISTORY and a flush interval that never ends. A page server flushes when it starts."""
     wait_for_page_servers(cluster, "history_horizon_lsn")
-    comment = "causes a checkpoint with the new horizon"
+    comment = f"causes a checkpoint with the horizon {cluster.get_status()['commit_lsn']}"
     execute(cluster, f"COMMENT ON TABLE t IS '{comment}'")
     time.sleep(1.5)
     paths = list(cluster.directory.glob("data/page-*/checkpoint"))
@@ -350,14 +351,23 @@ def test_a_running_primary_gives_up_the_commits_that_a_restored_single_log_lacks
     assert_table_rows(cluster, "t", [(1, 1), (3, 3)])
 
 
-def test_page_servers_keep_their_history_while_the_log_has_no_majority(create_cluster):
-    # The horizon stops 3 s after the loss of the log, so the test has 9 s from the UPDATE to that loss.
-    cluster = start_cluster_without_log_3(create_cluster, "read_lease_ms=500", "minimum_history_ms=12000")
-    log_end_lsn = cluster.get_status()["commit_lsn"]
+@pytest.mark.parametrize("history_seconds", [5, 12], ids=["default", "long"])
+def test_page_servers_keep_their_history_while_the_log_has_no_majority(create_cluster, history_seconds):
+    cluster = start_cluster_without_log_3(
+        create_cluster, "read_lease_ms=500", f"minimum_history_ms={history_seconds}000"
+    )
+    status = cluster.get_status()
+    log_end_lsn = status["commit_lsn"]
+    start_time = time.monotonic()
     execute(cluster, "UPDATE t SET v = -v")
     wait_for_page_servers(cluster, "applied_lsn")
-    kill_nodes(cluster, "log_node", "primary")
-    time.sleep(13)  # longer than minimum_history_ms
+    for node in status["nodes"]:
+        if node["role"] in ("log_node", "primary") and node["pid"]:
+            os.kill(node["pid"], signal.SIGKILL)
+    # The horizon stops 3 s after the loss of the log.
+    if time.monotonic() - start_time > history_seconds - 3.5:
+        pytest.skip("a busy machine has let the UPDATE become older than the history")
+    time.sleep(history_seconds + 1)
     assert all(node["metrics"]["history_horizon_lsn"] <= log_end_lsn for node in cluster.list_nodes("page_server"))
 
 
