@@ -50,7 +50,7 @@ Transactions alone take 16 cores in the nodes, besides the client's. So bulk wor
 | | 150 | The charge | **Ratio 3.87** (25 over 6.5 ms), of commits 1.47; 95,000 refreshed and 15 million scanned rows/s |
 
 In the last, the slowest 1% waited 46 ms in the client's queue and 9 ms in the primary, while the sessions were 45 to 54% idle. So the client probably lacked CPU time or was
-saturated, which the primary cannot see. Nothing reserves cores for a client on the same machine.
+saturated, which the primary cannot see. Nothing reserves cores for a client on the same machine. [Later nights](interactive-night.md) did not confirm that guess.
 
 ### Two nights on contended hosts
 
@@ -59,7 +59,7 @@ The first lost 6 to 9 cores, could hardly keep 30,000/s without any bulk work, a
 
 Its ratio was 164 (1,238 over 7.5 ms), and that of commits 2.5. It refreshed 65,000 rows/s and scanned 16 million. The first backlog of 300 ms began in the idle period, at 7.8 stolen cores.
 The longest lasted over 20 s, with the CPU limit at its floor throughout, and with waits for the log of up to 181 ms. So the backlog was detected, and bulk work did not cause most of it.
-But **scans used 1.1 to 2.2 cores under a limit of 0.5** in four of the backlogs' seconds, two of them just after the analysts' start. That excess is not traced.
+But **scans used 1.1 to 2.2 cores under a limit of 0.5** in four of the backlogs' seconds, two of them just after the analysts' start. [A later trace](interactive-night.md#scans-above-the-minimum-limit) explains that excess.
 
 ## Result
 
@@ -88,3 +88,23 @@ commit's range.** An interactive night of 2cf5c4a7 reached its timeout of 180 s 
 - The build took 3.3 to 9.9 s, at 158 to 296 MB/s of the disk's budget, and 11 to 18 of its threads were in a disk request or waited for one. It needs about 450 MB/s.
 - The one night with 18 allowed cores reached 459,000 rows/s, at a ratio of 2.02. The next thing to try is to withhold the scans' tokens while a load's threads wait for a core,
   measured by the kernel's run-queue time instead of by time off a core.
+
+## What the bug fixes since 1cbd6cfc cost
+
+About 100 commits changed how sessions are charged, how page servers read versions, and when a fragment gets a backup. The two commits alternated on one 32-core host, 1cbd6cfc first, with the settings of the nights above.
+Every row was checked, and nothing failed. **No figure shows a regression:** each median of 43b5bc65 lies within the range of 1cbd6cfc, or is better.
+
+| | 1cbd6cfc | 43b5bc65 |
+| --- | --- | --- |
+| Stolen cores | 0.17, 0.53, 0.08 | 0.15, 0.06, 0.34 |
+| Ratio | 1.68, **2.28**, 1.69 | 1.56, 1.64, 1.89 |
+| Idle p99, ms | 2.98, 3.19, 2.95 | 3.34, 2.88, 3.08 |
+| Refresh, thousand rows/s | 280, 261, 348 | 345, 300, 233 |
+| The same with merges | 90, 93, 106 | 147, 108, 94 |
+| Scans, million rows/s | 74, 74, 95 | 83, 87, 82 |
+| Slowest query, s | 29, 40, 32 | 29, 39, 36 |
+| The primary's CPU time for an idle booking, µs | 154, 161, 155 | 157, 154, 161 |
+| The same with log nodes and page servers | 305, 316, 301 | 306, 299, 312 |
+
+The ratio follows the stolen cores more than the commit. Bulk rates differ by a third between nights, so a smaller loss would not show.
+The refresh is still limited as described above: in the map phases, loads used 1.6 to 2.2 cores beside 3.5 to 4.2 for scans, on 11 to 14 allowed cores.

@@ -33,7 +33,8 @@ and reverts by default. The figures below that name commits between 405b6710 and
 
 ## The night
 
-**The test scale meets four of its five targets, in one pair of nights. One machine misses the refresh, and interactive clients still break the promise.**
+**One machine misses the refresh. Interactive clients break the promise near the primary's capacity and on contended hosts, and on a slow network they block the publish.**
+The fixes from 1cbd6cfc to 43b5bc65 [cost nothing measurable](latency-target.md#what-the-bug-fixes-since-1cbd6cfc-cost).
 
 | | 405b6710 | Required | Goal | Measured |
 | --- | --- | --- | --- | --- |
@@ -42,16 +43,19 @@ and reverts by default. The figures below that name commits between 405b6710 and
 | The map's tail, s | 15, 11 | 4 | 2 | Under 1 |
 | Scans, billion rows/s | 0.91 | 0.86 | 1.4 | 1.08, but 0.62 during the refreshes |
 | Slowest query, s | 58 | 50 | 25 | **83** |
-| [One machine](latency-target.md), pipelined, 2cf5c4a7: ratio | 1.27-2.70 | 2 in five of five | 1.25 | 1.54-1.78 in **four** of four |
-| Refresh, million rows/s | 0.13-0.27 | 0.55 | 1.05 | **0.22-0.34** |
-| Scans, million rows/s | 17-42 | 60 | 120 | 90-96 |
-| Interactive: ratio; refresh; scans | 16; 0.08; 7 | 2; 0.2; 20 | 1.5; 0.5; 60 | **No night finished on a quiet host.** A prototype had 3.87; 0.095; 15. A contended host had 164 |
+| [One machine](latency-target.md), pipelined, 43b5bc65 and 7f81e62a: ratio | 1.27-2.70 | 2 in five of five | 1.25 | 1.56-1.89 in **four** of four |
+| Refresh, million rows/s | 0.13-0.27 | 0.55 | 1.05 | **0.23-0.36**: loads get 2 of the bulk cores in the map phase, and scans 4 |
+| Scans, million rows/s | 17-42 | 60 | 120 | 77-87 |
+| [Interactive](interactive-night.md), 30,000/s, the same commits: ratio | 16 | 2 in three of three | 1.5 | **2.01, and 27** with 0.9 stolen cores: the SQL loops are 80% busy without bulk work. 1.63 with 12 loops |
+| Refresh; scans, million rows/s | 0.08; 7 | 0.2; 20 | 0.5; 60 | **0.07-0.08**; 20-25: the latency target leaves bulk work under 3 cores |
+| Interactive, 15,000/s: ratio | | 2 | | 1.50 and 1.79; **2.79** with 0.8 stolen cores |
+| Interactive, 13 contended machines: ratio | | 2 | | **No publish with default settings.** With `publish_long_hold_ms`: 1.46, **4.88** and 1.81 at 2,000/s, and **15** at 5,000/s |
 
 The test scale's nights ran on the same machines. The final check of 857a0562's night ran, but its verdict was not saved. The one-machine figures of 405b6710 are from another host.
 A build with nothing beside it became **slower**, from 7-8 s to 10-12 s for 100 million rows; that is not traced.
 
-Next: trace that build, and the first pass of query 5, which is the slowest query. On one machine, withhold the scans' tokens while a load's threads wait for a core.
-Then [the moves of shards during a night](bulk-scheduling.md#next-steps), and [cheaper scans and refreshes](night-scan-reads.md).
+Next: scale a publish's hold with the transactions' unloaded duration, and repeat the interactive nights on quiet machines with a fast network. Then trace the first pass of query 5, which is the slowest query.
+On one machine, withhold the scans' tokens while a load's threads wait for a core. Then [the moves of shards during a night](bulk-scheduling.md#next-steps), and [cheaper scans and refreshes](night-scan-reads.md).
 
 ### The cost of scans and refreshes
 
