@@ -3,7 +3,7 @@
 **Problem.** With 30,000 interactive transactions/s on one machine, no night of the product had finished, and [a prototype](latency-target.md#interactive-clients) had a ratio of 3.87.
 
 **Question for separate machines.** Does the promised ratio of 2 hold when the client, the primary and bulk work have machines of their own? A second question was whether the test scale's final check passes on this code;
-[the time table](night-time-table.md) answers it.
+[the time table](night-time-table.md#the-same-night-with-d0d147cb) answers it.
 
 **Result.** The promise held in five of the ten nights that have a ratio. Four of the five misses coincide with CPU time that a host withheld, and the other is a ratio of 2.01. The governor was not changed.
 Separate machines showed a worse problem: **with default settings, the refresh was never published.** [Benchmarks](../docs/benchmarks.md#interactive-clients) has each night's figures.

@@ -49,6 +49,37 @@ The two nights ran one after the other on the same machines. **It is one pair,**
 
 The slower build of a load that runs alone is **not traced**. Its loaders took no more CPU time.
 
+## The same night with d0d147cb
+
+**Question.** Does the final check pass at this size after the bug fixes, and where does the time go now? This is **one night on other machines**, so it is no paired comparison with the table above. It cost 27 core-hours.
+The primary, the client and the log nodes got the machines that had lost the least CPU time in a probe.
+
+| | d0d147cb |
+| --- | --- |
+| Answers | **All checked, every row included; none wrong.** No transaction, query or load failed |
+| **The refreshes, s** | **27, 39** |
+| Their limit, s: the loaders' CPU time on half of the worker cores | 19, 16, from 754 and 647 core-seconds |
+| Map: half, 90% and all worker hosts finished, s | 8.2, 8.6, 8.6; 7.2, 7.6, 7.6 |
+| Worker hosts until that 90% | Loaders 66-67%, scans 21-23%, tunnel and kernel 7%, stolen 2-3%, idle 2-3%; disk busy 3-5% |
+| Build: half, 90% and all page servers had their bytes, s | 10, 16, 17; 9, 11, **29** |
+| Worker hosts until that 90% | Loaders 23-29%, scans 20-24%, tunnel and kernel 14-17%, stolen 4-7%, idle 29-33% |
+| Page hosts then | SideDB 28-30%, tunnel and kernel 24-29%, stolen 7-10%, idle 36%; disk busy 36-37%; 2.0-2.9 GB/s written |
+| Why the last was last | Slower machines, with equal bytes. Two lost 37% and 40% of their CPU time in the first build. One lost 44% in the second, and wrote 101 MB/s, against 250-350 |
+| Plan, seal and publish, s | 1.8, 2.5 |
+| Merges once the old queries had ended | 95 s for 35 GB; page hosts 40% idle |
+| Scans, billion rows/s; the median and the slowest query, s | 1.71; 9 and **66** |
+| Transactions, p50 / p99, ms: idle before; loaded; idle after | 12.6 / 121; 12.3 / 47; 17.2 / 257 |
+| The median second's p99, ms: idle; loaded | 32; 28 |
+| Commit p99, ms: idle before; loaded; idle after | 29; 18; 50 |
+| The slowest 1% waited for, ms | Page reads 15, the log 8, the client's queue 7 |
+| Stolen while loaded: the primary; the client; log nodes; the worst page and worker host | 4%; 11%; 3-22%; 33% and 10% |
+| The build of 100 million rows with nothing beside it, after the first, s | 6.4-8.3 |
+
+- **The ratio of 0.39 means nothing.** Each idle period had a backlog in the client, in seconds in which a machine that serves transactions lost 2 to 3.5 cores.
+- **The second refresh misses twice its limit, by the build's tail of 18 s.** Every replica must be durable before the publish, and no upload moves away from a slow server. Without that tail it would have taken 21 s.
+- **The slowest query still misses 50 s.** It lasted as long as the two refreshes together, in which scans had under a quarter of the worker hosts. Which query it was is not recorded.
+- The slower build of a load that runs alone did not recur.
+
 ## Earlier nights of this layout
 
 Each ran on other machines, and was stopped before its merges had ended. Their idle p99 was 90-1,000 ms, with 16-24% of the primary's CPU time stolen. They have no ratio and no final check.

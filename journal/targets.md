@@ -33,16 +33,16 @@ and reverts by default. The figures below that name commits between 405b6710 and
 
 ## The night
 
-**One machine misses the refresh. Interactive clients break the promise near the primary's capacity and on contended hosts, and on a slow network they block the publish.**
+**The test scale misses the slowest query, and one machine the refresh. Interactive clients break the promise near the primary's capacity and on contended hosts, and on a slow network they block the publish.**
 The fixes from 1cbd6cfc to 43b5bc65 [cost nothing measurable](latency-target.md#what-the-bug-fixes-since-1cbd6cfc-cost).
 
 | | 405b6710 | Required | Goal | Measured |
 | --- | --- | --- | --- | --- |
-| [Test scale](night-time-table.md), 857a0562: ratio | 1.31 | 1.5 | 1.25 | 1.37; of commits 1.76, where 405b6710 had 1.30 |
-| The refreshes, s; their limit is 20-23 | 112, 84 | 40 | 25 | 32, 33 |
+| [Test scale](night-time-table.md#the-same-night-with-d0d147cb), one night of d0d147cb: ratio | 1.31 | 1.5 | 1.25 | **None:** both idle periods were disturbed. 857a0562 had 1.37 |
+| The refreshes, s; their limit is 16-19 | 112, 84 | 40 | 25 | 27, 39: one slow page server added 18 s |
 | The map's tail, s | 15, 11 | 4 | 2 | Under 1 |
-| Scans, billion rows/s | 0.91 | 0.86 | 1.4 | 1.08, but 0.62 during the refreshes |
-| Slowest query, s | 58 | 50 | 25 | **83** |
+| Scans, billion rows/s | 0.91 | 0.86 | 1.4 | 1.71 |
+| Slowest query, s | 58 | 50 | 25 | **66**: during the refreshes, scans get a quarter of the worker hosts |
 | [One machine](latency-target.md), pipelined, 43b5bc65 and 7f81e62a: ratio | 1.27-2.70 | 2 in five of five | 1.25 | 1.56-1.89 in **four** of four |
 | Refresh, million rows/s | 0.13-0.27 | 0.55 | 1.05 | **0.23-0.36**: loads get 2 of the bulk cores in the map phase, and scans 4 |
 | Scans, million rows/s | 17-42 | 60 | 120 | 77-87 |
@@ -51,10 +51,9 @@ The fixes from 1cbd6cfc to 43b5bc65 [cost nothing measurable](latency-target.md#
 | Interactive, 15,000/s: ratio | | 2 | | 1.50 and 1.79; **2.79** with 0.8 stolen cores |
 | Interactive, 13 contended machines: ratio | | 2 | | **No publish with default settings.** With `publish_long_hold_ms`: 1.46, **4.88** and 1.81 at 2,000/s, and **15** at 5,000/s |
 
-The test scale's nights ran on the same machines. The final check of 857a0562's night ran, but its verdict was not saved. The one-machine figures of 405b6710 are from another host.
-A build with nothing beside it became **slower**, from 7-8 s to 10-12 s for 100 million rows; that is not traced.
+The test scale's final check passed. The figures of 405b6710 are from other machines. [The real size](#real-size) has not been repeated.
 
-Next: scale a publish's hold with the transactions' unloaded duration, and repeat the interactive nights on quiet machines with a fast network. Then trace the first pass of query 5, which is the slowest query.
+Next: scale a publish's hold with the transactions' unloaded duration, and repeat the interactive nights on quiet machines with a fast network. Then move uploads away from a slow page server, and trace the slowest query.
 On one machine, withhold the scans' tokens while a load's threads wait for a core. Then [the moves of shards during a night](bulk-scheduling.md#next-steps), and [cheaper scans and refreshes](night-scan-reads.md).
 
 ### The cost of scans and refreshes
