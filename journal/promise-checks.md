@@ -20,7 +20,7 @@ A second model reader read each of these changes since 43b5bc65. The verdicts co
 | 8412475c | A lost output | As strict |
 | f8e21f48 | Unconfirmed replies | As strict |
 | c29a3736 | Checkpoints before an accepted loss | As strict |
-| c29a3736 | History without a log majority | Was weaker, with only a history of 12 s. The next commit of that test restored the default of 5 s as a second case, which skips if a busy machine has used up its margin |
+| c29a3736 | History without a log majority | Was weaker, with only a history of 12 s. As strict again since 75264fc5, which restored the default of 5 s as a second case; that case skips if a busy machine has used up its margin |
 | 6e03d33b | An interrupted request | As strict; it no longer meets a request that has not started |
 | db466daf | Spilled outputs | Slightly weaker: each worker must spill in some run of the query, not all in the first. Every answer is checked |
 
