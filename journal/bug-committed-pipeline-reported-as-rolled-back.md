@@ -23,7 +23,10 @@ interrupted statement protects only the rest of its own request. `EXECUTE` and `
 **Cost.** Some pipelines that were rolled back now get `08007` or lose their connection, such as an unanswered `ROLLBACK`, `BEGIN` and `INSERT` in
 three requests. Reusing a name within one request, and using a new name in later ones, work as before. The analysis runs only at a resumption.
 
-**Limit.** A `BEGIN` that is the first interrupted statement is assumed to have succeeded on the old primary if it succeeds on the new one. A cancel
-request that fails exactly that `BEGIN`, with later requests already sent, would contradict that. It was not reproduced.
+**The first fix was incomplete.** It trusted a `BEGIN` that was the first interrupted statement. A second model tester then got `40001` for six committed inserts: a cancel had failed the parse of
+`BEGIN; <long script>`, or a cancel or `lock_timeout` the Parse of another statement before a cached `BEGIN`. Now a `BEGIN` is trusted only in a text of at most 256 bytes, and only if no earlier message concerned another statement.
 
-**Test.** `AMBIGUOUS_NAMES` and the last three cases of `test_interrupted_requests_get_the_replies_of_an_ordinary_error`.
+**Limit.** Such a `BEGIN` is still assumed to have succeeded on the old primary if it succeeds on the new one. No way to fail it was found. Distrusting every `BEGIN` would give `08007` instead of `40001` to each first statement of a JDBC transaction.
+A pipelined `ROLLBACK AND CHAIN`, `INSERT` and `COMMIT` that has committed closes the connection with `57P01` instead of `08007`.
+
+**Test.** `AMBIGUOUS_NAMES` and the last five cases of `test_interrupted_requests_get_the_replies_of_an_ordinary_error`.

@@ -294,6 +294,19 @@ INTERRUPTIONS = [
         [*build_query(f"{INSERT}; ROLLBACK; SHOW missing; BEGIN"), *build_query(INSERT)],
         ["08007", "E", "08007", "E"],
     ),
+    # A cancel request during the parse of the other statement skips BEGIN, so the INSERT commits.
+    (
+        [],
+        [],
+        [*build_query("BEGIN; SET LOCAL app.tenant =" + " " * 1000 + "1"), *build_query(INSERT)],
+        ["BEGIN", "SET", "T", "08007", "E"],
+    ),
+    (
+        [build_parse("begin", "BEGIN"), SYNC],
+        ["I"],
+        [build_parse("s", "TABLE items"), *build_named_execution("begin"), SYNC, *build_query(INSERT)],
+        ["BEGIN", "T", "08007", "E"],
+    ),
 ]
 
 

@@ -3,6 +3,9 @@
 namespace sidedb {
 namespace {
 
+// Enough for what drivers send to open a block: BEGIN with its options, and a savepoint.
+constexpr size_t kMaximumTrustedBeginBytes = 256;
+
 // What a Parse, Bind, PREPARE or DECLARE has assigned to a name. The lost server may have failed or skipped it, and
 // then the name has kept its earlier text. After a failed message, that server has skipped all others up to the next
 // Sync.
@@ -53,6 +56,9 @@ class RequestAnalyzer {
         if (const auto sql = decode_query(message.body)) add_statements(*sql);
         requests_.block_states[end_offset] = is_in_block_;
         break;
+      case FrontendType::kDescribe:
+        if (message.body.starts_with('S')) may_have_failed_ = true;
+        return;
       case FrontendType::kSync:
         break;
       default:
@@ -75,8 +81,16 @@ class RequestAnalyzer {
     return definition.is_ambiguous && definition.sync_count != sync_count_;
   }
 
+  // A cancel or a lock timeout can fail the parse of another statement or of a long script, which skips a later BEGIN.
+  void add_text_before_begin(std::optional<std::string_view> sql) {
+    if (may_have_failed_) return;
+    const bool is_short = sql && sql->size() <= kMaximumTrustedBeginBytes;
+    const std::optional<StatementEffects> effects = is_short ? session_.list_statement_effects(*sql) : std::nullopt;
+    may_have_failed_ = !effects || effects->empty() || effects->front().block != BlockEffect::kBegin;
+  }
+
   void add_parse(std::string_view name, std::string_view sql) {
-    ++parse_count_;
+    add_text_before_begin(sql);
     const NameDefinition previous = get_statement_definition(name);
     // The lost server may have had an unnamed statement that it has not reported.
     const bool is_ambiguous = name.empty() || previous.is_ambiguous || previous.text.value_or(sql) != sql;
@@ -85,6 +99,7 @@ class RequestAnalyzer {
 
   void add_bind(std::string_view portal_name, std::string_view statement_name) {
     const NameDefinition statement = get_statement_definition(statement_name);
+    add_text_before_begin(statement.text);
     if (is_ambiguous_now(statement)) return add_ambiguous_statement();
     portal_definitions_[std::string(portal_name)] = {statement.text, sync_count_};
     if (portal_name.empty() || !statement.text) return;
@@ -104,6 +119,7 @@ class RequestAnalyzer {
 
   void add_statements(std::string_view sql) {
     const std::optional<StatementEffects> effects = session_.list_statement_effects(sql);
+    add_text_before_begin(sql);
     if (!effects) return add_unknown_statement();
     for (const StatementEffect& effect : *effects) add_effect(effect);
   }
@@ -135,8 +151,8 @@ class RequestAnalyzer {
     }
     const bool was_in_block = is_in_block_;
     if (effect.block != BlockEffect::kNone) is_in_block_ = effect.block == BlockEffect::kBegin || effect.is_chained;
-    if (!was_in_block && is_in_block_ && (has_earlier_statement_ || parse_count_ > 1)) has_skippable_begin_ = true;
-    has_earlier_statement_ = true;
+    if (!was_in_block && is_in_block_ && may_have_failed_) has_skippable_begin_ = true;
+    may_have_failed_ = true;
   }
 
   const SessionProgress& progress_;
@@ -144,10 +160,9 @@ class RequestAnalyzer {
   const PortalStore& portals_;
   InterruptedRequests requests_;
   bool is_in_block_;
-  bool has_earlier_statement_ = false;
+  bool may_have_failed_ = false;       // a message so far has concerned another statement than a first BEGIN
   bool has_skippable_begin_ = false;   // the failure of an earlier statement may have skipped a BEGIN
   bool may_be_outside_block_ = false;  // the request of that BEGIN has ended
-  size_t parse_count_ = 0;
   size_t sync_count_ = 0;
   std::map<std::string, NameDefinition, std::less<>> statement_definitions_;
   std::map<std::string, NameDefinition, std::less<>> portal_definitions_;
