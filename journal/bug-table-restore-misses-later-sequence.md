@@ -13,6 +13,10 @@ advances the sequence beyond their values. It skips values at or beyond the sequ
 otherwise exhaust the sequence, and no insert would succeed. Explicit values in a column that already had a sequence still advance
 nothing, as in PostgreSQL.
 
+**That fix caused a regression,** which a second model tester found. It also advanced the sequence of a default such as `nextval('s') * 1000`, and passed a sentinel at the limit of the column's type
+if the sequence was a `bigint`. Every later insert then failed with `22003`. It now applies only to an identity or a plain `nextval()`, and skips values after which the next would not fit the column.
+`test_restore_in_place_exhausts_no_later_sequence` shows it.
+
 **Rejected**, without a trial:
 
 - Loaders report the greatest values. That needs a new step between a load's map phase and its publish, for a rare case.

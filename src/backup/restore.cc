@@ -288,8 +288,9 @@ class Restorer {
       SIDEDB_TRY(codec.decode_row(entry.row, cells));
       for (const auto& [column_index, sequence] : sequences) {
         const Cell& cell = cells[column_index];
-        // A value at or beyond the sequence's limit would exhaust it, and then every insert would fail.
+        // After a value at the limit of the sequence or of the column's type, every insert would fail.
         if (cell.kind == CellKind::kInteger &&
+            is_in_integer_range(archived.columns[column_index].type.id, Int128(cell.integer) + sequence.increment) &&
             (sequence.increment > 0 ? cell.integer < sequence.maximum : cell.integer > sequence.minimum))
           add_last_value(step, sequence, cell.integer);
       }

@@ -227,11 +227,11 @@ std::vector<ColumnSequence> list_later_sequences(const ArchivedObjects& objects,
                                                  const Table& current) {
   std::vector<ColumnSequence> sequences;
   for (size_t i = 0; i < current.columns.size(); ++i) {
-    if (!is_integer_type(current.columns[i].type.id) ||
+    // With any other default, the column's values are not those of the sequence.
+    if (current.columns[i].default_value.kind != DefaultKind::kSequence ||
         !list_column_sequences(objects.get_source(), archived, archived.columns[i]).empty())
       continue;
-    for (Sequence& target : list_column_sequences(objects.get_target(), current, current.columns[i]))
-      sequences.push_back({i, std::move(target)});
+    sequences.push_back({i, objects.get_target().sequences.at(current.columns[i].default_value.sequence)});
   }
   return sequences;
 }

@@ -261,3 +261,15 @@ def test_later_sequences_pass_only_the_restored_values_in_their_ranges(source):
         execute_sql(source, f"ALTER TABLE docks ALTER {column} SET DEFAULT nextval('docks_{column}')")
     restore_table(source, source.url, lsn, "docks")
     assert query_rows(source, "INSERT INTO docks DEFAULT VALUES RETURNING *") == [(3, -9, 6, 1000, 1, "1", 21)]
+
+
+def test_restore_in_place_exhausts_no_later_sequence(source):
+    execute_sql(source, "CREATE TABLE quays (id smallint, code int); INSERT INTO quays VALUES (7, 3000001), (32767, 1)")
+    lsn = wait_until_restorable(source)
+    execute_sql(
+        source,
+        "CREATE SEQUENCE quay_ids; ALTER TABLE quays ALTER id SET DEFAULT nextval('quay_ids');"
+        "CREATE SEQUENCE quay_codes; ALTER TABLE quays ALTER code SET DEFAULT nextval('quay_codes') * 1000",
+    )
+    restore_table(source, source.url, lsn, "quays")
+    assert query_rows(source, "INSERT INTO quays DEFAULT VALUES RETURNING *") == [(8, 1000)]
