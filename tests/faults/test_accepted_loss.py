@@ -528,3 +528,35 @@ def test_holds_keep_their_positions_through_a_rewind(create_cluster):
         assert connection.execute("SELECT * FROM t ORDER BY k").fetchall() == [(*row, None) for row in OLD_ROWS]
         with pytest.raises(psycopg.errors.SnapshotTooOld):
             connection.execute("SELECT * FROM u")
+
+
+def test_a_hold_gives_no_deleted_row_after_a_forced_rewind(create_cluster):
+    cluster = start_cluster_without_log_3(create_cluster, *SHORT_HISTORY, "flush_interval_ms=3600000")
+    execute(cluster, "UPDATE t SET v = -v")
+    wait_for_collection_and_flush(cluster)
+    execute(cluster, "DELETE FROM t WHERE k = 5")
+    lsn = json.loads(cluster.run_command("holds create", "--json", "--table=t", "before").stdout)["lsn"]
+    # t is stored only as of before the DELETE, and u is gone by then.
+    execute(cluster, "DROP TABLE u")
+    wait_until(
+        lambda: all(node["metrics"]["replica_count"] == 2 for node in cluster.list_nodes("page_server")),
+        "u is collected",
+    )
+    time.sleep(5)  # a checkpoint starts within 1 s
+    lose_log_majority(cluster)
+    cluster.run_command("log accept-data-loss", "--force")
+
+    def get_held_rows_or_history_error():
+        """Returns None while a node restarts."""
+        try:
+            with cluster.connect_scan() as connection:
+                connection.execute(f"SET sidedb.snapshot_lsn = {lsn}")
+                return connection.execute("SELECT k FROM t ORDER BY k").fetchall()
+        except psycopg.errors.SnapshotTooOld:
+            return "72000"
+        except psycopg.OperationalError:
+            return None
+
+    start_nodes(cluster)
+    wait_for_recovery(cluster)
+    assert wait_until(get_held_rows_or_history_error, "the scan ends") in ("72000", [(1,), (2,), (3,), (4,)])

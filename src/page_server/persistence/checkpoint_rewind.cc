@@ -83,6 +83,8 @@ Status restore_replica(DataDirectory& directory, const ServerView& view, const D
       replica.damaged_file_name = source->damaged_file_name;
     }
   }
+  // An inexact replica may lack rows of earlier positions, whose catalogs the server can still get from a peer.
+  if (request.is_inexact) replica.record_collected_history(lsn, {});
   rewind_history(replica.history_horizon, replica.history_gaps, lsn);
   return Ok{};
 }
