@@ -289,6 +289,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A heavy writer beside paused page servers stopped all commits](bug-heavy-writer-fills-log-for-everybody.md)
 - [A replica that had lost a snapshot's history counted as complete](bug-history-lost-in-partition.md)
 - [The history of one row exhausted a page server's memory](bug-history-of-one-row.md)
+- [A hold gave a deleted row after `accept-data-loss --force`](bug-hold-gives-deleted-row-after-forced-rewind.md)
 - [A range read over a frequently updated row stopped all reads](bug-hot-row-range-read.md)
 - [A node whose disk hung was shown as `up`](bug-hung-disk-shown-as-up.md)
 - [An uncommitted large `INSERT` blocked the other loads of its table](bug-idle-large-write-reserves-table.md)
@@ -434,6 +435,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A routine stored an enum label that had been renamed](bug-renamed-enum-label-in-variable.md)
 - [Sessions followed the old name of a renamed role](bug-renamed-role-in-sessions.md)
 - [Reordered log nodes made an intact node declare its disk lost](bug-reordered-log-nodes.md)
+- [A repair waits for a held table that a rewind has dropped (open)](bug-repair-waits-for-rewound-held-table.md)
 - [A page server that missed a restore served the abandoned history](bug-repeated-term-after-restore.md)
 - [Replaced large rows were never reclaimed](bug-replaced-large-rows.md)
 - [A table created just after `node add` got too few replicas](bug-replica-count-after-node-add.md)

@@ -232,3 +232,54 @@ No violation in 78,002 operations under 54 faults (seed 2718, no gateway histori
 - Two CRLF files are refused: text whose first record has an escaped LF, and CSV whose skipped title ends with LF.
 - `SplitsOfAnySizeCoverEachRecordOnce` no longer covers LF, and `test_row_rechecks.py` lost its case of an `UPDATE` beside an unrelated load.
 - With `log_membership.patch`, `accept-data-loss` during a change can reuse a configuration number (from reading). Its model check from 3 to 5 voters ran out of memory.
+
+## Check of e551faa9
+
+A model tester that wrote none of the checked code, apart from the [one fix](bug-recovered-without-held-catalogs.md), repeated the check after the last
+fixes. It ran four clusters at a time on a shared 32-core machine with a load average of about 160. **There was no violation in 18 histories with 776 faults
+and 39 further rounds of faults, and no run failed otherwise.** No run was repeated or left out.
+
+### The history checker
+
+Each seed selects the small settings of `choose_settings()`. The `--cluster` run had those of the cluster tests, and 27 kills of random nodes.
+
+| Mode | Seeds | Faults | Committed transactions and scans | Published loads | Committed ledger writes |
+| --- | --- | --- | --- | --- | --- |
+| Default | 9301, 9314 | 129 | 30,537 | 333 | |
+| `--namespaces` | 9302, 9312 | 154 | 39,661 | 381 | |
+| `--maintenance` | 9303 | 40 | 9,994 | 95 | |
+| `--upgrade` | 9304 | 73 | 8,221 | 85 | |
+| `--outdated-file` | 9305 | 35 | 8,432 | 78 | |
+| `--cluster` | 9311 | 27 | 17,306 | 221 | |
+| `--ledger` | 9306, 9313 | 68 | 1,462 | | 9,639 |
+| `--ledger --namespaces` | 9307, 9315 | 111 | 2,672 | | 14,415 |
+| `--ledger --maintenance` | 9308 | 37 | 706 | | 5,091 |
+| `--ledger --upgrade` | 9309 | 65 | 504 | | 3,316 |
+| `--ledger --outdated-file` | 9310 | 37 | 466 | | 4,243 |
+
+The faults are kills, pauses, slow nodes, one-way and two-way partitions, full disks, empty and old directories, flipped bytes and damaged last writes. The
+counts include the steps of maintenance and upgrades.
+
+### The tester's own checks
+
+In three histories, seven writers commit transactions in parts, DDL, temporary tables and updates of a hot row. Readers on both endpoints compare current, old
+and held snapshots with an exact model. Seeds select 2-4 page servers, 3 or 5 log nodes, and the sizes of caches, memory and log files. The rounds of faults
+include random matrices of one-way partitions, page servers without the log, each node of a role losing its disk in turn, and `accept-data-loss`
+with intact disks. As a control, on an earlier commit, this checker reported the commits that a rollback of all disks had lost.
+
+| Check | Size | Result |
+| --- | --- | --- |
+| Those histories, seeds 61, 62 and 69 | 39 rounds, about 13,500 commits | No violation. In one, a full disk released the hold, as documented |
+| Filters and ranges at current and held positions, after loads, large writes, long version chains and skipped positions | 34 steps, 664 queries | Equal to the model |
+| Transactions of 100 MB with DDL, while log nodes or the primary are killed or emptied | 6 | Atomic; none that was acknowledged is lost |
+| The manual's rolling upgrade, back and forth, under load | 42 restarts, 22,978 commits | None lost |
+| Both replicas paused for 24 s beside heavy writers, with a failover | 1 | No stale read or lost commit. Commits resumed about 8 s after the replicas; the likely cause is their backlog, which was not measured |
+| A primary that reaches only the log, beside one good and one bad standby | 4 partitions | The good one serves after 3.3-4.0 s |
+| `settings set` or `reset`, then a failover or a restart | 13 | The new primary has the value |
+| 60 sessions with temporary objects beside failovers and page server restarts | 10,898 operations | No wrong result; no object is left |
+| Corrupt footers of different large files on both replicas, then a restart | 1 | Repaired |
+| A hold while both page servers lose their disks in turn, or are replaced | 1 each | Readable. Both lost it on earlier commits |
+
+### Not checked
+
+Lost unsynced writes, clock faults, latency, the simulator with new seeds, and read forwarding, which needs about 30 page servers.
