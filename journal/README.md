@@ -506,6 +506,7 @@ Each of these files records who found a bug, its cause, the fix or the failed at
 - [A STABLE trigger of a cascade saw its statement's writes](bug-stable-trigger-of-cascade-sees-writes.md)
 - [Stale index entries failed a one-row query](bug-stale-entries-exceed-row-budget.md)
 - [A frozen primary returned stale rows to a transaction with a row lock](bug-stale-read-under-row-lock.md)
+- [The expected failure for a stalled coordinator depended on the machine's load](bug-stalled-coordinator-test-fails-for-another-reason.md)
 - [The statement cache grew without a bound](bug-statement-cache-memory.md)
 - [New sessions got parameter types from before an ALTER TABLE](bug-statement-cache-old-types.md)
 - [A statement changed a new row at a key that a load had deleted](bug-statement-changes-row-inserted-after-load-deletion.md)

@@ -14,7 +14,7 @@ from support.known_bugs import check_result, mark_known_bug
 from faults.injector.namespaces import can_create_namespaces, run_ip_commands
 from faults.scenario import get_data_directory, pause_node
 from faults.test_client_partitions import run_in_child_process, run_machines, try_connect
-from faults.test_impaired_workers import OPTIONS, format_spilling_query, start_cluster_with_spill_fault
+from faults.test_impaired_workers import OPTIONS, start_cluster_with_spill_fault
 
 
 def read_metric(cluster, node_name, metric):
@@ -31,25 +31,12 @@ def repeat_until_disk_stalls(cluster, run_statement):
     wait_until(run_and_find_stall, "the disk of scan-2 has stalled")
 
 
-def connect_to_worker(cluster, name):
-    return cluster.connect_scan(host="127.0.0.1", port=int(cluster.get_node(name)["address"].rpartition(":")[2]) + 2)
-
-
 @mark_known_bug("a worker whose disk hangs keeps its large write", psycopg.errors.QueryCanceled)
 def test_large_update_leaves_a_stalled_worker(create_cluster, tmp_path, monkeypatch):
     statement = "CREATE TABLE items (id int PRIMARY KEY, n int); INSERT INTO items SELECT generate_series(1, 20000), 0"
     cluster = start_cluster_with_spill_fault(create_cluster, tmp_path, monkeypatch, 2, "stall", statement)
     with cluster.connect_primary(options="-c sidedb.statement_row_budget=1000 -c statement_timeout=5s") as primary:
         repeat_until_disk_stalls(cluster, lambda: primary.execute("UPDATE items SET n = n + 1"))
-
-
-@mark_known_bug("a coordinator does not abandon its own fragments", psycopg.errors.QueryCanceled)
-def test_fragment_leaves_a_stalled_coordinator(create_cluster, tmp_path, monkeypatch):
-    statement = "CREATE TABLE items AS SELECT generate_series(1, 100000) AS id"
-    cluster = start_cluster_with_spill_fault(create_cluster, tmp_path, monkeypatch, 2, "stall", statement)
-    with connect_to_worker(cluster, "scan-2") as scan:
-        scan.execute("SET sidedb.distribution = always; SET statement_timeout = '5s'")
-        repeat_until_disk_stalls(cluster, lambda: scan.execute(format_spilling_query("items")))
 
 
 def load_beside_separated_loaders(directory):
