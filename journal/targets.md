@@ -4,28 +4,33 @@ Each section has the targets of one area of work, what was last measured and on 
 
 ## Bugs; the build
 
-**Open bugs remain.** The README and `docs/known-issues.md` list them; over 20 of the latter have no test. The reproductions below ran once on 8132a3ca, beside CI. The source has not changed since.
+**Open bugs remain.** The README and `docs/known-issues.md` list them, and say which have no test. The reproductions below ran once on e551faa9, on a busy machine. Three small fixes followed it:
+[a skipped `BEGIN`](bug-committed-pipeline-reported-as-rolled-back.md), [restored sequences](bug-table-restore-misses-later-sequence.md) and [holds after `--force`](bug-hold-gives-deleted-row-after-forced-rewind.md).
 
 | Target | State |
 | --- | --- |
 | The worst known bugs: lost commits, privileges, wrong rows in routines, backups and restores | 74 of 75 reproductions pass. One could not run: it needs the executable of a3b7a83 |
 | The other wrong answers | 37 of 37 pass. Damage after an upload's last read is still published |
 | Crashes and limits | **42 of 43 pass.** The last, a log that waits beside a dead node, has [no safe fix](bug-log-waits-beside-dead-node.md) that was found. Three are fixed by refusals: rows over 128 MiB, groupings of wide strings on small workers, and notifications beyond the budget |
-| [Runs at the limits](runs-at-the-limits.md), at one size and ten times it | Done, in single runs, some at only one size. **Missed:** the primary's memory with 5,000 large results, and the time of frequent DDL beside snapshots and holds. Apply and test `ddl_backlog.patch` |
-| A second check of the fixes | Model testers tried the speed changes, the gateway and large statements on 1cbd6cfc, and found 14 bugs, among them a crash of the primary, pipelines that committed in part, and a skipped row. Two more then tried the fixes up to bf801d2c, and found six regressions, none with wrong data. **The testers' own fixes** in workers (894ea49b), join planning and settings **have had no second check,** nor have cdb7f163 and cba9e4a1 |
-| What the fixes since 1cbd6cfc cost a booking, a merge or a night | **Not measured.** They changed how sessions are charged, how page servers read versions, and when a fragment gets a backup |
-| Changed tests | Models read those since 1cbd6cfc, except the later ones of `test_backup_faults.py` and `test_online_settings.py`. **Narrower** than before: `test_large_rows.py` (120 instead of 180 MiB), the waiting `COPY` (120 instead of 2 s), the memory of messages (any `OperationalError`), the network bound of `StaysNearTheDemand`, and the governor's model, which mostly runs with a target of 125. The ledger's client waits only 15 s for large writes |
-| [Recorded histories](promise-checks.md), now with [large statements, routines, reverts, exports and restores](ledger-checker.md) | 52 histories with 2,934 faults. Four showed three bugs, which are fixed. No violation in the last 18, on c8ba5972 and b0a803fd. Nearly all ran with `disable_isolation=1`. CI has only falsified ledger histories |
+| The 140 reproductions of earlier bugs | 138 pass, two of them with `--since` added. Two need the executable of release 0.1.0 |
+| [Runs at the limits](runs-at-the-limits.md), at one size and ten times it | Done, in single runs, some at only one size. 5,000 large reads now [queue](bug-burst-of-large-reads.md), in 482 MiB. **Missed:** those in functions, after a row lock or without a table still reach 1.1 GiB, and frequent DDL beside snapshots and holds is slow. Apply and test `ddl_backlog.patch` |
+| Testers find nothing new | **Missed.** The last model testers, on e551faa9, still found two wrong answers and a regression, which the three fixes above answer. **Those have had no second check.** Nor were the races behind [the last drain](bug-drain-leaves-no-candidate.md) provoked on real processes. Second checks of the fixes since 43b5bc65 found seven regressions or incomplete fixes, one of them a gain of privileges; all are fixed |
+| What the fixes cost | [Nothing measurable](latency-target.md#what-the-bug-fixes-since-1cbd6cfc-cost) from 1cbd6cfc to 43b5bc65. Later ones cost a booking at most 2% of CPU time, on a noisy machine |
+| Changed tests | Models read those since 1cbd6cfc, except the later ones of `test_backup_faults.py` and `test_online_settings.py`. **Narrower** than before: `test_large_rows.py` (120 instead of 180 MiB), the waiting `COPY` (120 instead of 2 s), the memory of messages (any `OperationalError`), the network bound of `StaysNearTheDemand`, and the governor's model, which mostly runs with a target of 125. The ledger's client waits only 15 s for large writes. Four repairs of intermittent tests are [weaker too](promise-checks.md) |
+| [Recorded histories](promise-checks.md#check-of-e551faa9), with [large statements, routines, reverts, exports and restores](ledger-checker.md) | No violation in 18 histories with 776 faults on e551faa9. 52 earlier ones had shown three bugs, which are fixed. CI has only falsified ledger histories |
 | PostgreSQL's regression SQL | No crash in 240 files on 1cbd6cfc. Its 477 differences held [three bugs](bug-routine-definitions-lack-checks.md); a rule or an exclusion covers each of the others. A run on 8132a3ca left one, which is now excluded too |
-| Data and archives of all four releases open | Tested in CI. The upgrade from 405b6710 is a full stop |
+| Data and archives of all four releases open | Tested in CI. The upgrade from 405b6710 is a full stop. By the changelog and with a running backup, it passed on e551faa9 with files and with S3, and so did restores from before and after it |
+| The README in a fresh clone; the package without root; client frameworks | The first two passed on 816b76c3. 70 of 76 steps of the frameworks passed on 05b106bb; six are refusals of missing features |
 | Locked dependencies; DuckDB from source | Done, except for Debian's test clients |
-| CI passes every time | **Missed.** Two whole runs of the cluster tests, on b9ee473a and bf801d2c, had three failures. All were races in tests, and are corrected: the choice of a worker to kill, the wait for a released hold, and the wait for a restarted primary. More such tests are likely |
+| CI passes every time | **Missed.** It refused 43b5bc65 for [one assertion](bug-timeline-test-expects-slow-transactions.md). An audit then repaired a dozen further tests. A run on cdfeb6f6 lost its sanitizer tests when the machine ran out of memory, and one on e551faa9 failed for [a new test](bug-stalled-coordinator-test-fails-for-another-reason.md). A stall of over a second still changes the primary and fails unrelated tests |
 | CI in 15 minutes with warm caches | **Missed:** 17.5 minutes for 6d92323e, and 26 without caches. See [build time](build-time.md) |
 | Narrower `schema.h` and `settings.h` | **Not done.** `runtime/network.h` needs only `Address`, but brings `settings.h` into about 300 files; start there |
-| `make demo`; the planted bugs | The demo finished on d8b36a4e. Each of the nine bugs [is found](fault-campaigns.md#planted-bugs), one only by the history checker |
-| The whole suite under sanitizers; simulations with new seeds | **Not run** on this code |
+| `make demo`; the planted bugs | The demo finished on 816b76c3. Each of the nine bugs [is found](fault-campaigns.md#planted-bugs), one only by the history checker |
+| Simulations with new seeds | No failure on e551faa9, with 80 seeds of the cluster and 80 of the log. On 43b5bc65, 100 seeds of the cluster passed, and 720 of the log showed [two](bug-damaged-entry-stalls-readers-before-it.md) [bugs](bug-drain-leaves-no-candidate.md). Seed 4100290 of `WinnerPrefersALaterTermToALongerLog` had one election more than the test's setup expects, which is not traced |
+| The whole suite under sanitizers | **In part,** and not on the final code. With ASan and UBSan, on 43b5bc65 and cdfeb6f6: the C++ tests apart from most cluster simulations, and about 3,400 of 4,200 cluster tests, without most fault tests. They showed [one use after free](bug-check-reads-freed-routine.md). `test_a_hot_shard_is_split` failed there for an unknown reason, a deeply nested query reached the stack limit, and a failover and a timeout on the overloaded machine failed some others. ThreadSanitizer has only CI's selection |
 
-Next, in order: time a night against 1cbd6cfc. Then test the least tested parts: S3 under faults, log nodes that fail during large transactions with DDL, the standbys' relayed reports under partitions, and damaged `catalogs/` files.
+Next, in order: let a tester check the last three fixes. Fix [the repair after a rewind](bug-repair-waits-for-rewound-held-table.md). Run the fault tests under sanitizers, and put all of `tests/sql` into CI's sanitizer run.
+Never tested: real AWS, systemd itself, clock faults with the current code, and named prepared statements through PgBouncer's transaction mode.
 CI starts its longest test files last, because pytest-xdist orders files by their number of tests; that leaves a tail of about five minutes.
 
 Seven features are [patches](../bench/experiments/README.md), and not in the product: domains and `citext`, exported snapshots, portal catalogs, large writes after DDL, reading S3 on loaders, staged loads,
@@ -224,20 +229,7 @@ That yield from under an hour suggests that more remain. The node fuzzer found [
 | --- | --- |
 | Planted bugs | All patches apply, and a test keeps them so |
 | The simulator's refusals | Each needs its cause in the log |
-| Simulations with new seeds; the whole suite under sanitizers | **Not run** on the final code. CI has the default seeds and the short sanitizer run |
-| The README and the manual's examples, from an installed copy without root | Run on 486a7ae0 |
-| An upgrade from each release by the changelog | Only the stored directories of each release, in CI |
-
-Of the 145 reproductions of earlier bugs, 138 passed on 201cb69b, in one run on a contended machine:
-
-| The other seven | Cause |
-| --- | --- |
-| A page server that answers late | 9.2% of the reads took over 100 ms, against a limit of 5%. See [the choice of replicas](replica-choice.md) |
-| Nested `EXISTS` | The right answer, but 2.35 CPU seconds are over its limit |
-| Replaced large rows | That build kept them for a day, for reverts. It passed with `load_revert_seconds=0` |
-| A directory's name as a column | It expects a refusal, and the column is now loaded with the right value |
-| A large catalog at a failover | Its proxy's port is now in use. It passes with another port |
-| Two upgrades | Not run: they need the executable of release 0.1.0 |
+| An upgrade from each release by the changelog | Run from 405b6710. For the others, only their stored directories, in CI |
 
 Two unit tests of the scheduler became [looser](promise-checks.md#changed-tests) with the token buckets. These adapted tests have had no second review: a `keep-newer` case of `test_load_modes.py`; two expectations of `extract_order_test.cc`; the tests that turn offloading off; the storage, fuzz and
 simulation tests that use `SegmentFile`; the `node` column in `test_catalogs.py`; the hook in `duckdb_library_test.cc`; and a pause before the first `COPY` of `test_unrecorded_position.py`. That test
